@@ -1,0 +1,1 @@
+"""Membership and commit: a pure state machine in a thin shell."""

@@ -1,0 +1,37 @@
+"""The ways in which a command ends badly. Each has a message for the user and an exit status."""
+
+import traceback
+from pathlib import Path
+
+
+class UnbrokenError(Exception):
+    """Shown as it is, without our traceback."""
+
+    status = 1
+
+
+class Refused(UnbrokenError):
+    """Bad input, or a worker or resume that does not match the run."""
+
+    status = 2
+
+
+class JobFailed(UnbrokenError):
+    """The user's code raised, or its numbers stopped being finite."""
+
+
+class Damaged(UnbrokenError):
+    """A file of a save is missing or is not what was written."""
+
+
+def error_for(status: int, message: str) -> UnbrokenError:
+    """The error that another process reported."""
+    return Refused(message) if status == Refused.status else UnbrokenError(message)
+
+
+def user_traceback(error: BaseException) -> str:
+    """The traceback of an error in the user's code, with our own frames left out."""
+    ours = (str(Path(__file__).parent) + "/", "<frozen ")
+    report = traceback.TracebackException.from_exception(error)
+    report.stack[:] = [frame for frame in report.stack if not frame.filename.startswith(ours)]
+    return "".join(report.format()).rstrip()

@@ -1,0 +1,134 @@
+"""What the user writes, and how we load it."""
+
+from __future__ import annotations
+
+import importlib.util
+import inspect
+import math
+import sys
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from unbroken.errors import Refused, user_traceback
+
+if TYPE_CHECKING:
+    from torch import Tensor, nn
+    from torch.optim import Optimizer
+
+
+@dataclass(frozen=True, kw_only=True)
+class Job:
+    """A model, its data and its optimizer. It means what the plain PyTorch loop over them means."""
+
+    layers: Sequence[Callable[[], nn.Module]]
+    """Builders that take no arguments. A layer returns a tensor or a tuple of tensors for the next."""
+    dataset: Any
+    """Map-style: `len(dataset)`, and `dataset[i]` gives `(input, target)`."""
+    loss: Callable[[Any, Any], tuple[Tensor, Tensor | int | float]]
+    """`(output, target)` to `(sum of losses, count of items summed)`."""
+    optimizer: Callable[[list[tuple[str, nn.Parameter]]], Optimizer]
+    """Called with some of the trainable parameters, named as in `nn.Sequential(*layers)`."""
+    global_batch: int
+    micro_batch: int
+    steps: int
+    learning_rate: Callable[[int], float] | None = None
+    """From the number of steps applied so far to the rate of every parameter group."""
+    clip_norm: float | None = None
+    """A bound on one gradient norm over the whole model."""
+    tied: Sequence[Sequence[tuple[int, str]]] = ()
+    """Groups of `(layer index, parameter name)` that share a weight. The first gives its initial value."""
+    seed: int = 0
+    shuffle: bool = True
+    collate: Callable[[list[Any]], Any] | None = None
+    """From a list of examples to `(inputs, targets)`. PyTorch's `default_collate` if None."""
+
+    def __post_init__(self) -> None:
+        for name in ("global_batch", "micro_batch", "steps"):
+            value = getattr(self, name)
+            _require(type(value) is int and value > 0, f"{name} must be a positive integer, not {value!r}")
+        _require(type(self.seed) is int, f"seed must be an integer, not {self.seed!r}")
+        for name in ("loss", "optimizer", "learning_rate", "collate"):
+            value = getattr(self, name)
+            optional = value is None and name in ("learning_rate", "collate")
+            _require(optional or callable(value), f"{name} must be a function, not {value!r}")
+        clip = self.clip_norm
+        _require(
+            clip is None or (isinstance(clip, int | float) and not math.isnan(clip) and clip > 0),
+            f"clip_norm must be a positive number or None, not {clip!r}",
+        )
+        self._check_layers()
+        self._check_ties()
+        _require(
+            hasattr(self.dataset, "__len__") and hasattr(self.dataset, "__getitem__"),
+            "dataset must be map-style, with __len__ and __getitem__: a stream cannot be replayed exactly",
+        )
+        _require(len(self.dataset) > 0, "the data set is empty")
+
+    def _check_layers(self) -> None:
+        _require(
+            isinstance(self.layers, Sequence) and len(self.layers) > 0,
+            "layers must be a list of one builder or more",
+        )
+        for index, builder in enumerate(self.layers):
+            built = hasattr(builder, "state_dict") and not isinstance(builder, type)
+            _require(
+                callable(builder) and not built,
+                f"layer {index} must be a function that builds a module, such as partial(Block, width), "
+                f"not a {type(builder).__name__}",
+            )
+
+    def _check_ties(self) -> None:
+        seen = set()
+        for group in self.tied or ():
+            for use in group:
+                match use:
+                    case (int(index), str(name)) if 0 <= index < len(self.layers):
+                        _require((index, name) not in seen, f"tied names {use!r} twice")
+                        seen.add((index, name))
+                    case _:
+                        raise Refused(f"Bad job: tied has {use!r}, which is no (layer index, parameter name).")
+
+
+def _require(condition: bool, problem: str) -> None:
+    if not condition:
+        raise Refused(f"Bad job: {problem}.")
+
+
+def load_job(path: Path, arguments: Mapping[str, Any]) -> Job:
+    """Runs a job file as a module, and calls its `job(**arguments)`."""
+    if not path.is_file():
+        raise Refused(f"There is no job file at {path}.")
+    try:
+        make = getattr(_import(path), "job", None)
+        if not callable(make):
+            raise Refused(f"{path} must define a function job() that returns an unbroken.Job.")
+        _check_arguments(make, arguments)
+        job = make(**arguments)
+    except Refused:
+        raise
+    except (Exception, SystemExit) as error:
+        raise Refused(f"The job file {path} failed to load.\n{user_traceback(error)}") from None
+    if not isinstance(job, Job):
+        raise Refused(f"job() in {path} must return an unbroken.Job, not {type(job).__name__}.")
+    return job
+
+
+def _import(path: Path) -> object:
+    sys.path.insert(0, str(path.resolve().parent))
+    spec = importlib.util.spec_from_file_location("unbroken_job", path)
+    if spec is None or spec.loader is None:
+        raise Refused(f"{path} is not a Python file.")
+    module = sys.modules[spec.name] = importlib.util.module_from_spec(spec)
+    spec.loader.exec_module(module)
+    return module
+
+
+def _check_arguments(make: Callable[..., object], arguments: Mapping[str, Any]) -> None:
+    signature = inspect.signature(make)
+    try:
+        signature.bind(**arguments)
+    except TypeError as error:
+        known = ", ".join(signature.parameters) or "no arguments"
+        raise Refused(f"--set does not fit job(): {error}. It takes {known}.") from None

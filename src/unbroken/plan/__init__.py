@@ -1,0 +1,1 @@
+"""Pure functions for cuts, pools, routes and schedules."""

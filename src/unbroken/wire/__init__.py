@@ -1,0 +1,1 @@
+"""Messages, tensor frames and sockets."""

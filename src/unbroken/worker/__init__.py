@@ -1,0 +1,1 @@
+"""Runs a schedule, exchanges gradients, catches up and takes snapshots."""
