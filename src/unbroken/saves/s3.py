@@ -1,0 +1,126 @@
+"""A store under a prefix of an S3 bucket, set up by the usual AWS_* variables."""
+
+import os
+import re
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import timedelta
+from typing import TYPE_CHECKING
+
+from unbroken.errors import Refused
+from unbroken.saves.contract import StoreError, check_size, folder_parts, path_parts
+
+if TYPE_CHECKING:
+    import obstore.store
+
+SILENCE_SECONDS = 10
+# A server says nothing until an upload ends, so each this many bytes earn it one more silence.
+BYTES_A_SILENCE = 8 << 20
+# S3 takes 5 GiB in one request. Smaller objects go whole, since a killed upload in parts leaves litter.
+IN_PARTS_ABOVE = 4 << 30
+
+
+class S3Store:
+    def __init__(self, location: str, silence_seconds: float = SILENCE_SECONDS) -> None:
+        self._location = location.rstrip("/")
+        self._bucket, _, self._prefix = self._location.removeprefix("s3://").partition("/")
+        odd_prefix = self._prefix and {"", ".", ".."} & set(self._prefix.split("/"))
+        if odd_prefix or not re.fullmatch(r"[\w.-]+", self._bucket):
+            raise Refused("An S3 location looks like s3://bucket/prefix. Keys go in the AWS_* variables.")
+        self._silence_seconds = silence_seconds
+        self._clients: dict[int, obstore.store.S3Store] = {}
+
+    def get(self, path: str, limit: int | None = None) -> bytes | None:
+        path_parts(path, self._location)
+        with self._explained("read", path):
+            try:
+                found = self._client().get(path)
+            except FileNotFoundError as error:
+                # A missing bucket, or a proxy with nothing behind it, also answers 404.
+                if _code(error) == "NoSuchKey":
+                    return None
+                raise
+            check_size(path, self._location, found.meta["size"], limit)
+            return bytes(found.bytes())
+
+    def put(self, path: str, data: bytes) -> None:
+        path_parts(path, self._location)
+        with self._explained("write", path):
+            self._client(len(data)).put(path, data, use_multipart=len(data) > IN_PARTS_ABOVE)
+
+    def create(self, path: str, data: bytes) -> bool:
+        from obstore.exceptions import AlreadyExistsError
+
+        path_parts(path, self._location)
+        with self._explained("write", path):
+            try:
+                self._client(len(data)).put(path, data, mode="create", use_multipart=False)
+            except AlreadyExistsError:
+                # A clash with a write that is still under way, and may yet fail, is reported the same way.
+                self._client().head(path)
+                return False
+            return True
+
+    def list(self, prefix: str) -> list[str]:
+        folder = "/".join(folder_parts(prefix, self._location))
+        with self._explained("list", prefix or "."):
+            return sorted(found["path"] for found in self._client().list(folder or None).collect())
+
+    def delete(self, path: str) -> None:
+        path_parts(path, self._location)
+        with self._explained("delete", path):
+            try:
+                self._client().delete(path)
+            except FileNotFoundError as error:
+                if _code(error) != "NoSuchKey":
+                    raise
+
+    def _client(self, upload: int = 0) -> "obstore.store.S3Store":
+        """Made on first use, because obstore's threads do not survive a fork."""
+        import obstore.store
+
+        silences = 1 << (upload // BYTES_A_SILENCE).bit_length()
+        if silences not in self._clients:
+            endpoints = [value for name, value in os.environ.items() if name.startswith("AWS_ENDPOINT")]
+            self._clients[silences] = obstore.store.S3Store(
+                self._bucket,
+                prefix=self._prefix or None,
+                client_options={
+                    "allow_http": any(endpoint.lower().startswith("http://") for endpoint in endpoints),
+                    "connect_timeout": timedelta(seconds=5),
+                    "read_timeout": timedelta(seconds=self._silence_seconds * silences),
+                    "timeout": timedelta(hours=1),
+                },
+                retry_config={
+                    "max_retries": 2,
+                    "retry_timeout": timedelta(seconds=self._silence_seconds / 2),
+                },
+            )
+        return self._clients[silences]
+
+    @contextmanager
+    def _explained(self, verb: str, path: str) -> Iterator[None]:
+        from obstore.exceptions import BaseError
+
+        try:
+            yield
+        except (BaseError, OSError, ValueError) as error:
+            # Not chained: a server's refusal can quote the request, with its key and token.
+            raise StoreError(
+                f"Cannot {verb} {path} in {self._location}: {_reason(error)}. "
+                "Check the server, the bucket and the AWS_* variables."
+            ) from None
+
+
+def _code(error: Exception) -> str | None:
+    """S3's own name for the error."""
+    found = re.search(r"<Code>(\w{1,64})</Code>", str(error))
+    return found[1] if found else None
+
+
+def _reason(error: Exception) -> str:
+    reason = _code(error) or str(error).partition("\n")[0]
+    for name, value in os.environ.items():
+        if value and re.match(r"AWS_.*(KEY|TOKEN)", name):
+            reason = re.sub(rf"(?<!\w){re.escape(value)}(?!\w)", "***", reason)
+    return re.sub(r"://[^/\s]*@", "://", reason)[:400]

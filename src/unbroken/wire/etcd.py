@@ -1,0 +1,202 @@
+"""A small client of etcd's JSON gateway.
+
+A call asks the member that last answered, then each of the others once, and gives each one timeout.
+"""
+
+import http.client
+import re
+import socket
+import time
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+import msgspec
+
+from unbroken.errors import Refused
+
+ANSWER_LIMIT = 16 << 20
+NOT_FOUND = 5  # gRPC's code
+
+
+class EtcdAway(Exception):
+    """No member gave an answer. A change that raised this may still have happened."""
+
+
+@dataclass(frozen=True)
+class Entry:
+    key: str
+    value: bytes
+    revision: int  # of the key's last change
+
+
+# The gateway leaves out fields that are zero, false or empty. The header is what tells an answer from junk.
+class _Header(msgspec.Struct):
+    cluster_id: str
+
+
+class _Pair(msgspec.Struct):
+    key: bytes
+    mod_revision: int
+    value: bytes = b""
+
+
+class _Range(msgspec.Struct):
+    header: _Header
+    kvs: list[_Pair] = []
+
+
+class _Transaction(msgspec.Struct):
+    header: _Header
+    succeeded: bool = False
+
+
+class _Lease(msgspec.Struct):
+    header: _Header
+    id: int = msgspec.field(name="ID")
+    seconds: int = msgspec.field(name="TTL", default=0)
+
+
+class _Renewal(msgspec.Struct):
+    result: _Lease
+
+
+class _Revocation(msgspec.Struct):
+    header: _Header | None = None
+    code: int = 0
+
+    def __post_init__(self) -> None:
+        if self.header is None and self.code != NOT_FOUND:
+            raise ValueError("the lease was not revoked")
+
+
+class _Status(msgspec.Struct):
+    header: _Header
+    version: str
+
+
+Answer = TypeVar("Answer")
+
+
+class Etcd:
+    """Safe to share between threads and across a fork, since each request has its own connection."""
+
+    def __init__(self, endpoints: str, timeout: float = 1.0) -> None:
+        self._members = [_parse(endpoint.strip()) for endpoint in endpoints.split(",")]
+        self._timeout = timeout
+        self._first = 0
+
+    def get(self, key: str) -> Entry | None:
+        entries = self._range({"key": key.encode()})
+        return entries[0] if entries else None
+
+    def under(self, prefix: str) -> list[Entry]:
+        """Every entry whose key starts with `prefix`, in key order."""
+        # No UTF-8 text holds the byte 0xff. etcd refuses an empty key.
+        return self._range({"key": prefix.encode() or b"\0", "range_end": prefix.encode() + b"\xff"})
+
+    def swap(self, key: str, revision: int, value: bytes, lease: int = 0) -> bool:
+        """Put the value if the key is at `revision` (0: absent). False means that this call changed nothing.
+
+        A lease that has expired is an EtcdAway.
+        """
+        request = {
+            "compare": [{"key": key.encode(), "target": "MOD", "mod_revision": str(revision)}],
+            "success": [{"request_put": {"key": key.encode(), "value": value, "lease": str(lease)}}],
+        }
+        answer, repeated = self._ask("kv/txn", request, _Transaction)
+        if repeated and not answer.succeeded:
+            raise EtcdAway(f"etcd lost its answer to a change of {key}. Read the key to see who holds it.")
+        return answer.succeeded
+
+    def grant(self, seconds: int) -> int:
+        return self._ask("lease/grant", {"TTL": str(seconds)}, _Lease)[0].id
+
+    def renew(self, lease: int) -> bool:
+        """False if the lease has expired, or etcd never knew it."""
+        return self._ask("lease/keepalive", {"ID": str(lease)}, _Renewal)[0].result.seconds > 0
+
+    def revoke(self, lease: int) -> None:
+        self._ask("lease/revoke", {"ID": str(lease)}, _Revocation)
+
+    def version(self) -> str:
+        return self._ask("maintenance/status", {}, _Status)[0].version
+
+    def local_address(self) -> str:
+        """This machine's IPv4 address on the route to etcd."""
+        problems = []
+        for host, port in self._members:
+            try:
+                # Connecting a datagram socket picks a route and sends nothing.
+                with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
+                    probe.connect((host, port))
+                    return str(probe.getsockname()[0])
+            except OSError as error:
+                problems.append(f"{host}:{port}: {error}")
+        raise EtcdAway(f"There is no route to etcd ({'; '.join(problems)}). Check --etcd.")
+
+    def _range(self, request: dict[str, Any]) -> list[Entry]:
+        pairs = self._ask("kv/range", request, _Range)[0].kvs
+        return [Entry(pair.key.decode(errors="replace"), pair.value, pair.mod_revision) for pair in pairs]
+
+    def _ask(self, path: str, request: dict[str, Any], kind: type[Answer]) -> tuple[Answer, bool]:
+        """The answer, and whether a member that failed may have acted on the request too."""
+        body = msgspec.json.encode(request)
+        first, repeated, problems = self._first, False, []
+        for turn in range(len(self._members)):
+            index = (first + turn) % len(self._members)
+            host, port = self._members[index]
+            try:
+                answer = _decode(_post((host, port), f"/v3/{path}", body, self._timeout), kind)
+            except (OSError, http.client.HTTPException, ValueError) as error:
+                repeated |= not isinstance(error, ConnectionRefusedError | socket.gaierror)
+                problems.append(f"{host}:{port}: {str(error)[:200]!r}")
+            else:
+                if turn:
+                    self._first = index
+                return answer, repeated
+        raise EtcdAway(f"etcd does not answer ({'; '.join(problems)}).")
+
+
+def _parse(endpoint: str) -> tuple[str, int]:
+    found = re.fullmatch(r"([\w-]{1,63}(?:\.[\w-]{1,63})*\.?):(\d{1,5})", endpoint, re.ASCII)
+    if not found or not 0 < int(found[2]) < 65536:
+        raise Refused(f"{endpoint!r} is not an address of etcd. Give them as HOST:PORT,HOST:PORT.")
+    return found[1], int(found[2])
+
+
+def _decode(body: bytes, kind: type[Answer]) -> Answer:
+    try:
+        # Not strict, because the gateway writes 64-bit numbers as strings.
+        return msgspec.json.decode(body, type=kind, strict=False)
+    except (msgspec.DecodeError, RecursionError):
+        raise ValueError(body[:200].decode(errors="replace")) from None
+
+
+class _TimedSocket(socket.socket):
+    """One deadline for all reads, so that an answer that trickles in cannot hold a call for long."""
+
+    deadline: float
+
+    def recv_into(self, buffer: Any, nbytes: int = 0, flags: int = 0) -> int:
+        left = self.deadline - time.monotonic()
+        if left <= 0:
+            raise TimeoutError("timed out")
+        self.settimeout(left)
+        return super().recv_into(buffer, nbytes, flags)
+
+
+def _post(member: tuple[str, int], path: str, body: bytes, timeout: float) -> bytes:
+    with _TimedSocket(socket.AF_INET) as stream:
+        stream.deadline = time.monotonic() + timeout
+        stream.settimeout(timeout)
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        stream.connect(member)
+        connection = http.client.HTTPConnection(*member)
+        connection.sock = stream
+        # With this header, a member that is cut off from the leader says so at once.
+        connection.request("POST", path, body, {"Grpc-Metadata-Hasleader": "true"})
+        with connection.getresponse() as response:
+            answer = response.read(ANSWER_LIMIT + 1)
+    if len(answer) > ANSWER_LIMIT:
+        raise ValueError("the answer is too long")
+    return answer
