@@ -39,6 +39,10 @@ def _portable_environment() -> dict[str, str]:
         "ATEN_CPU_CAPABILITY": "avx2",
         # MKL ignores every other value on processors that Intel did not make.
         "MKL_CBWR": "COMPATIBLE",
+        # Even then, MKL's sqrt, log2, tan and others start from the processor's own estimate of a reciprocal,
+        # which differs by maker. This picks the one set of its kernels that uses no such estimate. Intel does
+        # not document it, so `probe_kernels` checks each of those functions.
+        "MKL_VML_DEBUG_CPU_TYPE": "1",
         "ONEDNN_MAX_CPU_ISA": "AVX2",
         "FBGEMM_ENABLE_INSTRUCTIONS": "AVX2",
         "OPENBLAS_CORETYPE": "Haswell",

@@ -1,0 +1,101 @@
+"""The CPU kernels that portable arithmetic puts in place of PyTorch's own.
+
+MKL's portable matrix product uses only SSE2. NumPy's OpenBLAS can be pinned to an AVX2 kernel that looks at
+neither the maker nor the caches, and that is two to three times as fast. Whatever is not sent there stays
+with MKL, which is slow but portable too. Only shapes and types decide, so every host makes the same choice.
+"""
+
+import functools
+import math
+import warnings
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+Kernel = Callable[..., Any]
+
+# Below this many multiplications, the trip through NumPy costs more than it saves.
+_LEAST_WORK = 100_000
+_COMPUTED_AS = {
+    torch.float64: torch.float64,
+    torch.float32: torch.float32,
+    torch.bfloat16: torch.float32,
+    torch.float16: torch.float32,
+}
+
+
+@functools.cache  # PyTorch takes the kernels out again when the Library is collected.
+def install() -> torch.library.Library:
+    """Replaces the kernels in this process. They sit below autograd, so the backward pass uses them too."""
+    replacements: dict[str, Kernel] = {
+        "mm": functools.partial(_multiply, 2),
+        "bmm": functools.partial(_multiply, 3),
+        "addmm": _multiply_and_add,
+        "linalg_cholesky_ex": _cholesky,
+    }
+    library = torch.library.Library("aten", "IMPL")
+    with warnings.catch_warnings():
+        warnings.filterwarnings("ignore", "(?s).*Overriding a previously registered kernel")
+        for name, kernel in replacements.items():
+            stock = torch.library.get_kernel(f"aten::{name}", "CPU").call_boxed
+            library.impl(name, functools.partial(kernel, stock), "CPU", with_keyset=True)
+    return library
+
+
+def _multiply(dims: int, stock: Kernel, keys: object, a: Tensor, b: Tensor) -> Any:
+    if not _suits_openblas(a, b, dims):
+        return stock(keys, a, b)
+    return _product(a, b).to(a.dtype)
+
+
+def _multiply_and_add(stock: Kernel, keys: object, bias: Tensor, a: Tensor, b: Tensor, **scales: Any) -> Any:
+    is_layer = all(scale == 1 for scale in scales.values()) and bias.dtype == a.dtype
+    if not (is_layer and _suits_openblas(a, b, 2)):
+        return stock(keys, bias, a, b, **scales)
+    return _product(a, b).add_(bias).to(a.dtype)
+
+
+def _cholesky(stock: Kernel, keys: object, matrix: Tensor, **options: bool) -> Any:
+    """MKL's float32 kernel starts from the processor's estimate of a square root. Its float64 does not."""
+    if matrix.dtype != torch.float32:
+        return stock(keys, matrix, **options)
+    factor, info = stock(keys, matrix.double(), **options)
+    return factor.float(), info
+
+
+def _suits_openblas(a: Tensor, b: Tensor, dims: int) -> bool:
+    """False for bad arguments too, so that the user gets PyTorch's usual error."""
+    left, right = a.shape, b.shape
+    return (
+        len(left) == len(right) == dims
+        and left[-1] == right[-2]
+        and math.prod(left) * right[-1] >= _LEAST_WORK
+        and min(left[-2], left[-1], right[-1]) > 1
+        and (dims == 2 or left[0] == right[0])
+        and a.dtype == b.dtype
+        and a.dtype in _COMPUTED_AS
+    )
+
+
+def _product(a: Tensor, b: Tensor) -> Tensor:
+    dtype = _COMPUTED_AS[a.dtype]
+    left, right = _as_array(a, dtype), _as_array(b, dtype)
+    if a.data_ptr() == b.data_ptr():
+        # NumPy has another kernel for a matrix times its own transpose. Whether two tensors share memory can
+        # depend on where the model is cut, so it must not change the bits.
+        right = right.copy(order="K")
+    result = a.new_empty((*a.shape[:-1], b.shape[-1]), dtype=dtype)
+    with np.errstate(all="ignore"):
+        np.matmul(left, right, out=result.numpy())
+    return result
+
+
+def _as_array(tensor: Tensor, dtype: torch.dtype) -> NDArray[Any]:
+    """Copies only matrices that are dense in neither order, for which NumPy may not use OpenBLAS."""
+    array = (tensor if tensor.dtype == dtype else tensor.to(dtype)).numpy(force=True)
+    flags = (array if array.ndim == 2 else array[0]).flags
+    return array if flags.c_contiguous or flags.f_contiguous else np.ascontiguousarray(array)
