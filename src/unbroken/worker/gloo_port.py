@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 
-_SO_ATTACH_FILTER = 26
+_SO_ATTACH_FILTER, _SO_PEERNAME, _TCP_SYN_SENT = 26, 28, 2  # Linux's numbers, which Python lacks.
 _DROP_EVERY_PACKET = struct.pack("HBBI", 0x06, 0, 0, 0)  # One BPF instruction: return 0.
 
 
@@ -23,35 +23,48 @@ class GlooPort:
         """Gloo publishes a host name and a sockaddr, each after its length, and then the greetings."""
         start = 16 + struct.unpack_from("N", published)[0]
         end = start + struct.unpack_from("N", published, start - 8)[0]
-        port, host = struct.unpack_from("!2xH4s", published, start)
         greetings = tuple(published[at : at + 8] for at in range(end, len(published), 8))
-        return GlooPort((socket.inet_ntoa(host), port), greetings)
+        return GlooPort(_address(published[start:end]), greetings)
 
     def seal(self) -> None:
         """Let nobody else connect. Gloo aborts the process if its listener is shut, so make it deaf."""
         program = ctypes.create_string_buffer(_DROP_EVERY_PACKET)
-        for listener in self._sockets(listening=True):
-            code = struct.pack("HP", 1, ctypes.addressof(program))
-            listener.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, code)
+        code = struct.pack("HP", 1, ctypes.addressof(program))
+        for found in _sockets():
+            with suppress(OSError):
+                listens = found.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN)
+                if listens and found.getsockname() == self.address:
+                    found.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, code)
 
     def stand_in_for_peers(self) -> None:
         """Greet Gloo as each member and leave, which ends its wait for one that will never connect."""
-        for greeting in self.greetings:
-            with suppress(OSError), socket.create_connection(self.address, timeout=0.1) as line:
-                line.sendall(greeting)
+        with suppress(OSError):
+            for greeting in self.greetings:
+                with socket.create_connection(self.address, timeout=0.1) as line:
+                    line.sendall(greeting)
 
-    def hang_up(self) -> None:
-        """End the accepted connections. Gloo would never close one that has not sent a whole greeting."""
-        for line in self._sockets(listening=False):
-            with suppress(OSError):
-                line.shutdown(socket.SHUT_RDWR)
 
-    def _sockets(self, listening: bool) -> Iterator[socket.socket]:
-        # Each is a duplicate, because another thread may close a descriptor and reuse its number.
-        for descriptor in map(int, os.listdir("/proc/self/fd")):
-            with suppress(OSError):
-                if stat.S_ISSOCK(os.fstat(descriptor).st_mode):
-                    with socket.fromfd(descriptor, socket.AF_INET, socket.SOCK_STREAM) as found:
-                        listens = found.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN)
-                        if found.getsockname() == self.address and listens == listening:
-                            yield found
+def hang_up_dialling(ports: list[GlooPort]) -> None:
+    """End this process's unanswered attempts to connect to `ports`, which would last for minutes."""
+    addresses = {port.address for port in ports}
+    for found in _sockets():
+        with suppress(OSError):
+            dialling = found.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == _TCP_SYN_SENT
+            if dialling and _address(found.getsockopt(socket.SOL_SOCKET, _SO_PEERNAME, 16)) in addresses:
+                found.shutdown(socket.SHUT_RDWR)
+
+
+def _address(sockaddr: bytes) -> tuple[str, int]:
+    port, host = struct.unpack_from("!2xH4s", sockaddr)
+    return socket.inet_ntoa(host), port
+
+
+def _sockets() -> Iterator[socket.socket]:
+    """Duplicates of this process's sockets, because another thread may close one and reuse its number."""
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with suppress(OSError):
+            if stat.S_ISSOCK(os.fstat(descriptor).st_mode):
+                # Unless told that it is non-blocking, Python may switch the shared socket's mode.
+                kind = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
+                with socket.fromfd(descriptor, socket.AF_INET, kind) as found:
+                    yield found

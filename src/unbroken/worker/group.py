@@ -4,6 +4,9 @@ Gloo's calls block and cannot be cancelled. So one thread makes them, and a seco
 wakes the first when the group ends. journal/abandoning-gloo.md has the experiments.
 """
 
+import ctypes
+import os
+import secrets
 import threading
 import time
 from collections import deque
@@ -12,12 +15,15 @@ from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import timedelta
+from typing import Any, NoReturn
 
 import torch
-import torch.distributed as dist
 from torch import Tensor
+from torch._C._distributed_c10d import ProcessGroupGloo, ReduceOp, Store
 
-from unbroken.worker.gloo_port import GlooPort
+from unbroken.worker.gloo_port import GlooPort, hang_up_dialling
+
+_Gloo: Any = ProcessGroupGloo  # PyTorch's type stubs lack most of its methods.
 
 
 class GroupFailed(Exception):
@@ -31,7 +37,7 @@ class _Call:
     tensors: tuple[Tensor, ...] = ()
 
 
-class _Rendezvous(dist.Store):
+class _Rendezvous(Store):
     def __init__(self, put: Callable[[str, bytes], None], fetch: Callable[[str], bytes]) -> None:
         super().__init__()
         self._put, self._fetch = put, fetch
@@ -60,8 +66,10 @@ class Group:
         self._calls: deque[_Call] = deque()
         self._ended = ""
         self._port: GlooPort | None = None
-        self._backend: dist.ProcessGroupGloo | None = None
+        self._device: Any = None
+        self._backend: Any = None
         self._formed = self._submit()
+        _quieten()
         threading.Thread(target=self._supervise, name="group", daemon=True).start()
 
     def learn(self, key: str, value: bytes) -> None:
@@ -110,9 +118,8 @@ class Group:
         while caller.is_alive():
             self._wake_caller()
             caller.join(0.1)
-        if self._port:
-            self._port.hang_up()
-        self._backend = None
+        self._wake_caller()  # One of two all-reduces may still be waiting, and the destructor joins it.
+        self._backend = self._device = None
 
     def _await_end(self) -> None:
         with self._changed:
@@ -131,35 +138,44 @@ class Group:
                     self._backend.recv([torch.empty(1)], peer, 0).wait(timedelta(milliseconds=1))
         elif self._port:
             self._port.stand_in_for_peers()
+            hang_up_dialling([GlooPort.parse(value) for value in list(self._known.values())])
 
-    def _call_backend(self, store: dist.Store) -> None:
+    def _call_backend(self, store: Store) -> None:
         try:
-            backend = self._backend = self._form(store)
-            while self._advance():
-                _reduce(backend, *self._calls[0].tensors)
+            self._form(store)
+            while tensors := self._advance():
+                self._reduce(*tensors)
+                del tensors
         except Exception as error:
             self._end(str(error))
 
-    def _advance(self) -> bool:
-        """Report the oldest call as done and wait for another. False once the group has ended."""
+    def _advance(self) -> tuple[Tensor, ...]:
+        """Report the oldest call as done and wait for the next one's tensors. Empty at the end."""
         with self._changed:
             if self._ended:
-                return False
+                return ()
             done = self._calls.popleft().done
         done.set_result(None)
         with self._changed:
             self._changed.wait_for(lambda: self._ended or self._calls)
-            return not self._ended
+            return () if self._ended else self._calls[0].tensors
 
-    def _form(self, store: dist.Store) -> dist.ProcessGroupGloo:
-        options = dist.ProcessGroupGloo._Options()
-        options._devices = [dist.ProcessGroupGloo.create_device(hostname=self._address, lazy_init=False)]
-        options._timeout = timedelta(seconds=self._patience)
-        options._threads = 2
-        backend = dist.ProcessGroupGloo(store, self._rank, self._size, options)
+    def _form(self, store: Store) -> None:
+        self._device = _Gloo.create_device(hostname=self._address, lazy_init=False)
+        options = _Gloo._Options()
+        options._devices, options._threads = [self._device], 2
+        # We keep the deadline. After a timeout of its own, Gloo hands a late connection to freed memory.
+        options._timeout = timedelta(days=30)
+        _skip_greetings(options)
+        self._backend = _Gloo(store, self._rank, self._size, options)
         if self._port:
             self._port.seal()
-        return backend
+
+    def _reduce(self, sums: Tensor, peaks: Tensor) -> None:
+        timeout = timedelta(seconds=self._patience)  # Nothing else ends a wait for half a message.
+        pairs = (sums, ReduceOp.SUM), (peaks, ReduceOp.MAX)
+        for work in [self._backend.allreduce([tensor], op, timeout) for tensor, op in pairs]:
+            work.wait()
 
     def _put(self, key: str, value: bytes) -> None:
         self._port = GlooPort.parse(value)
@@ -174,7 +190,20 @@ class Group:
             return self._known[key]
 
 
-def _reduce(backend: dist.ProcessGroupGloo, sums: Tensor, peaks: Tensor) -> None:
-    works = [backend.allreduce(sums, dist.ReduceOp.SUM), backend.allreduce(peaks, dist.ReduceOp.MAX)]
-    for work in works:
-        work.wait()
+def _skip_greetings(options: Any) -> None:
+    """Gloo takes whoever sends 0, 1, 2... for a member. Use up the numbers that junk is likely to hold."""
+
+    def give_up(*_: object) -> NoReturn:
+        raise GroupFailed
+
+    store = _Rendezvous(give_up, give_up)
+    with suppress(GroupFailed):
+        _Gloo(store, 0, 256 + secrets.randbelow(2048), options)
+
+
+def _quieten() -> None:
+    """Stop Gloo and PyTorch from printing failures to connect, which reach the caller as GroupFailed."""
+    os.environ.setdefault("GLOO_DISABLE_CONNECTION_RETRIES", "1")
+    if "TORCH_CPP_LOG_LEVEL" not in os.environ:  # PyTorch reads this only at import.
+        with suppress(OSError, ValueError):
+            ctypes.c_int.in_dll(ctypes.CDLL("libc10.so"), "FLAGS_caffe2_log_level").value = 3  # Fatal only.
