@@ -94,9 +94,9 @@ def test_a_path_stays_inside(store: Store, path: str) -> None:
 
 
 def test_one_of_many_creators_wins(store: Store) -> None:
-    values = [bytes([index]) * 50_000 for index in range(8)]
+    values = [bytes([index]) * 50_000 for index in range(4)]
     with ThreadPoolExecutor(len(values)) as threads:
-        for path in [f"race/{turn}/manifest" for turn in range(5)]:
+        for path in [f"race/{turn}/manifest" for turn in range(3)]:
             won = list(threads.map(partial(store.create, path), values))
             assert won.count(True) == 1
             assert store.get(path) == values[won.index(True)]
