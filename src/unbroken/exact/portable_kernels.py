@@ -36,6 +36,7 @@ def install() -> torch.library.Library:
         "bmm": functools.partial(_multiply, 3),
         "addmm": _multiply_and_add,
         "linalg_cholesky_ex": _cholesky,
+        "cholesky": _cholesky,
     }
     library = torch.library.Library("aten", "IMPL")
     with warnings.catch_warnings():
@@ -59,12 +60,12 @@ def _multiply_and_add(stock: Kernel, keys: object, bias: Tensor, a: Tensor, b: T
     return _product(a, b).add_(bias).to(a.dtype)
 
 
-def _cholesky(stock: Kernel, keys: object, matrix: Tensor, **options: bool) -> Any:
+def _cholesky(stock: Kernel, keys: object, matrix: Tensor, *flags: bool, **options: bool) -> Any:
     """MKL's float32 kernel starts from the processor's estimate of a square root. Its float64 does not."""
     if matrix.dtype != torch.float32:
-        return stock(keys, matrix, **options)
-    factor, info = stock(keys, matrix.double(), **options)
-    return factor.float(), info
+        return stock(keys, matrix, *flags, **options)
+    result = stock(keys, matrix.double(), *flags, **options)
+    return result.float() if isinstance(result, Tensor) else (result[0].float(), result[1])
 
 
 def _suits_openblas(a: Tensor, b: Tensor, dims: int) -> bool:
