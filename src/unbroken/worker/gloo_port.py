@@ -61,10 +61,17 @@ def _address(sockaddr: bytes) -> tuple[str, int]:
 
 def _sockets() -> Iterator[socket.socket]:
     """Duplicates of this process's sockets, because another thread may close one and reuse its number."""
+    # Unless told that a socket is non-blocking, Python may switch its mode, which the original shares.
+    kind = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with suppress(OSError):
-            if stat.S_ISSOCK(os.fstat(descriptor).st_mode):
-                # Unless told that it is non-blocking, Python may switch the shared socket's mode.
-                kind = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
-                with socket.fromfd(descriptor, socket.AF_INET, kind) as found:
-                    yield found
+            if not stat.S_ISSOCK(os.fstat(descriptor).st_mode):
+                continue
+            duplicate = os.dup(descriptor)
+            try:
+                found = socket.socket(socket.AF_INET, kind, 0, duplicate)
+            except OSError:  # It is no longer a socket. socket.fromfd would leak the duplicate here.
+                os.close(duplicate)
+                continue
+            with found:
+                yield found
