@@ -18,7 +18,7 @@ One thread calls Gloo. A second keeps the deadline, fails the futures, wakes the
 | in a collective | a 1 ms receive times out, which makes Gloo drop every connection |
 | for the rest of a half-sent message | nothing that Python can reach: it waits out `patience` |
 
-The middle two read Gloo's published address and `/proc/self/fd`, so they depend on Linux and on Gloo's private
+The second and third read Gloo's published address and `/proc/self/fd`, so they depend on Linux and on Gloo's private
 format. `pytest tests/test_group.py` fails if that changes.
 
 ## Measurements
@@ -67,5 +67,5 @@ nothing connects.
 - The first version stopped waking Gloo once its caller had returned, though the second of two all-reduces could
   still be waiting. It now wakes Gloo once more before the destructor.
 - We expected Gloo to leak connections that never send a greeting, and wrote code to close them. It does not.
-- About one round in 6,000 leaked a descriptor, and the bug was ours: `socket.fromfd` leaks its duplicate if
+- Fewer than one round in 1,000 leaked a descriptor, and the bug was ours: `socket.fromfd` leaks its duplicate if
   another thread has just reused the number for a file.
