@@ -26,7 +26,7 @@ def configure(arithmetic: Arithmetic) -> None:
         torch._C._set_deterministic_fill_uninitialized_memory(False)
     if arithmetic.mode == "portable":
         _check_portable(arithmetic)
-        # Both libraries split their sums to fit the processor's caches.
+        # Both libraries size their blocks by the processor's caches, which may change the order of a sum.
         torch._C._set_mkldnn_enabled(False)
         torch._C._set_nnpack_enabled(False)
         portable_kernels.install()
