@@ -26,7 +26,7 @@ class Damaged(UnbrokenError):
 
 def error_for(status: int, message: str) -> UnbrokenError:
     """The error that another process reported."""
-    return Refused(message) if status == Refused.status else UnbrokenError(message)
+    return Refused(message) if status == Refused.status else JobFailed(message)
 
 
 def user_traceback(error: BaseException) -> str:

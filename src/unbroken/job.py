@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import ast
 import importlib.util
 import inspect
 import math
@@ -96,8 +97,9 @@ def _require(condition: bool, problem: str) -> None:
         raise Refused(f"Bad job: {problem}.")
 
 
-def load_job(path: Path, arguments: Mapping[str, Any]) -> Job:
-    """Runs a job file as a module, and calls its `job(**arguments)`."""
+def load_job(path: Path, settings: Sequence[str] = ()) -> Job:
+    """Runs a job file as a module, and calls its `job()` with arguments as `--set` takes them."""
+    arguments = dict(map(_argument, settings))
     if not path.is_file():
         raise Refused(f"There is no job file at {path}.")
     try:
@@ -113,6 +115,16 @@ def load_job(path: Path, arguments: Mapping[str, Any]) -> Job:
     if not isinstance(job, Job):
         raise Refused(f"job() in {path} must return an unbroken.Job, not {type(job).__name__}.")
     return job
+
+
+def _argument(setting: str) -> tuple[str, Any]:
+    name, equals, text = setting.partition("=")
+    if not (name and equals):
+        raise Refused(f"--set takes NAME=VALUE, not {setting!r}.")
+    try:
+        return name, ast.literal_eval(text)
+    except (ValueError, SyntaxError, TypeError):
+        return name, text
 
 
 def _import(path: Path) -> object:

@@ -17,6 +17,15 @@ class Arithmetic(msgspec.Struct, frozen=True):
     threads: int = 1
 
 
+class JobFile(msgspec.Struct, frozen=True):
+    """All that a process needs to compute what every other does."""
+
+    path: str
+    arguments: tuple[str, ...]
+    """As `--set` takes them."""
+    arithmetic: Arithmetic
+
+
 def environment(arithmetic: Arithmetic) -> dict[str, str]:
     """The variables that must be set before Python starts."""
     threads = str(arithmetic.threads)

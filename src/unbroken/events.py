@@ -1,0 +1,84 @@
+"""What a run reports. These are the JSON lines of `--json` and of `unbroken history`."""
+
+import msgspec
+
+
+class _Event(msgspec.Struct, frozen=True, tag_field="event", omit_defaults=True):
+    time: float
+
+
+class Process(msgspec.Struct, frozen=True):
+    host: str
+    pid: int
+
+
+class Placement(msgspec.Struct, frozen=True):
+    id: str
+    host: str
+    pid: int
+    layers: tuple[int, ...]
+    stage: int
+
+
+class Started(_Event, frozen=True, tag="started"):
+    etcd: str | None
+    from_step: int
+    dashboard: str | None
+    steps: int
+
+
+class LaidOut(_Event, frozen=True, tag="layout"):
+    generation: int
+    coordinator: Process
+    workers: tuple[Placement, ...]
+    schedule: str
+
+
+class Stepped(_Event, frozen=True, tag="step"):
+    step: int
+    loss: float
+    grad_norm: float
+    count: int | float
+    hash: str
+    seconds: float
+    examples: tuple[int, ...] | None = None
+    """The indices that the workers loaded. Kept in the history, and shown only on request."""
+
+    def brief(self) -> "Stepped":
+        return msgspec.structs.replace(self, examples=None)
+
+
+class Saved(_Event, frozen=True, tag="saved"):
+    step: int
+    manifest: str
+
+
+class Evicted(_Event, frozen=True, tag="evicted"):
+    worker: str
+    reason: str
+
+
+class Paused(_Event, frozen=True, tag="paused"):
+    have: int
+    need: int
+
+
+class Restored(_Event, frozen=True, tag="restored"):
+    step: int
+
+
+class Finished(_Event, frozen=True, tag="finished"):
+    step: int
+    hash: str
+
+
+class Warned(_Event, frozen=True, tag="warning"):
+    message: str
+
+
+class Failed(_Event, frozen=True, tag="failed"):
+    message: str
+    status: int
+
+
+Event = Started | LaidOut | Stepped | Saved | Evicted | Paused | Restored | Finished | Warned | Failed

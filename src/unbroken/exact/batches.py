@@ -1,0 +1,42 @@
+"""Loads a micro-batch. A data set's own random draws are keyed by position, so any process gets the same one."""
+
+from dataclasses import dataclass
+from typing import Any
+
+from torch import Tensor
+from torch.utils._pytree import tree_map_only
+from torch.utils.data import default_collate
+
+from unbroken.errors import Refused
+from unbroken.exact.model import Model
+from unbroken.exact.order import DataOrder
+from unbroken.job import Job
+
+
+@dataclass(frozen=True)
+class Batch:
+    inputs: tuple[Any, ...]
+    """The first layer's positional arguments."""
+    target: Any
+    examples: tuple[int, ...]
+
+
+def data_order(job: Job) -> DataOrder:
+    return DataOrder(len(job.dataset), job.global_batch, job.micro_batch, job.seed, bool(job.shuffle))
+
+
+def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> Batch:
+    indices, examples = [], []
+    for position in order.positions(step, micro_batch):
+        index = order.example(position)
+        with model.calls("the data set", f"at step {step}, on example {index}", "example", position):
+            examples.append(model.job.dataset[index])
+        indices.append(index)
+    with model.calls("collate", f"at step {step}, on examples {indices}", "collate", step, micro_batch):
+        collated = (model.job.collate or default_collate)(examples)
+    if not isinstance(collated, tuple | list) or len(collated) != 2:
+        raise Refused("Each example of the data set must be a pair (input, target), and so must a collated batch.")
+    # A copy, because a layer that works in place must not change the data set.
+    inputs, target = tree_map_only(Tensor, lambda t: t.detach().to(model.device, copy=True), tuple(collated))
+    several = isinstance(inputs, tuple | list) and all(isinstance(item, Tensor | None) for item in inputs)
+    return Batch(tuple(inputs) if several else (inputs,), target, tuple(indices))

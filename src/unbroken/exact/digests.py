@@ -1,0 +1,36 @@
+"""Hashes that find accidents: flipped bits, torn files, different jobs. They are no defence against malice."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+import xxhash
+
+
+class Digests(msgspec.Struct, frozen=True, array_like=True):
+    """The hashes of one part of the model."""
+
+    weights: str
+    """Of its parameters."""
+    state: str
+    """Of everything that later steps depend on: parameters, buffers, optimizer state and grids."""
+
+
+def digest(data: Any) -> str:
+    """Of anything that exposes a contiguous buffer."""
+    return xxhash.xxh3_128_hexdigest(data)
+
+
+def combine(named: Mapping[str, str]) -> str:
+    """One hash for many, whatever order they were gathered in."""
+    return digest(msgspec.json.encode(sorted(named.items())))
+
+
+def model_hash(parts: Mapping[str, Digests]) -> str:
+    """The `hash` of a step event."""
+    return combine({name: digests.weights for name, digests in parts.items()})
+
+
+def keyed(*key: int | str) -> int:
+    """64 random-looking bits that depend on nothing but the key."""
+    return xxhash.xxh3_64_intdigest(repr(key).encode())

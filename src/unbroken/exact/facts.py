@@ -1,0 +1,70 @@
+"""What is known about a job without its tensors. The planner and the coordinator see nothing else."""
+
+import msgspec
+
+from unbroken.exact.order import DataOrder
+
+BUILDING = "the builder of"
+"""How the name of a call starts if it only sets things up, and so may take longer than the deadline."""
+
+
+class Cost(msgspec.Struct, frozen=True):
+    """What it takes to hold one part of the model, in bytes."""
+
+    state: int
+    """Parameters, buffers and optimizer state."""
+    gradient: int
+    """One gradient of each trainable parameter."""
+    sum: int
+    """The integer sum of the gradients."""
+
+
+class Tie(msgspec.Struct, frozen=True):
+    """A weight that several layers share."""
+
+    name: str
+    layers: tuple[int, ...]
+    """The first gives its initial value."""
+    cost: Cost
+
+
+class LayerFacts(msgspec.Struct, frozen=True):
+    kind: str
+    """The module's class."""
+    cost: Cost
+    """Without its tied weights."""
+    activations: int
+    """Bytes kept from a micro-batch's forward pass until its backward pass."""
+    output: int
+    """Bytes passed to the next layer."""
+    forward: float
+    backward: float
+    """Seconds for a micro-batch."""
+
+    @property
+    def seconds(self) -> float:
+        return self.forward + self.backward
+
+
+class Facts(msgspec.Struct, frozen=True):
+    layers: tuple[LayerFacts, ...]
+    ties: tuple[Tie, ...]
+    order: DataOrder
+    steps: int
+    clip_norm: float | None
+    aliases: dict[str, str]
+    """Further names of shared parameters, with the name that each is saved under."""
+    footprint: int
+    """Bytes that a process uses before it holds any layer."""
+
+    def parts(self, layers: tuple[int, ...] | None = None) -> list[str]:
+        """The parts of the model that these layers need: one for each layer, and one for each tied weight.
+
+        A part is the unit that is hashed, given an optimizer, moved between workers and loaded from a save.
+        """
+        held = range(len(self.layers)) if layers is None else layers
+        return [*map(str, held), *(tie.name for tie in self.ties if any(i in held for i in tie.layers))]
+
+
+def layer_name(index: int, kind: str) -> str:
+    return f"layer {index} ({kind})"

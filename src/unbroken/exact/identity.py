@@ -1,0 +1,82 @@
+"""What makes two processes the same job, with the same data and arithmetic, and how to say what differs."""
+
+from collections.abc import Iterator, Mapping
+from typing import TypeVar
+
+import msgspec
+
+from unbroken.exact.arithmetic import Arithmetic
+from unbroken.exact.facts import Facts
+from unbroken.exact.order import DataOrder
+
+K = TypeVar("K")
+V = TypeVar("V")
+
+FORMAT = 1
+"""Raised by any change of ours that alters the bits, so that an older run is refused and never mixed in."""
+
+
+class JobIdentity(msgspec.Struct, frozen=True):
+    """The half that is the same on every processor."""
+
+    format: int
+    arithmetic: Arithmetic
+    order: DataOrder
+    settings: dict[str, str]
+    """In words: the clipping norm, the ties, and each layer's weights and optimizer."""
+    rates: dict[int, float]
+    """Samples of `learning_rate`."""
+
+
+class BitsIdentity(msgspec.Struct, frozen=True):
+    """Hashes of what this machine computed."""
+
+    library: str
+    processor: str
+    kernels: dict[str, str]
+    examples: dict[int, str]
+    """Of as many examples as could be loaded in a moment."""
+    layers: dict[str, str]
+    """Of each layer's initial weights, outputs, gradients and update."""
+
+
+class Survey(msgspec.Struct, frozen=True):
+    """All that is learnt about a job before step 1."""
+
+    facts: Facts
+    job: JobIdentity
+    bits: BitsIdentity
+    sources: dict[str, str]
+    """Hashes of the job file and of the neighbours that it imported."""
+
+
+def job_differences(run: JobIdentity, ours: JobIdentity) -> Iterator[str]:
+    if run.format != ours.format:
+        yield "it was started by a version of Unbroken whose arithmetic differs; go on with that version"
+    flags = {"mode": "--arithmetic", "threads": "--threads", "size": "the length of the data set"}
+    for theirs, mine in ((run.arithmetic, ours.arithmetic), (run.order, ours.order)):
+        for name, was, now in _unequal(msgspec.structs.asdict(theirs), msgspec.structs.asdict(mine)):
+            yield f"{flags.get(name, name)} is {was} in the run and {now} here"
+    for name, was, now in _unequal(run.settings, ours.settings):
+        yield f"{name} is {was} in the run and {now} here"
+    for step, was, now in _unequal(run.rates, ours.rates)[:1]:
+        yield f"learning_rate({step}) is {was} in the run and {now} here (a schedule must not depend on steps)"
+
+
+def bits_differences(run: BitsIdentity, ours: BitsIdentity) -> Iterator[str]:
+    if run.library != ours.library:
+        yield f"the arithmetic differs: the run uses {run.library}, and this is {ours.library}"
+    elif kernels := _unequal(run.kernels, ours.kernels):
+        yield (
+            f"the arithmetic differs: {', '.join(name for name, _, _ in kernels)} give other bits on this "
+            f"{ours.processor} than on the run's {run.processor}. Use hosts like the run's, or start a "
+            "new run with --arithmetic portable"
+        )
+    elif examples := _unequal(run.examples, ours.examples):
+        yield f"the data set differs, first in example {examples[0][0]}"
+    elif layers := _unequal(run.layers, ours.layers):
+        yield f"{layers[0][0]} computes something else: its code or arguments, the loss or the optimizer differ"
+
+
+def _unequal(run: Mapping[K, V], ours: Mapping[K, V]) -> list[tuple[K, V, V]]:
+    return [(key, value, ours[key]) for key, value in run.items() if key in ours and ours[key] != value]

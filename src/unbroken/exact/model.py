@@ -1,0 +1,138 @@
+"""The layers that one process holds, and their state."""
+
+from collections.abc import Callable, Collection
+
+import torch
+from torch import Tensor, nn
+from torch.optim import Optimizer
+
+from unbroken.errors import Refused
+from unbroken.exact.calls import Calls
+from unbroken.exact.digests import Digests
+from unbroken.exact.facts import BUILDING, layer_name
+from unbroken.exact.parts import Part, State, Trainable
+from unbroken.job import Job
+
+
+def tie_names(job: Job) -> dict[tuple[int, str], str]:
+    """For each use of a tied weight, the name of its part: the full name of its first use."""
+    return {(i, name): f"{group[0][0]}.{group[0][1]}" for group in job.tied or () for i, name in group}
+
+
+class Model:
+    def __init__(self, job: Job, calls: Calls, device: torch.device) -> None:
+        self.job = job
+        self.calls = calls
+        self.device = device
+        self.layers: dict[int, nn.Module] = {}
+        self.parts: dict[str, Part] = {}
+        self._ties = tie_names(job)
+
+    def name(self, index: int) -> str:
+        return layer_name(index, type(self.layers[index]).__name__)
+
+    def digests(self) -> dict[str, Digests]:
+        return {name: part.digests() for name, part in self.parts.items()}
+
+    def build(self, index: int, at_start: bool) -> None:
+        """Adds a layer as it is before step 1.
+
+        A tied weight that is here already keeps its value, unless the model is `at_start`.
+        """
+        module = self._module(index)
+        shared: set[Tensor] = set()
+        for (layer, name), tie in self._ties.items():
+            if layer == index:
+                first = tie == f"{index}.{name}"
+                shared.add(self._share(module, index, name, tie, overwrite=first and at_start))
+        own = {f"{index}.{name}": p for name, p in module.named_parameters() if p not in shared}
+        self.parts[str(index)] = self._part(str(index), own, module, lambda: _buffers(module, index), uses=1)
+        self.layers[index] = module
+
+    def keep(self, parts: Collection[str]) -> None:
+        """Drops every other part, except the tied weights of the layers that stay."""
+        self.layers = {index: module for index, module in self.layers.items() if str(index) in parts}
+        needed = {*parts, *(tie for (index, _), tie in self._ties.items() if index in self.layers)}
+        self.parts = {name: part for name, part in self.parts.items() if name in needed}
+
+    def make_optimizer(self, part: str, named: list[tuple[str, nn.Parameter]]) -> Optimizer | None:
+        with self.calls(f"{BUILDING} the optimizer for {describe_part(part)}", "at set-up", "optimizer", part):
+            try:
+                optimizer = self.job.optimizer(named)
+            except ValueError as error:
+                # The user's function may pick among the parameters, and find none that it wants in this part.
+                if "empty parameter list" in str(error):
+                    return None
+                raise
+        if not isinstance(optimizer, Optimizer):
+            raise Refused(f"optimizer must return a torch.optim.Optimizer, not {type(optimizer).__name__}.")
+        return optimizer
+
+    def _module(self, index: int) -> nn.Module:
+        with self.calls(f"{BUILDING} layer {index}", "at set-up", "build", index):
+            module = self.job.layers[index]()
+        if not isinstance(module, nn.Module):
+            raise Refused(f"The builder of layer {index} returned {type(module).__name__}, not an nn.Module.")
+        name = layer_name(index, type(module).__name__)
+        for tensor in (*module.parameters(), *module.buffers()):
+            if nn.parameter.is_lazy(tensor) or tensor.is_meta:
+                raise Refused(f"{name} has weights with no value yet. Give a lazy module its sizes.")
+        for parameter in module.parameters():
+            # The builder may have wrapped a tensor that outlives the layer, or one at an odd address.
+            if parameter.requires_grad:
+                parameter.data = parameter.data.clone()
+        return module.to(self.device)
+
+    def _share(self, module: nn.Module, index: int, name: str, tie: str, overwrite: bool) -> nn.Parameter:
+        try:
+            built = module.get_parameter(name)
+        except AttributeError:
+            where = layer_name(index, type(module).__name__)
+            raise Refused(f"tied names {name!r}, but {where} has no such parameter.") from None
+        if tie not in self.parts:
+            built.data = built.data.contiguous()
+            uses = sum(other == tie for other in self._ties.values())
+            self.parts[tie] = self._part(tie, {tie: built}, module if uses == 1 else None, dict, uses)
+        kept = self.parts[tie].parameters[tie]
+        if (kept.shape, kept.dtype) != (built.shape, built.dtype):
+            raise Refused(f"The tied weights {tie} and {index}.{name} differ in shape or type.")
+        if overwrite:
+            kept.data.copy_(built.data)
+        for owner in module.modules():
+            for attribute, parameter in list(owner.named_parameters(recurse=False, remove_duplicate=False)):
+                if parameter is built:
+                    setattr(owner, attribute, kept)
+        return kept
+
+    def _part(
+        self,
+        name: str,
+        parameters: dict[str, nn.Parameter],
+        module: nn.Module | None,
+        buffers: Callable[[], State],
+        uses: int,
+    ) -> Part:
+        tables = [m for m in module.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag)] if module else []
+        sparse = {table.weight for table in tables if table.sparse}
+        trainables = [
+            Trainable(full_name, p, rows=len(p) if p in sparse else 0)
+            for full_name, p in parameters.items()
+            if p.requires_grad
+        ]
+        named = [(trainable.name, trainable.parameter) for trainable in trainables]
+        optimizer = self.make_optimizer(name, named) if named else None
+        return Part(name, parameters, buffers, trainables, optimizer, uses)
+
+
+def describe_part(name: str) -> str:
+    return f"layer {name}" if name.isdigit() else f"the tied weight {name}"
+
+
+def _buffers(module: nn.Module, index: int) -> State:
+    """Only the persistent ones. The rest are caches, which the builder makes again."""
+    return {
+        ".".join(filter(None, (str(index), path, name))): buffer
+        for path, owner in module.named_modules(remove_duplicate=False)
+        for name, buffer in owner.named_buffers(recurse=False, remove_duplicate=False)
+        if name not in owner._non_persistent_buffers_set
+    }

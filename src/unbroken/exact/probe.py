@@ -1,0 +1,161 @@
+"""Tries one layer by itself: measures it, hashes what it computes, and refuses what cannot be made exact."""
+
+import gc
+import time
+import weakref
+from dataclasses import dataclass
+
+import msgspec
+import torch
+from torch import Tensor, nn
+
+from unbroken.errors import JobFailed, Refused
+from unbroken.exact.calls import seed_everything
+from unbroken.exact.digests import combine
+from unbroken.exact.facts import Cost, LayerFacts
+from unbroken.exact.model import Model
+from unbroken.exact.optimizers import check_optimizer, describe_optimizer
+from unbroken.exact.parts import Part
+from unbroken.exact.step import Step
+from unbroken.exact.summation import Bucket
+from unbroken.exact.tensors import Tensors, dense, tensor_digest
+from unbroken.exact.verdict import Verdict
+
+_LONG_PASS = 0.05
+"""Seconds beyond which two passes are enough to time a layer."""
+
+
+class Probe(msgspec.Struct, frozen=True):
+    facts: LayerFacts
+    weights: dict[str, str]
+    """The form of each, in words. A tied weight goes by the name of its part."""
+    optimizer: str
+    digest: str
+    ties: dict[str, Cost]
+    aliases: dict[str, str]
+
+
+@dataclass(frozen=True)
+class _Pass:
+    outputs: Tensors
+    digest: str
+    activations: int
+    forward: float
+    backward: float
+
+
+def probe_layer(model: Model, index: int, inputs: Tensors) -> tuple[Probe, Tensors]:
+    """Takes an empty model, and the layer's inputs in step 1. Also returns its outputs."""
+    _build_twice(model, index)
+    name, parts = model.name(index), list(model.parts.values())
+    optimizer = describe_optimizer(parts)
+    for part in parts:
+        check_optimizer(model, part)
+    bucket = Bucket(parts, 1, model.device)
+    initial = _hashes(model)
+    passes = [_one_pass(Step(model, [bucket], 1), model, bucket, index, inputs)]
+    if changed := [key for key, value in _hashes(model).items() if initial.get(key) != value]:
+        raise Refused(
+            f"{name} cannot be made exact: its forward pass changes {changed[0]}, as running statistics do, so "
+            "the result would depend on which worker saw which micro-batch. Use GroupNorm or LayerNorm, "
+            "or track_running_stats=False, or put the module in eval mode."
+        )
+    for _ in range(1 if passes[0].forward + passes[0].backward > _LONG_PASS else 3):
+        step = Step(model, [bucket], 1)
+        passes.append(_one_pass(step, model, bucket, index, inputs))
+    if len({one.digest for one in passes}) > 1:
+        raise Refused(
+            f"{name} cannot be made exact: run twice on the same input, it gave different results. It, or the "
+            "data set or loss next to it, keeps state between calls or has random numbers of its own. Draw "
+            "from the global generators of torch, numpy or random, which are seeded for every call."
+        )
+    step.apply(Verdict(1, 0.0, 1, 0.0, 1.0, ()))
+    outputs = passes[0].outputs
+    facts = LayerFacts(
+        kind=type(model.layers[index]).__name__,
+        cost=_cost(model.parts[str(index)]),
+        activations=passes[0].activations,
+        output=sum(t.nbytes for t in outputs if t is not None),
+        forward=min(one.forward for one in passes),
+        backward=min(one.backward for one in passes),
+    )
+    probe = Probe(
+        facts=facts,
+        weights={key: _form(t) for part in parts for key, t in (part.parameters | part.buffers()).items()},
+        optimizer=optimizer,
+        digest=combine({"initial": combine(initial), "pass": passes[0].digest, "next": combine(_hashes(model))}),
+        ties={part.name: _cost(part) for part in parts if part.name != str(index)},
+        aliases=_aliases(model, index),
+    )
+    return probe, outputs
+
+
+def _build_twice(model: Model, index: int) -> None:
+    try:
+        model.build(index, at_start=True)
+        hashes = _hashes(model)
+        earlier = [weakref.ref(p) for p in model.layers[index].parameters() if p.requires_grad]
+        model.keep(())
+        gc.collect(1)
+        model.build(index, at_start=True)
+    except JobFailed as error:
+        raise Refused(str(error)) from None
+    if any(old() is new for old in earlier for new in model.layers[index].parameters()):
+        raise Refused(
+            f"The builder of {model.name(index)} returns parameters that exist outside it. It must make new "
+            "ones on each call. To share a weight between layers, name it in `tied`."
+        )
+    if _hashes(model) != hashes:
+        raise Refused(
+            f"{model.name(index)} cannot be made exact: built twice, it had different weights. Draw them from "
+            "the global generators of torch, numpy or random, which are seeded for every layer."
+        )
+
+
+def _one_pass(step: Step, model: Model, bucket: Bucket, index: int, inputs: Tensors) -> _Pass:
+    layers, storages = range(index, index + 1), {}
+
+    def note(tensor: Tensor) -> Tensor:
+        if tensor.layout == torch.strided:
+            storages[tensor.untyped_storage().data_ptr()] = tensor.untyped_storage().nbytes()
+        return tensor.detach()
+
+    start = time.perf_counter()
+    with torch.autograd.graph.saved_tensors_hooks(note, lambda tensor: tensor):
+        outputs = step.forward(layers, 0, inputs)
+    forward = time.perf_counter() - start
+    kept = tuple(None if t is None else dense(t).clone().requires_grad_(t.requires_grad) for t in outputs)
+    seed_everything(index, model.device)
+    gradients = tuple(torch.rand_like(t) - 0.5 if t is not None and t.requires_grad else None for t in outputs)
+    start = time.perf_counter()
+    results = (*kept, *step.backward(layers, 0, gradients), bucket.cells)
+    backward = time.perf_counter() - start
+    bucket.settle(bucket.local_peaks())
+    for parameter in model.layers[index].parameters():
+        storages.pop(parameter.untyped_storage().data_ptr(), None)
+    hashes = {str(i): tensor_digest(t) for i, t in enumerate(results) if t is not None}
+    activations = sum(storages.values()) + sum(t.nbytes for t in kept if t is not None)
+    return _Pass(kept, combine(hashes | {"loss": repr(step.losses)}), activations, forward, backward)
+
+
+def _hashes(model: Model) -> dict[str, str]:
+    return {name: tensor_digest(t) for part in model.parts.values() for name, t in part.state().items()}
+
+
+def _cost(part: Part) -> Cost:
+    return Cost(
+        state=sum(tensor.nbytes for tensor in part.state().values()),
+        gradient=sum(trainable.parameter.nbytes for trainable in part.trainables),
+        sum=8 * sum(trainable.cells for trainable in part.trainables),
+    )
+
+
+def _form(tensor: Tensor) -> str:
+    frozen = " frozen" if isinstance(tensor, nn.Parameter) and not tensor.requires_grad else ""
+    return f"{str(tensor.dtype).removeprefix('torch.')}{list(tensor.shape)}{frozen}"
+
+
+def _aliases(model: Model, index: int) -> dict[str, str]:
+    saved_as = {p: name for part in model.parts.values() for name, p in part.parameters.items()}
+    named = model.layers[index].named_parameters(prefix=str(index), remove_duplicate=False)
+    return {name: saved_as[p] for name, p in named if name != saved_as[p]}

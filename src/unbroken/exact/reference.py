@@ -1,0 +1,34 @@
+"""The whole model in one process with no network: the bits that every run must match."""
+
+from collections.abc import Iterator
+
+from unbroken.exact.batches import data_order
+from unbroken.exact.digests import Digests
+from unbroken.exact.model import Model
+from unbroken.exact.step import Step
+from unbroken.exact.summation import Bucket
+from unbroken.exact.verdict import Verdict, judge, unrepeatable
+
+
+def train(model: Model) -> Iterator[tuple[Step, dict[str, Digests], Verdict]]:
+    """Builds every layer into an empty model, and yields after each update, with the hashes from before it."""
+    job = model.job
+    layers = range(len(job.layers))
+    for index in layers:
+        model.build(index, at_start=True)
+    micro_batches = data_order(job).micro_batches
+    bucket = Bucket(list(model.parts.values()), micro_batches, model.device)
+    for number in range(1, job.steps + 1):
+        for regrid in (False, True):
+            step = Step(model, [bucket], number, regrid)
+            for micro_batch in range(micro_batches):
+                step.forward(layers, micro_batch)
+                step.backward(layers, micro_batch)
+            bucket.settle(bucket.local_peaks())
+            if verdict := judge(number, [step.tally()], job.clip_norm):
+                before = model.digests()
+                step.apply(verdict)
+                yield step, before, verdict
+                break
+        else:
+            raise unrepeatable(number)

@@ -1,0 +1,194 @@
+"""The arithmetic of one step, for the layers that a process holds. The reference and the workers both use it.
+
+Each layer has its own autograd graph and gets fresh copies of its inputs, so it cannot tell whether a cut lies
+next to it.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from unbroken.errors import Refused
+from unbroken.exact import grid
+from unbroken.exact.batches import Batch, data_order, load_batch
+from unbroken.exact.model import Model, describe_part
+from unbroken.exact.summation import Bucket
+from unbroken.exact.tensors import Tensors, dense
+from unbroken.exact.verdict import Tally, Trouble, Verdict
+
+
+@dataclass(frozen=True)
+class _Graph:
+    inputs: Tensors
+    outputs: Tensors
+
+
+class Step:
+    def __init__(self, model: Model, buckets: Sequence[Bucket], number: int, regrid: bool = False) -> None:
+        """With `regrid`, the buckets still hold this step's last attempt, whose peaks choose the grids."""
+        self.number = number
+        self._model = model
+        self._order = data_order(model.job)
+        self._last = len(model.job.layers) - 1
+        self._slots = {slot.trainable.parameter: slot for bucket in buckets for slot in bucket.slots}
+        self._parameters = {
+            index: [p for p in module.parameters() if p in self._slots] for index, module in model.layers.items()
+        }
+        self._graphs: dict[tuple[int, int], _Graph] = {}
+        self.losses: dict[int, tuple[float, float]] = {}
+        self.examples: dict[int, tuple[int, ...]] = {}
+        self._checksums: dict[tuple[int, int], Tensor] = {}
+        for bucket in buckets:
+            bucket.clear(regrid)
+
+    def forward(self, layers: range, micro_batch: int, inputs: Tensors = ()) -> Tensors:
+        """The first layer loads its own inputs. The last ends in the loss, and passes nothing on."""
+        batch = None
+        if layers[0] == 0 or layers[-1] == self._last:
+            batch = load_batch(self._model, self._order, self.number, micro_batch)
+        for index in layers:
+            inputs = self._forward(index, micro_batch, inputs, batch)
+        return () if layers[-1] == self._last else inputs
+
+    def backward(self, layers: range, micro_batch: int, gradients: Tensors = ()) -> Tensors:
+        """Adds the parameters' gradients to their sums, and returns the gradients of the inputs."""
+        for index in reversed(layers):
+            gradients = self._backward(index, micro_batch, gradients)
+        return gradients
+
+    def tally(self) -> Tally:
+        """Call it once the buckets have been exchanged."""
+        slots = self._slots.values()
+        finite = all(slot.peak != grid.NOT_FINITE for slot in slots)
+        finite &= all(math.isfinite(loss) for loss, _ in self.losses.values())
+        fits = all(grid.fits(slot.grid, slot.peak) for slot in slots)
+        norms = {
+            name: math.hypot(*(self._slots[t.parameter].norm() for t in part.trainables))
+            for name, part in self._model.parts.items()
+            if fits
+        }
+        return Tally(self.losses, self.examples, norms, fits, finite, self._trouble(finite))
+
+    def apply(self, verdict: Verdict) -> None:
+        model, where = self._model, f"at step {self.number}"
+        rate = None
+        if model.job.learning_rate is not None:
+            with model.calls("learning_rate", where, "rate", self.number):
+                rate = float(model.job.learning_rate(self.number - 1))
+        for name, part in model.parts.items():
+            for trainable in part.trainables:
+                slot = self._slots[trainable.parameter]
+                trainable.parameter.grad = slot.gradient(verdict.factor)
+                trainable.grid = grid.next_grid(trainable.grid, slot.peak)
+            if part.optimizer is not None:
+                with model.calls(f"the update of {describe_part(name)}", where, "update", self.number, name):
+                    for group in part.optimizer.param_groups if rate is not None else ():
+                        group["lr"] = rate
+                    part.optimizer.step()
+            for trainable in part.trainables:
+                trainable.parameter.grad = None
+
+    def _forward(self, index: int, micro_batch: int, inputs: Tensors, batch: Batch | None) -> Tensors:
+        model, where, key = self._model, self._where(micro_batch), (self.number, micro_batch)
+        leaves = tuple(None if t is None else dense(t).requires_grad_(t.requires_grad) for t in inputs)
+        arguments = tuple(None if leaf is None else leaf.clone() for leaf in leaves)
+        if index == 0 and batch is not None:
+            arguments, self.examples[micro_batch] = batch.inputs, batch.examples
+        with model.calls(f"the forward pass of {model.name(index)}", where, "forward", index, *key):
+            output = model.layers[index](*arguments)
+        first = output[0] if isinstance(output, tuple) and output else output
+        if isinstance(first, Tensor) and first.is_floating_point():
+            self._checksums[index, micro_batch] = first.detach().sum(dtype=torch.float32)
+        if index == self._last and batch is not None:
+            with model.calls("the loss", where, "loss", *key):
+                result = model.job.loss(output, batch.target)
+            loss, count = _checked_loss(result)
+            self.losses[micro_batch] = (loss.item(), count)
+            output = loss
+        outputs = _checked_outputs(output, model.name(index))
+        self._graphs[index, micro_batch] = _Graph(leaves, outputs)
+        return outputs
+
+    def _backward(self, index: int, micro_batch: int, gradients: Tensors) -> Tensors:
+        model, graph = self._model, self._graphs.pop((index, micro_batch))
+        if index == self._last:
+            gradients = tuple(torch.ones_like(loss) for loss in graph.outputs if loss is not None)
+        roots = [
+            (output, gradient.clone())
+            for output, gradient in zip(graph.outputs, gradients, strict=True)
+            if output is not None and output.requires_grad and gradient is not None
+        ]
+        if roots:
+            name, key = f"the backward pass of {model.name(index)}", (index, self.number, micro_batch)
+            with model.calls(name, self._where(micro_batch), "backward", *key):
+                torch.autograd.backward([output for output, _ in roots], [gradient for _, gradient in roots])
+        for parameter in self._parameters[index]:
+            gradient, parameter.grad = parameter.grad, None
+            if gradient is not None:
+                self._slots[parameter].add(gradient, index, micro_batch)
+        return tuple(None if leaf is None else leaf.grad for leaf in graph.inputs)
+
+    def _where(self, micro_batch: int) -> str:
+        return f"at step {self.number}, on micro-batch {micro_batch}"
+
+    def _trouble(self, finite: bool) -> Trouble | None:
+        """Ranked in the order of computation: outputs from the first layer on, the loss, then gradients."""
+        found = []
+        if self._checksums and not torch.stack(list(self._checksums.values())).isfinite().all():
+            found += [
+                (index, f"the output of {self._model.name(index)}", micro_batch)
+                for (index, micro_batch), checksum in self._checksums.items()
+                if not checksum.isfinite()
+            ]
+        found += [(self._last + 1, "the loss", m) for m, (x, _) in self.losses.items() if not math.isfinite(x)]
+        found += [
+            (
+                2 * self._last + 2 - index,
+                f"the gradient of {slot.trainable.name} in {self._model.name(index)}",
+                m,
+            )
+            for slot in (() if finite else self._slots.values())
+            for index, m in slot.not_finite_at()
+        ]
+        if not found:
+            return None
+        rank, what, micro_batch = min(found)
+        examples = [self._order.example(p) for p in self._order.positions(self.number, micro_batch)]
+        return Trouble(rank, f"{what}, on examples {examples}")
+
+
+def _checked_outputs(output: Any, layer: str) -> Tensors:
+    outputs = tuple(output) if isinstance(output, tuple | list) else (output,)
+    for item in outputs:
+        plain = isinstance(item, Tensor) and item.layout == torch.strided and not item.is_nested
+        if output is None or not (plain or item is None):
+            what = "a sparse or nested tensor" if isinstance(item, Tensor) else type(item).__name__
+            raise Refused(f"{layer} returned {what}. A layer must return a dense tensor or a tuple of them.")
+    return outputs
+
+
+def _checked_loss(result: Any) -> tuple[Tensor, float]:
+    match result:
+        case (Tensor() as loss, Tensor() | int() | float() as count) if loss.numel() == 1:
+            single = not isinstance(count, Tensor) or count.numel() == 1
+            if loss.is_floating_point() and single:
+                number = float(count.detach() if isinstance(count, Tensor) else count)
+                if 0 <= number < math.inf:
+                    return loss, number
+        case (Tensor() as loss, count) if hasattr(count, "item"):  # a NumPy number
+            if getattr(count, "ndim", None) == 0:
+                return _checked_loss((loss, count.item()))
+    raise Refused(
+        "loss must return a pair: the sum of the losses as a floating-point tensor of one element, and the "
+        f"count of the items summed, which is a number of zero or more. It returned {_outline(result)}."
+    )
+
+
+def _outline(value: Any) -> str:
+    if isinstance(value, tuple | list):
+        return f"({', '.join(map(_outline, value))})"
+    return f"a tensor of shape {list(value.shape)}" if isinstance(value, Tensor) else repr(value)[:40]

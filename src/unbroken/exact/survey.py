@@ -1,0 +1,142 @@
+"""Puts the probes of all layers together, and samples the data set and the learning rate."""
+
+import sys
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import numpy
+import torch
+
+from unbroken.errors import JobFailed, Refused
+from unbroken.exact.arithmetic import JobFile
+from unbroken.exact.batches import data_order
+from unbroken.exact.calls import Calls
+from unbroken.exact.digests import combine, digest
+from unbroken.exact.facts import Facts, LayerFacts, Tie, layer_name
+from unbroken.exact.identity import FORMAT, BitsIdentity, JobIdentity, Survey
+from unbroken.exact.kernels import library, processor
+from unbroken.exact.model import Model, tie_names
+from unbroken.exact.probe import Probe
+from unbroken.exact.tensors import tensor_digest
+from unbroken.job import Job
+
+SAMPLING_SECONDS = 0.25
+_SAMPLES = 512
+_ALIKE = 1.6
+"""Layers of one form whose times are within this factor are taken to be equal, and the difference for noise."""
+
+
+def empty_model(job: Job) -> Model:
+    device = torch.get_default_device()
+    return Model(job, Calls(job.seed, device), device)
+
+
+def sample_examples(model: Model) -> Iterator[tuple[int, str]]:
+    """Hashes of examples all over the data set, for a moment. One that raises is left for its step to report."""
+    order, end = data_order(model.job), time.monotonic() + SAMPLING_SECONDS
+    anywhere = type(order)(order.size, 1, 1, 0, shuffle=True)
+    for position in range(min(_SAMPLES, order.size)):
+        index = anywhere.example(position)
+        with suppress(JobFailed), model.calls("the data set", "", "sample", index):
+            hashed = _example_digest(model.job.dataset[index])
+            yield index, hashed[:8]
+        if time.monotonic() > end:
+            return
+
+
+def assemble(
+    model: Model,
+    file: JobFile,
+    probes: Sequence[Probe],
+    kernels: dict[str, str],
+    examples: dict[int, str],
+    footprint: int,
+) -> Survey:
+    job = model.job
+    names = [layer_name(index, probe.facts.kind) for index, probe in enumerate(probes)]
+    aliases = {alias: name for probe in probes for alias, name in probe.aliases.items()}
+    facts = Facts(_steadied(probes), _ties(job, probes), data_order(job), job.steps, job.clip_norm, aliases, footprint)
+    settings = {
+        "the number of layers": str(len(probes)),
+        "clip_norm": str(job.clip_norm and float(job.clip_norm)),
+    }
+    settings["tied"] = str(sorted(tie_names(job).items()))
+    for index, probe in enumerate(probes):
+        settings[f"layer {index}"] = probe.facts.kind
+        settings |= {f"the weight {name}": form for name, form in probe.weights.items()}
+        settings[f"the list of weights of layer {index}"] = ", ".join(probe.weights)
+        settings[f"the optimizer of layer {index}"] = probe.optimizer
+    identity = JobIdentity(FORMAT, file.arithmetic, facts.order, settings, _rates(model))
+    layers = {name: probe.digest for name, probe in zip(names, probes, strict=True)}
+    return Survey(facts, identity, BitsIdentity(library(), processor(), kernels, examples, layers), _sources(file))
+
+
+def source_digest(path: str) -> str:
+    try:
+        return digest(Path(path).read_bytes())
+    except OSError:
+        return ""
+
+
+def _sources(file: JobFile) -> dict[str, str]:
+    folder = f"{Path(file.path).resolve().parent}/"
+    paths = {
+        file.path,
+        *(str(getattr(module, "__dict__", {}).get("__file__")) for module in list(sys.modules.values())),
+    }
+    own = [path for path in paths if path == file.path or (path.startswith(folder) and "-packages/" not in path)]
+    return {path: source_digest(path) for path in own}
+
+
+def _ties(job: Job, probes: Sequence[Probe]) -> tuple[Tie, ...]:
+    ties = []
+    for group in filter(None, job.tied or ()):
+        name, layers = f"{group[0][0]}.{group[0][1]}", tuple(index for index, _ in group)
+        if len(forms := {probes[index].weights[name] for index in layers}) > 1:
+            raise Refused(f"The weights tied to {name} differ: {' and '.join(sorted(forms))}.")
+        ties.append(Tie(name, layers, probes[layers[0]].ties[name]))
+    return tuple(ties)
+
+
+def _steadied(probes: Sequence[Probe]) -> tuple[LayerFacts, ...]:
+    """Equal blocks get equal times, so that noise does not move a cut."""
+
+    def form(layer: LayerFacts) -> tuple[object, ...]:
+        return layer.kind, layer.cost.sum, layer.activations, layer.output
+
+    def steadied(layer: LayerFacts) -> LayerFacts:
+        same = [other for other in layers if form(other) == form(layer)]
+        typical = sorted(same, key=lambda other: other.seconds)[len(same) // 2]
+        return typical if 1 / _ALIKE < layer.seconds / typical.seconds < _ALIKE else layer
+
+    layers = [probe.facts for probe in probes]
+    return tuple(map(steadied, layers))
+
+
+def _rates(model: Model) -> dict[int, float]:
+    rate, steps = model.job.learning_rate, model.job.steps
+    if rate is None:
+        return {}
+    rates = {}
+    for step in sorted({*range(256), *(int(256 * 1.05**i) for i in range(400))}):
+        if step < steps:
+            with suppress(JobFailed), model.calls("learning_rate", "", "rate", step + 1):
+                rates[step] = float(rate(step))
+    return {step: value for step, value in rates.items() if numpy.isfinite(value)}
+
+
+def _example_digest(value: object) -> str:
+    match value:
+        case torch.Tensor() if value.layout == torch.strided:
+            return tensor_digest(value)
+        case numpy.ndarray() | numpy.generic() if not value.dtype.hasobject:
+            return digest(value.tobytes())
+        case Mapping():
+            return combine({str(key): _example_digest(item) for key, item in value.items()})
+        case tuple() | list():
+            return digest("".join(map(_example_digest, value)).encode())
+        case str() | bytes() | int() | float():
+            return digest(repr(value).encode())
+    return digest(type(value).__name__.encode())

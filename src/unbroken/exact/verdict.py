@@ -1,0 +1,72 @@
+"""From the tallies of a step to its loss, count and norm. The order of the tallies does not matter."""
+
+import math
+from collections.abc import Sequence
+
+import msgspec
+
+from unbroken.errors import JobFailed
+
+
+class Trouble(msgspec.Struct, frozen=True, order=True):
+    """A number that was not finite. The least of them is the closest to the cause."""
+
+    rank: int
+    text: str
+
+
+class Tally(msgspec.Struct, frozen=True):
+    """What one holder of some layers knows once the gradients of a step are summed."""
+
+    losses: dict[int, tuple[float, float]]
+    """Summed loss and count, by micro-batch."""
+    examples: dict[int, tuple[int, ...]]
+    """The indices that were loaded, by micro-batch."""
+    norms: dict[str, float]
+    """Of each part's summed gradient, before the division by the count."""
+    fits: bool
+    """If not, the step has to be computed again on new grids."""
+    finite: bool
+    trouble: Trouble | None
+
+
+class Verdict(msgspec.Struct, frozen=True):
+    step: int
+    loss: float
+    count: int | float
+    grad_norm: float
+    factor: float
+    """What the summed gradient is multiplied by: the clipping over the count."""
+    examples: tuple[int, ...]
+
+
+def judge(step: int, tallies: Sequence[Tally], clip_norm: float | None) -> Verdict | None:
+    """None asks for the step again, on new grids."""
+    if not all(tally.finite for tally in tallies):
+        causes = sorted(tally.trouble for tally in tallies if tally.trouble)
+        detail = f" First seen in {causes[0].text}." if causes else ""
+        raise JobFailed(f"The job failed at step {step}: the loss or a gradient is not finite.{detail}")
+    if not all(tally.fits for tally in tallies):
+        return None
+    losses = [pair for tally in tallies for pair in tally.losses.values()]
+    count = math.fsum(count for _, count in losses)
+    divisor = count or 1.0
+    norms = {part: norm for tally in tallies for part, norm in tally.norms.items()}
+    norm = math.hypot(*(norms[part] for part in sorted(norms))) / divisor
+    clip = 1.0 if clip_norm is None else min(1.0, clip_norm / (norm + 1e-6))
+    loaded = sorted(item for tally in tallies for item in tally.examples.items())
+    return Verdict(
+        step=step,
+        loss=math.fsum(loss for loss, _ in losses) / divisor,
+        count=int(count) if count.is_integer() else count,
+        grad_norm=norm,
+        factor=clip / divisor,
+        examples=tuple(index for _, indices in loaded for index in indices),
+    )
+
+
+def unrepeatable(step: int) -> JobFailed:
+    return JobFailed(
+        f"The job failed at step {step}: computed twice, it gave different gradients. Some layer or the data "
+        "set keeps state between calls, or has a source of random numbers of its own."
+    )
