@@ -125,9 +125,7 @@ class DirectoryStore:
         return descriptor
 
     def _not_a_file(self, path: str) -> Damaged:
-        return Damaged(
-            f"{path} in {self._root} is not a plain file in plain folders. Links are not followed."
-        )
+        return Damaged(f"{path} in {self._root} is not a plain file in plain folders. Links are not followed.")
 
 
 def _open(held: ExitStack, name: str, flags: int, folder: int | None = None) -> int:

@@ -1,0 +1,135 @@
+"""Which saves a store holds: finding the newest, sealing a new one, and removing old ones.
+
+A save is reported only after a receipt is written beside its manifest. The receipt holds nothing. It is there so
+that a lost manifest is noticed, instead of looking like a save that was never finished.
+"""
+
+import re
+from collections.abc import Iterable
+
+from unbroken.errors import Damaged, Refused
+from unbroken.exact.digests import digest
+from unbroken.saves.manifest import (
+    LARGEST_MANIFEST,
+    Manifest,
+    damaged,
+    decode_manifest,
+    folder,
+    manifest_path,
+)
+from unbroken.saves.store import Store
+from unbroken.wire.messages import Shard
+
+KEPT = 3
+
+
+def saved_steps(store: Store) -> list[int]:
+    """Oldest first. A step whose manifest is lost is among them."""
+    return _saved(store.list("saves") + store.list("receipts"))
+
+
+def read_manifest(store: Store, step: int) -> Manifest:
+    data = store.get(manifest_path(step), LARGEST_MANIFEST)
+    if data is None:
+        raise damaged(manifest_path(step), "is missing")
+    return decode_manifest(data, step)
+
+
+def read_shard(store: Store, shard: Shard) -> bytes:
+    data = store.get(shard.path, shard.size)
+    if data is None:
+        raise damaged(shard.path, "is missing")
+    if len(data) != shard.size:
+        raise damaged(shard.path, f"has {len(data)} bytes instead of {shard.size}")
+    if digest(data) != shard.checksum:
+        raise damaged(shard.path, "does not match its checksum")
+    return data
+
+
+def newest_save(store: Store) -> Manifest | None:
+    """Never an older one in place of a damaged one."""
+    while steps := saved_steps(store):
+        try:
+            return _present(store, steps[-1])
+        except Damaged:
+            if saved_steps(store)[-1:] == steps[-1:]:  # Otherwise it was cleared away as we read it.
+                raise
+    return None
+
+
+def seal(store: Store, manifest: Manifest) -> int:
+    """Makes a save of durable shards count. Returns the newest saved step, which a rival may have written."""
+    if not store.create(manifest_path(manifest.step), manifest.encode()):
+        earlier = read_manifest(store, manifest.step)
+        if earlier.parts != manifest.parts:
+            raise Damaged(f"{manifest_path(manifest.step)} exists already, and holds another state.")
+    # Looked at after writing: a rival with a newer save may have taken our shards for orphans.
+    newest = saved_steps(store)[-1]
+    if newest == manifest.step:
+        store.put(_receipt(newest), b"")
+    elif store.get(_receipt(manifest.step)) is None:
+        store.delete(manifest_path(manifest.step))
+    return newest
+
+
+def clean(store: Store) -> None:
+    """Removes all but the newest few saves, and orphans older than the newest."""
+    files = store.list("saves")
+    steps = _saved(files + store.list("receipts"))
+    if not steps:
+        return
+    for step in steps[:-KEPT]:
+        store.delete(_receipt(step))
+        store.delete(manifest_path(step))
+    wanted = {manifest_path(step) for step in steps[-KEPT:]}
+    for step in steps[-KEPT:]:
+        try:
+            wanted.update(shard.path for shard in read_manifest(store, step).shards)
+        except Damaged:
+            wanted.update(path for path in files if _step_of(path) == step)
+    for path in files:
+        if path not in wanted and 0 < _step_of(path) <= steps[-1]:
+            store.delete(path)
+
+
+def go_back(store: Store, step: int) -> Manifest | None:
+    """Makes an older save the newest, on purpose. Newer manifests are set aside, not destroyed."""
+    steps = saved_steps(store)
+    check_save_exists(steps, step)
+    manifest = _present(store, step) if step else None
+    for shard in manifest.shards if manifest else ():
+        read_shard(store, shard)
+    for newer in (other for other in steps if other > step):
+        if (data := store.get(manifest_path(newer), LARGEST_MANIFEST)) is not None:
+            store.put(f"set-aside/step-{newer:09}.json", data)
+        store.delete(_receipt(newer))
+        store.delete(manifest_path(newer))
+    return manifest
+
+
+def check_save_exists(steps: list[int], step: int) -> None:
+    if step and step not in steps:
+        raise Refused(f"--from-save {step}: there is no such save. The run has {steps or 'none'}.")
+
+
+def _present(store: Store, step: int) -> Manifest:
+    manifest = read_manifest(store, step)
+    files = set(store.list(folder(step)))
+    for shard in manifest.shards:
+        if shard.path not in files:
+            raise damaged(shard.path, "is missing")
+    return manifest
+
+
+def _receipt(step: int) -> str:
+    return f"receipts/step-{step:09}"
+
+
+def _step_of(path: str) -> int:
+    match = re.match(r"\w+/step-(\d{9,18})(/|$)", path)
+    return int(match[1]) if match else 0
+
+
+def _saved(paths: Iterable[str]) -> list[int]:
+    steps = {_step_of(p) for p in paths if p in (manifest_path(_step_of(p)), _receipt(_step_of(p)))}
+    return sorted(steps - {0})

@@ -1,0 +1,93 @@
+"""Append-only logs on a store that cannot append: the run's history, and each worker's own evidence."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+
+from unbroken.errors import Damaged
+from unbroken.events import Event, Stepped
+from unbroken.exact.digests import Digests
+from unbroken.saves.store import Store
+from unbroken.wire.messages import term_of
+
+_SEGMENT_BYTES = 128 << 10
+_LARGEST_SEGMENT = 1 << 30
+
+
+class Evidence(msgspec.Struct, frozen=True):
+    """What one worker saw of one step, written by that worker."""
+
+    worker: str
+    step: int
+    generation: int
+    before: dict[str, Digests]
+    after: dict[str, Digests]
+    """Its own hashes of its parts, around the update."""
+    examples: dict[int, tuple[int, ...]]
+    losses: dict[int, tuple[float, float]]
+    """By micro-batch: the indices that it loaded, and the summed loss and count that it computed."""
+
+
+class Log:
+    """Has one writer. Its last segment is replaced as it grows, so each flush is one atomic write."""
+
+    def __init__(self, store: Store, name: str) -> None:
+        self._store = store
+        self._name = name
+        self._segment = 0
+        self._written = b""
+        self._pending: list[bytes] = []
+
+    def append(self, entry: msgspec.Struct) -> None:
+        self._pending.append(msgspec.json.encode(entry) + b"\n")
+
+    def flush(self) -> None:
+        """If the store fails, the entries stay for the next try."""
+        if not self._pending:
+            return
+        data = self._written + b"".join(self._pending)
+        self._store.put(f"{self._name}-{self._segment:06}.jsonl", data)
+        self._pending.clear()
+        self._segment, self._written = (self._segment + 1, b"") if len(data) > _SEGMENT_BYTES else (self._segment, data)
+
+
+def history_log(store: Store, generation: int) -> Log:
+    return Log(store, f"history/{generation:020}")
+
+
+def evidence_log(store: Store, worker: str) -> Log:
+    return Log(store, f"evidence/{worker}")
+
+
+def highest_term(store: Store) -> int:
+    names = [path.removeprefix("history/")[:20] for path in store.list("history")]
+    return max((term_of(int(name)) for name in names if name.isdecimal()), default=0)
+
+
+def read_history(store: Store) -> Iterator[Event]:
+    """Coordinator by coordinator, each in the order of its events."""
+    for path in store.list("history"):
+        yield from _read(store, path, Event)
+
+
+def read_evidence(store: Store) -> Iterator[Evidence]:
+    for path in store.list("evidence"):
+        yield from _read(store, path, Evidence)
+
+
+def read_steps(store: Store, steps: range) -> list[Stepped]:
+    """Those of some recent steps that are in the history, in order."""
+    found: dict[int, Stepped] = {}
+    for path in reversed(store.list("history")):
+        found |= {e.step: e for e in _read(store, path, Event) if isinstance(e, Stepped) and e.step in steps}
+        if len(found) == len(steps):
+            break
+    return [found[step] for step in sorted(found)]
+
+
+def _read(store: Store, path: str, kind: Any) -> list[Any]:
+    try:
+        return msgspec.json.Decoder(kind).decode_lines(store.get(path, _LARGEST_SEGMENT) or b"")
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        raise Damaged(f"The run's record is damaged: {path} cannot be read ({error}).") from None

@@ -1,0 +1,111 @@
+"""The small files that say which run a store holds, and how it is doing."""
+
+import secrets
+from typing import Literal, TypeVar
+
+import msgspec
+
+from unbroken.errors import Damaged, Refused
+from unbroken.events import LaidOut
+from unbroken.exact.identity import BitsIdentity, JobIdentity, Survey, bits_differences, job_differences
+from unbroken.saves.store import Store
+
+T = TypeVar("T")
+RunState = Literal["starting", "training", "recovering", "paused", "stopped", "finished", "failed"]
+
+_RUN, _BITS, _STATUS = "run.json", "arithmetic.json", "status.json"
+_LARGEST = 64 << 20
+
+
+class RunRecord(msgspec.Struct, frozen=True):
+    id: str
+    """Keeps runs that share an etcd apart."""
+    job: JobIdentity
+    parts: tuple[str, ...]
+
+
+class Status(msgspec.Struct, frozen=True):
+    """Rewritten by the coordinator every few seconds. It is for people, and nothing depends on it."""
+
+    time: float
+    state: RunState
+    detail: str
+    """What a paused run waits for, or why it failed."""
+    step: int
+    steps: int
+    loss: float | None
+    saved: int
+    layout: LaidOut | None
+    slow: dict[str, float]
+    """Workers, with their speed as a share of the usual."""
+    missing: dict[str, str]
+    """Workers, with the reason for their eviction."""
+    host: str
+    coordinator: str
+    """Its address."""
+    etcd: str
+
+    @property
+    def live(self) -> bool:
+        """Whether the run meant to go on when this was written."""
+        return self.state not in ("stopped", "finished", "failed")
+
+
+def enrol(store: Store, survey: Survey, computes: bool) -> RunRecord:
+    """Records a new run, or refuses a job that is not the recorded one.
+
+    A host that only coordinates does not compute, so its processor does not matter.
+    """
+    ours = RunRecord(secrets.token_hex(8), survey.job, tuple(survey.facts.parts()))
+    run = _first(store, _RUN, ours)
+    _refuse(list(job_differences(run.job, survey.job)))
+    if computes:
+        _refuse(list(bits_differences(_first(store, _BITS, survey.bits), survey.bits)))
+    if not survey.job.rates.keys() <= run.job.rates.keys():  # `steps` was raised.
+        job = msgspec.structs.replace(run.job, rates=run.job.rates | survey.job.rates)
+        store.put(_RUN, _encode(msgspec.structs.replace(run, job=job)))
+    return run
+
+
+def read_run(store: Store) -> RunRecord | None:
+    return _read(store, _RUN, RunRecord)
+
+
+def read_bits(store: Store) -> BitsIdentity | None:
+    return _read(store, _BITS, BitsIdentity)
+
+
+def read_status(store: Store) -> Status | None:
+    try:
+        return _read(store, _STATUS, Status)
+    except Damaged:
+        return None
+
+
+def write_status(store: Store, status: Status) -> None:
+    store.put(_STATUS, _encode(status))
+
+
+def _first(store: Store, path: str, ours: T) -> T:
+    """What the first host to come wrote."""
+    while (found := _read(store, path, type(ours))) is None:
+        store.create(path, _encode(ours))
+    return found
+
+
+def _refuse(differences: list[str]) -> None:
+    if differences:
+        shown = "".join(f"\n  - {difference}" for difference in differences[:5])
+        raise Refused(f"This does not match the run in --dir. Undo the change, or use a new --dir.{shown}")
+
+
+def _encode(record: object) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(record), indent=1) + b"\n"
+
+
+def _read(store: Store, path: str, kind: type[T]) -> T | None:
+    data = store.get(path, _LARGEST)
+    try:
+        return None if data is None else msgspec.json.decode(data, type=kind)
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        raise Damaged(f"The run's record is damaged: {path} cannot be read ({error}).") from None

@@ -1,0 +1,240 @@
+"""Everything that a coordinator, its workers and the hosts say to each other.
+
+A worker's `Report` is its whole state, and the coordinator repeats its current order to anyone whose report
+lags behind it. So a message may be lost, late or repeated at no cost but time.
+"""
+
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from unbroken.events import Event, Stepped
+from unbroken.exact.digests import Digests
+from unbroken.exact.verdict import Tally, Verdict
+from unbroken.plan.layout import Layout
+
+_SPAN = 10**6
+
+
+def first_generation(term: int, coordinator: int) -> int:
+    """Generations order by term, then by a number that the coordinator draws, then by a counter."""
+    return (term * _SPAN + coordinator % _SPAN) * _SPAN
+
+
+def term_of(generation: int) -> int:
+    return generation // _SPAN**2
+
+
+def reign_of(generation: int) -> int:
+    """Equal for the generations of one coordinator."""
+    return generation // _SPAN
+
+
+class Turn(NamedTuple):
+    """The place of an order. A generation is one `Halt`, one `Assign`, and any amount of `Work`."""
+
+    generation: int
+    number: int
+
+
+class _Message(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class Decision(msgspec.Struct, frozen=True):
+    """A step is committed: whoever holds the gradient summed in `attempt` applies it."""
+
+    attempt: Turn
+    verdict: Verdict
+    seconds: float
+
+
+class News(msgspec.Struct, frozen=True):
+    """What workers remember on behalf of the next coordinator."""
+
+    steps: tuple[Stepped, ...] = ()
+    """Reported, and perhaps not yet in the store."""
+    recorded: int = 0
+    """Every step up to this one is in the store's history."""
+    saved: int = 0
+
+
+class Halt(_Message, frozen=True):
+    """Drop the step under way, unless it was decided, and say what you hold."""
+
+    turn: Turn
+    news: News
+    decisions: tuple[Decision, ...]
+    discard: tuple[str, ...]
+    """Workers whose state is wrong."""
+
+
+class Transfer(msgspec.Struct, frozen=True, array_like=True):
+    part: str
+    giver: str
+    taker: str
+
+
+class Assign(_Message, frozen=True):
+    """Take your place in a layout, with the state after `step`."""
+
+    turn: Turn
+    news: News
+    layout: Layout
+    addresses: dict[str, str]
+    step: int
+    digests: dict[str, Digests]
+    """Of that state. Empty before step 1, when each layer is simply built."""
+    transfers: tuple[Transfer, ...]
+    """What a worker neither holds nor is given comes from the save of `step`."""
+
+
+class Work(_Message, frozen=True):
+    """Each field that is set is a thing to do, in this order."""
+
+    turn: Turn
+    news: News
+    decision: Decision | None
+    save: bool
+    compute: bool
+    regrid: bool
+    """Compute the same step again, on new grids."""
+
+
+class Probe(_Message, frozen=True):
+    """You are evicted. To be taken back, reach these peers at these addresses."""
+
+    peers: dict[str, str]
+
+
+class Ping(_Message, frozen=True):
+    """Needs no answer. Sending it shows whether the connection is open."""
+
+
+class Dismiss(_Message, frozen=True):
+    """Nothing that you hold is needed any more."""
+
+
+Order = Halt | Assign | Work
+
+
+class Peer(msgspec.Struct, frozen=True):
+    id: str
+    host: str
+    pid: int
+    address: str
+    memory: int
+
+
+class Holding(msgspec.Struct, frozen=True):
+    step: int = 0
+    digests: dict[str, Digests] = {}
+
+
+class Inventory(_Message, frozen=True):
+    """The answer to `Halt`."""
+
+    prepared: Turn | None
+    """The attempt whose summed gradient it holds, and has not applied."""
+    decision: Decision | None
+    """The last that it applied."""
+    news: News
+    layout: Layout | None
+
+
+class Vote(_Message, frozen=True):
+    """Its gradients are summed, and its state is still what it last reported."""
+
+    tally: Tally
+    busy: float
+    """Seconds spent on passes."""
+
+
+class Done(_Message, frozen=True):
+    """The answer to any other order."""
+
+
+class Problem(msgspec.Struct, frozen=True):
+    kind: Literal["corrupt", "broken", "failed"]
+    """Its state changed by itself and was dropped; or a message was lost; or the job cannot go on."""
+    message: str
+    generation: int
+    status: int = 1
+
+
+class Shard(msgspec.Struct, frozen=True):
+    path: str
+    size: int
+    checksum: str
+    tensors: dict[str, dict[str, str]]
+    """By part, the hash of each tensor in the file."""
+
+
+class Writing(msgspec.Struct, frozen=True):
+    """A worker's share of the save that was ordered in `turn`."""
+
+    turn: Turn
+    shards: tuple[Shard, ...] | None = None
+    """Set once all of them are durable."""
+    trouble: str = ""
+
+
+class Report(_Message, frozen=True):
+    peer: Peer
+    serial: int
+    turn: Turn
+    """Of the last order that it took."""
+    answer: Inventory | Vote | Done | None
+    holding: Holding
+    problem: Problem | None
+    writing: Writing | None
+    unheard: tuple[str, ...]
+    """Peers that have gone quiet."""
+    reached: tuple[str, ...]
+    """Those of `Probe.peers` that answer."""
+    stuck: str
+    """The call that has overrun the deadline, if one has."""
+    leaving: bool
+
+
+class Incident(msgspec.Struct, frozen=True):
+    """A host saw a call into the user's code crash or overrun."""
+
+    slot: str
+    """The same for a worker and its restarts."""
+    call: str
+    generation: int
+    deadlines: int
+    """How many the call has lasted. 0 for a crash."""
+
+
+class Watch(_Message, frozen=True):
+    """A host's heartbeat."""
+
+    host: str
+    job: str
+    """The flags that all hosts of a run must agree on."""
+    steps: int
+    workers: int
+    seen: Turn
+    """The last `Bulletin` that it took."""
+    incidents: tuple[Incident, ...] = ()
+
+
+class Bulletin(_Message, frozen=True):
+    """Events for a host. With none, it is the coordinator's heartbeat."""
+
+    after: Turn
+    """The coordinator's first generation, and how many events came before these."""
+    events: tuple[Event, ...]
+    catching_up: bool = False
+    """These follow whatever the host saw last."""
+
+
+class Refusal(_Message, frozen=True):
+    message: str
+
+
+ToCoordinator = Report | Watch
+ToWorker = Halt | Assign | Work | Probe | Ping | Dismiss
+ToHost = Bulletin | Refusal

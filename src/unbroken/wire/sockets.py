@@ -1,0 +1,135 @@
+"""ZeroMQ sockets that only holders of the run's token can use or read."""
+
+import hashlib
+import hmac
+from contextlib import suppress
+from typing import Any, Generic, TypeVar
+
+import msgspec
+import zmq
+import zmq.utils.z85
+
+from unbroken.errors import Refused
+from unbroken.wire.settings import Settings
+
+T = TypeVar("T")
+Socket = zmq.Socket[bytes]
+
+LARGEST_FRAME = 64 << 20
+"""ZeroMQ hangs up on anyone who announces a larger one, before it allocates anything."""
+
+
+class Keys:
+    """All derived from the token.
+
+    CURVE lets a client in only if it knows the server's public key, which never crosses the network. So
+    knowing that key is the proof of knowing the token.
+    """
+
+    def __init__(self, token: str, run: str) -> None:
+        # Stretched, because a recorded handshake lets an outsider test guesses at the token.
+        self._root = hashlib.pbkdf2_hmac("sha256", token.encode(), b"unbroken " + run.encode(), 20_000)
+        self.server_secret = zmq.utils.z85.encode(self.sign(b"server"))
+        self.server_public = zmq.curve_public(self.server_secret)
+        self.client_secret = zmq.utils.z85.encode(self.sign(b"client"))
+        self.client_public = zmq.curve_public(self.client_secret)
+
+    def sign(self, data: bytes) -> bytes:
+        return hmac.digest(self._root, data, "sha256")
+
+
+class Network:
+    """One process's sockets. Make it after any fork."""
+
+    def __init__(self, keys: Keys, settings: Settings) -> None:
+        self._keys = keys
+        self._settings, self._deadline = settings, settings.deadline
+        self.context: zmq.Context[Socket] = zmq.Context()
+        self.context.max_sockets = 8192
+
+    def listen(self, kind: int) -> tuple[Socket, str]:
+        """A socket on a free port, and the address at which others reach it."""
+        socket = self._socket(kind)
+        socket.curve_secretkey, socket.curve_server = self._keys.server_secret, True
+        socket.backlog = 4096
+        bind, ports = f"tcp://{self._settings.bind}", self._settings.ports
+        try:
+            port = (
+                socket.bind_to_random_port(bind, ports[0], ports[1] + 1, 1000)
+                if ports
+                else socket.bind_to_random_port(bind)
+            )
+        except zmq.ZMQBaseError as error:
+            raise Refused(f"Cannot listen on {self._settings.bind}: {error}. Check --bind and --ports.") from None
+        return socket, f"{self._settings.advertise}:{port}"
+
+    def dial(self, kind: int, address: str, backlog: int = 0) -> Socket:
+        """`backlog` bounds the messages that wait for a connection. 0 is no bound."""
+        socket, keys = self._socket(kind), self._keys
+        socket.curve_serverkey = keys.server_public
+        socket.curve_publickey, socket.curve_secretkey = keys.client_public, keys.client_secret
+        socket.sndhwm = backlog
+        # After a cut, TCP's own back-off would keep a connection dead for long after the network is back.
+        socket.tcp_maxrt = int(self._deadline * 1000)
+        socket.connect_timeout = int(max(1.0, self._deadline / 2) * 1000)
+        socket.connect(f"tcp://{address}")
+        return socket
+
+    def _socket(self, kind: int) -> Socket:
+        socket = self.context.socket(kind)
+        socket.linger, socket.maxmsgsize, socket.rcvhwm, socket.sndhwm = 0, LARGEST_FRAME, 0, 0
+        socket.tcp_keepalive, socket.tcp_keepalive_idle, socket.tcp_keepalive_intvl = 1, 30, 10
+        return socket
+
+
+class Codec(Generic[T]):
+    """Typed messages. Whatever does not parse as `kind` is dropped."""
+
+    def __init__(self, kind: Any) -> None:
+        self._decoder = msgspec.msgpack.Decoder(kind)
+
+    def decode(self, data: Any) -> T | None:
+        try:
+            message: T = self._decoder.decode(data)
+        except (msgspec.DecodeError, ValueError, OverflowError, RecursionError):
+            return None
+        return message
+
+
+encode = msgspec.msgpack.encode
+
+
+class Line(Generic[T]):
+    """A worker's or a host's connection to the coordinator."""
+
+    def __init__(self, network: Network, address: str, incoming: Any) -> None:
+        self.address = address
+        self.socket = network.dial(zmq.DEALER, address, backlog=16)
+        self._monitor = self.socket.get_monitor_socket(zmq.EVENT_DISCONNECTED)
+        self._codec = Codec[T](incoming)
+
+    def send(self, message: msgspec.Struct) -> None:
+        with suppress(zmq.Again):
+            self.socket.send(encode(message), zmq.NOBLOCK)
+
+    def receive(self) -> list[T]:
+        messages = [self._codec.decode(frames[0]) for frames in drain(self.socket)]
+        return [message for message in messages if message is not None]
+
+    def dropped(self) -> bool:
+        """Whether the connection has closed since the last call."""
+        return bool(drain(self._monitor))
+
+    def close(self) -> None:
+        self.socket.disable_monitor()
+        self._monitor.close(linger=0)
+        self.socket.close()
+
+
+def drain(socket: Socket, most: int = 4096) -> list[list[bytes]]:
+    """The messages that are waiting."""
+    messages: list[list[bytes]] = []
+    with suppress(zmq.Again):
+        while len(messages) < most:
+            messages.append(socket.recv_multipart(zmq.NOBLOCK))
+    return messages
