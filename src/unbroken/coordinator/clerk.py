@@ -1,0 +1,123 @@
+"""The coordinator's thread for the store. The rules never wait for it."""
+
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+
+from unbroken.coordinator.effects import FindSave, Seal
+from unbroken.coordinator.machine import Coordinator
+from unbroken.errors import UnbrokenError
+from unbroken.events import Event, Stepped
+from unbroken.saves import catalogue
+from unbroken.saves.logs import history_log
+from unbroken.saves.manifest import Manifest
+from unbroken.saves.record import Status, write_status
+from unbroken.saves.store import Store, StoreError
+
+_FLUSH_SECONDS = 1.0
+_RETRY_SECONDS = 0.5
+
+
+class Clerk:
+    def __init__(self, store: Store, machine: Coordinator, post: Callable[[Callable[[], None]], None]) -> None:
+        """`post` has a call made on the machine's own thread."""
+        self.status: Status | None = None
+        """Written with the next flush."""
+        self._store, self._machine, self._post = store, machine, post
+        self._log = history_log(store, machine.charter.generation)
+        self._changed = threading.Condition()
+        self._events: list[Event] = []
+        self._errands: list[FindSave | Seal] = []
+        self._logged = 0
+        self._urgent = self._closing = False
+        self._untidy = threading.Event()
+        self._tidying = threading.Lock()
+        self._thread = threading.Thread(target=self._run, name="clerk", daemon=True)
+        self._thread.start()
+        threading.Thread(target=self._sweep, name="sweeper", daemon=True).start()
+
+    def record(self, event: Event) -> None:
+        with self._changed:
+            self._events.append(event)
+            if not isinstance(event, Stepped):
+                self._urgent = True
+                self._changed.notify()
+
+    def run_errand(self, errand: FindSave | Seal) -> None:
+        with self._changed:
+            self._errands.append(errand)
+            self._changed.notify()
+
+    def close(self, patience: float) -> None:
+        """Writes what is left, unless that takes too long."""
+        with self._changed:
+            self._closing = True
+            self._changed.notify()
+        self._thread.join(patience)
+
+    def _run(self) -> None:
+        while True:
+            with self._changed:
+                self._changed.wait_for(lambda: self._errands or self._urgent or self._closing, _FLUSH_SECONDS)
+                closing, errands, self._urgent = self._closing, list(self._errands), False
+            try:
+                # A full store can still be read, so a restore does not wait for the history.
+                for errand in (errand for errand in errands if isinstance(errand, FindSave)):
+                    self._finish(errand, partial(self._machine.found, self._find(errand)))
+                self._flush()
+                for seal in (errand for errand in errands if isinstance(errand, Seal)):
+                    newest = catalogue.seal(self._store, seal.manifest)
+                    self._untidy.set()
+                    self._finish(seal, partial(self._machine.sealed, seal.manifest, newest))
+                if status := self.status:
+                    self.status = None
+                    write_status(self._store, status)
+                if closing:
+                    return self._tidy()
+            except StoreError as error:
+                self._post(partial(self._machine.warn, "store", f"Saves and restores are delayed. {error}"))
+                time.sleep(_RETRY_SECONDS)
+            except UnbrokenError as error:
+                self._errands.clear()
+                self._post(partial(self._machine.fail, error))
+                time.sleep(_RETRY_SECONDS)
+
+    def _finish(self, errand: FindSave | Seal, answer: Callable[[], None]) -> None:
+        with self._changed:
+            self._errands.remove(errand)
+        self._post(answer)
+
+    def _find(self, errand: FindSave) -> Manifest | UnbrokenError | None:
+        try:
+            if errand.go_back_to is not None:
+                return catalogue.go_back(self._store, errand.go_back_to)
+            save = catalogue.newest_save(self._store)
+            # No worker will read the save of a finished run, so we make sure that it deserves the name.
+            for shard in save.shards if save and save.step >= self._machine.charter.facts.steps else ():
+                catalogue.read_shard(self._store, shard)
+        except StoreError:
+            raise
+        except UnbrokenError as error:
+            return error
+        return save
+
+    def _flush(self) -> None:
+        with self._changed:
+            events, self._events = self._events, []
+        for event in events:
+            self._log.append(event)
+            self._logged = max(self._logged, event.step if isinstance(event, Stepped) else 0)
+        self._log.flush()
+        self._post(partial(self._machine.recorded, self._logged))
+
+    def _sweep(self) -> None:
+        while self._untidy.wait():
+            self._tidy()
+
+    def _tidy(self) -> None:
+        with self._tidying, suppress(UnbrokenError):  # What is left now goes after the next save.
+            if self._untidy.is_set():
+                self._untidy.clear()
+                catalogue.clean(self._store)

@@ -1,0 +1,78 @@
+"""Who coordinates, as etcd has it. That is all that etcd holds, and no step waits for it."""
+
+import hmac
+from dataclasses import dataclass
+
+import msgspec
+
+from unbroken.events import Started
+from unbroken.exact.facts import Facts
+from unbroken.wire.etcd import Etcd
+from unbroken.wire.settings import Membership, Settings
+from unbroken.wire.sockets import Keys
+
+_SIGNATURE = 64
+
+
+class Candidacy(msgspec.Struct, frozen=True):
+    """What a host gives the process that it puts up for election."""
+
+    settings: Settings
+    membership: Membership
+    facts: Facts
+    job: str
+    """As in `Watch`."""
+    revision: int
+    """Of the entry that it is to replace."""
+    term: int
+    """The highest that the host has seen."""
+    started: Started | None
+    """Set while the host has yet to see the run under way."""
+    settle: float
+
+
+class Claim(msgspec.Struct, frozen=True):
+    generation: int
+    address: str
+    paused: bool = False
+    """A host that cannot reach a paused coordinator may replace it, although it lives."""
+
+
+@dataclass(frozen=True)
+class Office:
+    claim: Claim | None
+    """None if the entry is missing, or was not written with the run's token."""
+    revision: int
+
+
+class Election:
+    def __init__(self, etcd: Etcd, run: str, keys: Keys) -> None:
+        self.etcd = etcd
+        self._keys = keys
+        self._prefix = f"/unbroken/{run}/"
+        self._key = self._prefix + keys.sign(b"election").hex()[:16]
+
+    def look(self) -> Office:
+        entry = self.etcd.get(self._key)
+        if entry is None:
+            return Office(None, 0)
+        signature, body = entry.value[:_SIGNATURE], entry.value[_SIGNATURE:]
+        genuine = hmac.compare_digest(signature, self._signature(body))
+        return Office(msgspec.json.decode(body, type=Claim) if genuine else None, entry.revision)
+
+    def take(self, claim: Claim, revision: int, lease: int) -> bool:
+        """Whether the entry was still at `revision`. The claim lasts as long as the lease."""
+        body = msgspec.json.encode(claim)
+        return self.etcd.swap(self._key, revision, self._signature(body) + body, lease)
+
+    def held_with_other_token(self) -> bool:
+        keys = {entry.key for entry in self.etcd.under(self._prefix)}
+        return bool(keys) and self._key not in keys
+
+    def _signature(self, body: bytes) -> bytes:
+        return self._keys.sign(b"claim " + body).hex().encode()
+
+
+def lease_seconds(deadline: float) -> int:
+    """How long the claim of a frozen or cut-off coordinator lasts. etcd allows no less than about two."""
+    return max(2, int(0.6 * deadline))

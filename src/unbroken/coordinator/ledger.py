@@ -1,0 +1,54 @@
+"""The steps that were decided and reported, kept so that no failover leaves a gap in the history."""
+
+from unbroken.events import Stepped
+from unbroken.exact.digests import model_hash
+from unbroken.wire.messages import Decision, Holding, Inventory, News, Turn
+
+
+class Ledger:
+    def __init__(self) -> None:
+        self.decisions: dict[Turn, Decision] = {}
+        """The latest few. A worker that is prepared for one of them can still apply it."""
+        self.last: Stepped | None = None
+        self.furthest = 0
+        """The highest step that this coordinator has reported."""
+        self.saved = 0
+        self._recorded = 0
+        self._unrecorded: dict[int, Stepped] = {}
+        self._unsent: list[Stepped] = []
+        self._unreported: dict[int, Decision] = {}
+
+    def decide(self, decision: Decision) -> None:
+        self.decisions = {decision.attempt: decision}
+        self._unreported = {decision.verdict.step: decision}
+
+    def learn(self, inventory: Inventory) -> None:
+        """Takes in what a worker remembers of earlier coordinators."""
+        self.saved = max(self.saved, inventory.news.saved)
+        self._unrecorded |= {event.step: event for event in inventory.news.steps if event.step > self.furthest}
+        if decision := inventory.decision:
+            self.decisions[decision.attempt] = decision
+            if decision.verdict.step > self.furthest:
+                self._unreported[decision.verdict.step] = decision
+
+    def report(self, state: Holding, time: float) -> list[Stepped]:
+        """The step events that are due, now that the replicas agree on `state`."""
+        events = {step: event for step, event in self._unrecorded.items() if self.furthest < step <= state.step}
+        if decision := self._unreported.pop(state.step, None):
+            v, hashed = decision.verdict, model_hash(state.digests)
+            events[v.step] = Stepped(time, v.step, v.loss, v.grad_norm, v.count, hashed, decision.seconds, v.examples)
+        due = [events[step] for step in sorted(events)]
+        self._unrecorded |= {event.step: event for event in due if event.step > self._recorded}
+        self._unsent += due
+        if due:
+            self.last, self.furthest = due[-1], max(self.furthest, due[-1].step)
+        return due
+
+    def recorded(self, step: int) -> None:
+        self._recorded = max(self._recorded, step)
+        self._unrecorded = {s: event for s, event in self._unrecorded.items() if s > self._recorded}
+
+    def news(self, whole: bool) -> News:
+        """All that is not in the store yet, or only what has not been passed on."""
+        steps, self._unsent = self._unrecorded.values() if whole else self._unsent, []
+        return News(tuple(steps), self._recorded, self.saved)

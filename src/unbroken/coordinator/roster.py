@@ -1,0 +1,110 @@
+"""Who is alive, who has to go, and who may come back. It knows nothing about steps."""
+
+from collections import Counter
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
+
+from unbroken.wire.messages import Report
+
+# As shares of the deadline.
+_SILENCE = 0.9
+"""Workers report ten times a deadline, so this keeps an eviction within it."""
+_QUIET = 0.4
+"""A worker that we have not heard for so long either is not cut off from one peer, but gone."""
+_HEARING = 0.2
+"""How long complaints are gathered before anyone is evicted for a cut."""
+_FIRST_WAIT = 0.04
+_LONGEST_WAIT = 12
+_MEMORY = 60
+"""How long an eviction counts against a worker."""
+
+
+@dataclass
+class _Entry:
+    report: Report
+    heard: float
+    evictions: list[float] = field(default_factory=list)
+    reason: str = ""
+    """Why it is out. Empty while it is in."""
+    must_reach: frozenset[str] = frozenset()
+
+
+class Roster:
+    def __init__(self, deadline: float) -> None:
+        self.now = 0.0
+        self.live: dict[str, Report] = {}
+        """The latest report of each worker that is in."""
+        self.leaving: set[str] = set()
+        self._deadline = deadline
+        self._entries: dict[str, _Entry] = {}
+        self._cuts: dict[tuple[str, str], float] = {}
+
+    def hear(self, report: Report, needed: bool) -> bool:
+        """Whether this is news from a worker that is in. A run that has `needed` it skips a worker's wait."""
+        worker = report.peer.id
+        entry = self._entries.get(worker)
+        if entry is None:
+            entry = self._entries[worker] = _Entry(report, self.now)
+        elif report.serial <= entry.report.serial:
+            return False
+        entry.report, entry.heard = report, self.now
+        if entry.reason and not self._may_return(entry, needed):
+            return False
+        entry.reason, entry.must_reach = "", frozenset()
+        self.live[worker] = report
+        if report.leaving:
+            self.leaving.add(worker)
+        return True
+
+    def evict(self, worker: str, reason: str) -> None:
+        entry = self._entries[worker]
+        entry.reason = reason
+        entry.evictions = [*(t for t in entry.evictions if self.now - t < _MEMORY * self._deadline), self.now]
+        entry.must_reach = frozenset(a if b == worker else b for a, b in self._cuts if worker in (a, b))
+        self._cuts = {pair: since for pair, since in self._cuts.items() if worker not in pair}
+        del self.live[worker]
+        self.leaving.discard(worker)
+
+    def to_probe(self, worker: str) -> dict[str, str]:
+        """The peers that a worker was cut off from, with their addresses."""
+        peers = self._entries[worker].must_reach
+        return {peer: self.live[peer].peer.address for peer in sorted(peers) if peer in self.live}
+
+    def missing(self) -> dict[str, str]:
+        return {worker: entry.reason for worker, entry in self._entries.items() if entry.reason}
+
+    def stalled(self) -> dict[str, str]:
+        """Workers to evict for silence or a hung call, with the reasons."""
+        found = {}
+        for worker, entry in list(self._entries.items()):
+            silence = (self.now - entry.heard) / self._deadline
+            if entry.reason:
+                if silence > _MEMORY:
+                    del self._entries[worker]
+            elif silence > _SILENCE:
+                found[worker] = f"silent for {self.now - entry.heard:.1f} s"
+            elif entry.report.stuck:
+                found[worker] = f"stuck in {entry.report.stuck}"
+        return found
+
+    def cut_off(self, team: Collection[str], spare: Callable[[str], int]) -> dict[str, str]:
+        """As few of a team as we can find whose eviction mends every cut. Ties go against the most `spare`."""
+        talking = {w for w in team if self.now - self._entries[w].heard < _QUIET * self._deadline}
+        pairs = {(min(w, p), max(w, p)) for w in talking for p in self.live[w].unheard if p in talking}
+        self._cuts = {pair: self._cuts.get(pair, self.now) for pair in sorted(pairs)}
+        if all(self.now - since < _HEARING * self._deadline for since in self._cuts.values()):
+            return {}
+        found = {}
+        while pairs:
+            counts = Counter(worker for pair in pairs for worker in pair)
+            worst = max(counts, key=lambda worker: (counts[worker], spare(worker), worker))
+            others = sorted(a if b == worst else b for a, b in pairs if worst in (a, b))
+            found[worst] = f"cut off from {', '.join(others[:3])}"
+            pairs = {pair for pair in pairs if worst not in pair}
+        return found
+
+    def _may_return(self, entry: _Entry, needed: bool) -> bool:
+        doublings = 0 if needed else min(len(entry.evictions) - 1, 8)
+        wait = min(_FIRST_WAIT * 3**doublings, _LONGEST_WAIT) * self._deadline
+        unreached = (entry.must_reach & self.live.keys()) - set(entry.report.reached)
+        return self.now - entry.evictions[-1] >= wait and not entry.report.stuck and not unreached

@@ -1,0 +1,53 @@
+"""When a save is due, and when it is whole. There is one under way at most."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from unbroken.exact.digests import Digests
+from unbroken.wire.messages import Shard, Turn, Writing
+from unbroken.wire.settings import Cadence
+
+
+@dataclass
+class Save:
+    turn: Turn
+    step: int
+    started: float
+    writers: set[str]
+    """Those that have not finished."""
+    shards: list[Shard] = field(default_factory=list)
+    digests: dict[str, Digests] | None = None
+    """Set once the replicas agree on the step."""
+    sealing: bool = False
+
+
+class Saving:
+    def __init__(self, cadence: Cadence) -> None:
+        self.save: Save | None = None
+        self._cadence = cadence
+        self._owed = False
+        self._last_start = 0.0
+
+    def start_if_due(self, step: int, forced: bool, turn: Turn, writers: Iterable[str], now: float) -> bool:
+        """A save that falls due while another is under way starts at the first step after that one."""
+        every = self._cadence
+        self._owed |= step % every.steps == 0 if every.steps else now - self._last_start >= (every.seconds or 0)
+        if self.save is not None:
+            self._owed &= self.save.step != step
+            return False
+        if self._owed or forced:
+            self.save, self._owed, self._last_start = Save(turn, step, now, set(writers)), False, now
+        return self.save is not None
+
+    def hear(self, worker: str, writing: Writing | None) -> None:
+        save = self.save
+        if save and writing and writing.turn == save.turn and writing.shards is not None and worker in save.writers:
+            save.writers.remove(worker)
+            save.shards += writing.shards
+
+    def lose(self, worker: str) -> None:
+        if self.save is not None and worker in self.save.writers:
+            self.abandon()
+
+    def abandon(self) -> None:
+        self.save, self._owed = None, True

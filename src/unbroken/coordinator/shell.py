@@ -1,0 +1,220 @@
+"""A coordinator process: sockets, a clock, the store and the election, around the rules in machine.py."""
+
+import math
+import os
+import secrets
+import socket
+import threading
+import time
+from contextlib import suppress
+from functools import partial
+
+import msgspec
+import zmq
+
+from unbroken import events
+from unbroken.coordinator.audience import Audience
+from unbroken.coordinator.clerk import Clerk
+from unbroken.coordinator.effects import Emit, FindSave, Resign, Seal, Send
+from unbroken.coordinator.election import Candidacy, Claim, Election
+from unbroken.coordinator.machine import Charter, Coordinator
+from unbroken.coordinator.status import describe
+from unbroken.coordinator.tenure import Tenure
+from unbroken.errors import UnbrokenError
+from unbroken.saves.logs import highest_term
+from unbroken.saves.record import Status
+from unbroken.saves.store import Store, open_store
+from unbroken.wire import messages as m
+from unbroken.wire.etcd import Etcd
+from unbroken.wire.inbox import Inbox
+from unbroken.wire.sockets import Codec, Keys, Network, Socket, drain, encode
+
+_TICKS = 100
+"""In a deadline."""
+_STATUS_SECONDS = 1.0
+_ROLL_CALLS = (0.001, 0.01, 0.05, 0.25)
+"""Seconds after a connection has closed at which we look for whose it was. ZeroMQ does not say."""
+_LINGER = 0.3
+"""Seconds that we stay once our host is stopping, in case all hosts are and a save is needed."""
+
+
+def stand(candidacy: Candidacy, host: socket.socket) -> None:
+    """Coordinates if it wins the election. `host` hears the term of whoever replaces it, and may ask it to stop."""
+    settings, membership = candidacy.settings, candidacy.membership
+    keys = Keys(membership.token, membership.run)
+    router, address = Network(keys, settings).listen(zmq.ROUTER)
+    store = open_store(settings.directory)
+    term = max(candidacy.term, _stored_term(store, settings.deadline / 10)) + 1
+    generation = m.first_generation(term, secrets.randbits(32))
+    election = Election(Etcd(settings.etcd), membership.run, keys)
+    tenure = Tenure(election, Claim(generation, address), settings.deadline)
+    if tenure.win(candidacy.revision):
+        host.send(encode(Claim(generation, address)))
+        _Shell(candidacy, generation, router, address, store, tenure, host).run()
+        tenure.give_up()
+
+
+def _stored_term(store: Store, patience: float) -> int:
+    """0 if the store is away. That is safe: a worker that has seen a later term makes us resign."""
+    found = [0]
+
+    def read() -> None:
+        with suppress(UnbrokenError):
+            found.append(highest_term(store))
+
+    thread = threading.Thread(target=read, daemon=True)
+    thread.start()
+    thread.join(patience)
+    return max(found)
+
+
+class _Shell:
+    def __init__(
+        self,
+        candidacy: Candidacy,
+        generation: int,
+        router: Socket,
+        address: str,
+        store: Store,
+        tenure: Tenure,
+        host: socket.socket,
+    ) -> None:
+        s = candidacy.settings
+        process = events.Process(socket.gethostname(), os.getpid())
+        from_save = s.from_save if candidacy.started else None
+        charter = Charter(
+            candidacy.facts,
+            s.wishes,
+            s.cadence,
+            s.deadline,
+            s.memory,
+            generation,
+            process,
+            from_save,
+            candidacy.settle,
+        )
+        self._candidacy, self._router, self._address, self._tenure, self._host = (
+            candidacy,
+            router,
+            address,
+            tenure,
+            host,
+        )
+        self._machine = Coordinator(charter)
+        self._inbox = Inbox()
+        self._clerk = Clerk(store, self._machine, self._inbox.post)
+        self._audience = Audience(generation, s.deadline, self._send)
+        self._codec = Codec[m.ToCoordinator](m.ToCoordinator)
+        self._routes: dict[str, bytes] = {}
+        self._roll_calls: list[float] = []
+        self._leave_at: float | None = None
+        self._outranked = False
+        router.router_mandatory = True
+        self._monitor = router.get_monitor_socket(zmq.EVENT_DISCONNECTED)
+        if candidacy.started:
+            self._clerk.record(candidacy.started)
+
+    def run(self) -> None:
+        deadline, poller = self._machine.charter.deadline, zmq.Poller()
+        for source in (self._router, self._monitor, self._inbox.bell, self._host.fileno()):
+            poller.register(source, zmq.POLLIN)
+        self._tenure.keep(lambda term: self._inbox.post(partial(self._resign, term)))
+        last, status_due = time.monotonic(), 0.0
+        while not self._outranked and not self._may_leave(last):
+            ready = dict(poller.poll(1 if self._roll_calls else math.ceil(1000 * deadline / _TICKS)))
+            now = time.monotonic()
+            if now - last > deadline / 2 and (term := self._tenure.rival()):
+                return self._resign(term)  # We were frozen, and the closed connections are not deaths.
+            last = now
+            self._machine.tick(now, time.time())
+            if self._host.fileno() in ready:
+                poller.unregister(self._host.fileno())
+                self._leave_at = now + (0 if self._machine.ended else _LINGER)
+            self._take_input(ready, now)
+            if now >= status_due:
+                status_due, self._clerk.status = now + _STATUS_SECONDS, self._status()
+                self._roll_calls.append(now)
+            self._call_roll(now)
+            self._carry_out()
+            self._tenure.paused = self._machine.paused is not None
+        if not self._outranked:
+            self._clerk.status = self._status(stopped=True)
+            self._clerk.close(deadline)
+        return None
+
+    def _take_input(self, ready: dict[object, int], now: float) -> None:
+        if self._inbox.bell in ready:
+            self._inbox.run()
+        if self._monitor in ready and drain(self._monitor):
+            self._roll_calls = sorted({*self._roll_calls[:1], *(now + delay for delay in _ROLL_CALLS)})
+        for route, data, *_ in drain(self._router, most=256):
+            match self._codec.decode(data):
+                case m.Report() as report:
+                    self._routes[report.peer.id] = route
+                    self._machine.hear(report)
+                case m.Watch() as watch:
+                    self._take_watch(route, watch)
+
+    def _take_watch(self, route: bytes, watch: m.Watch) -> None:
+        machine, steps = self._machine, self._candidacy.facts.steps
+        if watch.steps != steps:
+            self._send(route, m.Refusal(f"steps is {steps} in the live run and {watch.steps} here. Stop it first."))
+        elif watch.job != self._candidacy.job:
+            self._send(route, m.Refusal("--deadline or --exchange is not that of the live run. Use the same."))
+        else:
+            present = tuple(filter(None, (machine.paused or machine.laid_out, machine.ended)))
+            self._audience.hear(route, watch, machine.roster.now, present)
+            machine.expect(self._audience.workers)
+            for incident in watch.incidents:
+                machine.incident(incident)
+
+    def _call_roll(self, now: float) -> None:
+        if self._roll_calls and min(self._roll_calls) <= now:
+            self._roll_calls = [due for due in self._roll_calls if due > now]
+            ping = encode(m.Ping())
+            gone = [worker for worker, route in self._routes.items() if not self._send(route, ping)]
+            for worker in gone:
+                del self._routes[worker]
+            self._machine.closed(gone)
+            self._audience.forget_silent(self._machine.roster.now)
+            self._machine.expect(self._audience.workers)
+
+    def _carry_out(self) -> None:
+        for effect in self._machine.effects():
+            match effect:
+                case Send():
+                    data = encode(effect.message)
+                    for worker in effect.workers:
+                        self._send(self._routes.get(worker, b"?"), data)
+                case Emit():
+                    self._clerk.record(effect.event)
+                    self._audience.publish(effect.event)
+                case FindSave() | Seal():
+                    self._clerk.run_errand(effect)
+                case Resign():
+                    return self._resign(effect.term)
+        return None
+
+    def _send(self, route: bytes, message: bytes | msgspec.Struct) -> bool:
+        """False if the connection has closed."""
+        try:
+            self._router.send_multipart(
+                [route, message if isinstance(message, bytes) else encode(message)], zmq.NOBLOCK
+            )
+        except zmq.ZMQError as error:
+            return error.errno != zmq.EHOSTUNREACH
+        return True
+
+    def _resign(self, term: int) -> None:
+        self._outranked = True
+        self._host.send(encode(Claim(m.first_generation(term, 0), address="")))
+
+    def _may_leave(self, now: float) -> bool:
+        if self._leave_at is None:
+            return False
+        if self._machine.ended:
+            return self._audience.up_to_date or now > self._leave_at + self._machine.charter.deadline / 2
+        return now > self._leave_at and not self._machine.roster.leaving
+
+    def _status(self, stopped: bool = False) -> Status:
+        return describe(self._machine, time.time(), self._address, self._candidacy.settings.etcd, stopped)

@@ -1,0 +1,42 @@
+"""What `unbroken status` shows, from the coordinator's state."""
+
+import math
+
+from unbroken.coordinator.machine import Coordinator
+from unbroken.events import Failed, Finished
+from unbroken.saves.record import RunState, Status
+from unbroken.wire.messages import Work
+
+
+def describe(machine: Coordinator, time: float, address: str, etcd: str, stopped: bool) -> Status:
+    state, detail = _state(machine, stopped)
+    last = machine.ledger.last
+    return Status(
+        time=time,
+        state=state,
+        detail=detail,
+        step=max(machine.state.step, machine.ledger.saved),
+        steps=machine.charter.facts.steps,
+        loss=last.loss if last and math.isfinite(last.loss) else None,
+        saved=machine.ledger.saved,
+        layout=machine.laid_out,
+        slow=machine.speeds.slow(),
+        missing=machine.roster.missing(),
+        host=machine.charter.process.host,
+        coordinator=address,
+        etcd=etcd,
+    )
+
+
+def _state(machine: Coordinator, stopped: bool) -> tuple[RunState, str]:
+    if isinstance(machine.ended, Finished):
+        return "finished", ""
+    if isinstance(machine.ended, Failed):
+        return "failed", machine.ended.message
+    if stopped:
+        return "stopped", ""
+    if paused := machine.paused:
+        return "paused", f"It has {paused.have} workers and needs {paused.need} for one pipeline."
+    if machine.laid_out is None:
+        return "starting", ""
+    return ("training" if isinstance(machine.order, Work) else "recovering"), ""

@@ -1,0 +1,47 @@
+"""Tells a fault of one machine from a fault of the job, which would eat the pool one worker at a time."""
+
+from dataclasses import dataclass
+
+from unbroken.wire.messages import Incident
+
+_LIMIT = 3
+
+
+@dataclass(frozen=True)
+class _Strike:
+    incident: Incident
+    step: int
+
+
+class Strikes:
+    def __init__(self, deadline: float) -> None:
+        self._deadline = deadline
+        self._incidents: list[_Strike] = []
+        self._corruptions: list[tuple[int, int]] = []
+
+    def incident(self, incident: Incident, step: int, alone: bool) -> str | None:
+        """Why the job has failed, if it has. `step` is the furthest reached; `alone`, that nobody can take over."""
+        self._incidents = [*(s for s in self._incidents if step - s.step < _LIMIT), _Strike(incident, step)]
+        same = [s for s in self._incidents if s.incident.call == incident.call]
+        same = [s for s in same if bool(s.incident.deadlines) == bool(incident.deadlines)]
+        # One bad machine strikes once a step at most, since the others finish the step without it.
+        if incident.deadlines == 0 or not (alone or len({s.incident.slot for s in same}) > 1):
+            same = [s for s in same if s.step == step]
+        hung = {s.incident.slot for s in same if s.incident.deadlines >= _LIMIT}
+        if len({s.incident.generation for s in same}) < _LIMIT and not (alone and len(hung) > 1):
+            return None
+        if incident.deadlines == 0:
+            return f"The job failed at step {step + 1}: {incident.call} crashed one worker after another."
+        return (
+            f"The job failed at step {step + 1}: {incident.call} took longer than --deadline "
+            f"{self._deadline:g} on one worker after another. Raise --deadline, or make the call shorter."
+        )
+
+    def corruption(self, what: str, step: int, generation: int) -> str | None:
+        self._corruptions = [*(c for c in self._corruptions if c[0] == step), (step, generation)]
+        if len(set(self._corruptions)) <= _LIMIT:
+            return None
+        return (
+            f"The job failed at step {step + 1}: {what}, again and again. A layer may not change its own "
+            "parameters or buffers, and an optimizer must give the same result on every worker."
+        )

@@ -1,0 +1,55 @@
+"""Wins the coordinator's office, and keeps it."""
+
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+
+from unbroken.coordinator.election import Claim, Election, lease_seconds
+from unbroken.wire.etcd import EtcdAway
+from unbroken.wire.messages import term_of
+
+
+class Tenure:
+    def __init__(self, election: Election, claim: Claim, deadline: float) -> None:
+        self.paused = False
+        self._election, self._claim = election, claim
+        self._seconds = lease_seconds(deadline)
+        self._lease = 0
+
+    def win(self, revision: int) -> bool:
+        try:
+            self._lease = self._election.etcd.grant(self._seconds)
+            return self._election.take(self._claim, revision, self._lease)
+        except EtcdAway:
+            return False
+
+    def keep(self, lost: Callable[[int], None]) -> None:
+        """In the background. While etcd is away we carry on; only a rival's claim ends our tenure."""
+
+        def watch() -> None:
+            while not (rival := self.rival()):
+                time.sleep(self._seconds / 6)
+            lost(rival)
+
+        threading.Thread(target=watch, name="tenure", daemon=True).start()
+
+    def rival(self) -> int:
+        """Renews our claim, and returns the term of a later one, or 0."""
+        with suppress(EtcdAway):
+            office = self._election.look()
+            if office.claim and office.claim.generation > self._claim.generation:
+                return term_of(office.claim.generation)
+            ours = msgspec.structs.replace(self._claim, paused=self.paused)
+            if not self._election.etcd.renew(self._lease):
+                self._lease = self._election.etcd.grant(self._seconds)
+            elif office.claim == ours:
+                return 0
+            self._election.take(ours, office.revision, self._lease)
+        return 0
+
+    def give_up(self) -> None:
+        with suppress(EtcdAway):
+            self._election.etcd.revoke(self._lease)

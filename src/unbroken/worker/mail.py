@@ -1,0 +1,213 @@
+"""Tensors between workers, and the pings that tell whether a peer is still in reach.
+
+The training thread sends and waits. The network thread receives and pings. A connection that breaks may lose
+letters without a word, so each is numbered, and pings say how many there should have been.
+"""
+
+import threading
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+import msgspec
+import torch
+import zmq
+
+from unbroken.exact.tensors import Tensors
+from unbroken.wire import frames
+from unbroken.wire.sockets import Codec, Network, Socket, encode
+
+T = TypeVar("T")
+Key = tuple[int | str, ...]
+
+_LETTER_BYTES = 4 << 20
+"""Longer letters go in pieces, so that a slow transfer is not taken for silence."""
+# As shares of the deadline.
+_UNHEARD = 0.6
+_IDLE = 4
+
+
+class Abandoned(BaseException):
+    """The generation has ended. Not an Exception, so that no handler in the user's code swallows it."""
+
+
+class _Ping(msgspec.Struct, tag=True, array_like=True):
+    sender: str
+    generation: int
+    sent: int
+    answer_to: str
+
+
+class _Piece(msgspec.Struct, tag=True, array_like=True):
+    sender: str
+    generation: int
+    sent: int
+    key: Key
+    forms: frames.Forms | None
+    """Only the last piece of a letter has them."""
+    note: bytes
+
+
+@dataclass(frozen=True)
+class Letter:
+    tensors: Tensors
+    note: bytes
+
+
+class Mail:
+    def __init__(self, network: Network, me: str, deadline: float) -> None:
+        self.me = me
+        self.inbox, self.address = network.listen(zmq.PULL)
+        self.generation = 0
+        self.lost_from = ""
+        """A peer from which a letter of this generation went missing."""
+        self._network = network
+        self._deadline = deadline
+        self._codec = Codec[_Ping | _Piece](_Ping | _Piece)
+        self._lock = threading.Condition()
+        self._now = 0.0
+        self._letters: dict[Key, Callable[[torch.device], Letter]] = {}
+        self._pieces: dict[str, list[Any]] = {}
+        self._sent: Counter[str] = Counter()
+        self._received: Counter[str] = Counter()
+        self._addresses: Mapping[str, str] = {}
+        self._heard: dict[str, float] = {}
+        self._watched: set[str] = set()
+        self._probed: Mapping[str, str] = {}
+        self._sockets: dict[str, Socket] = {}
+        self._used: dict[str, float] = {}
+
+    # For the training thread.
+
+    def connect(self, generation: int, addresses: Mapping[str, str], peers: Iterable[str]) -> None:
+        """Names the peers that this generation depends on."""
+        with self._lock:
+            self.check(generation)
+            watched = set(peers) - {self.me}
+            for peer in watched:
+                heard = self._heard.get(peer, self._now) if peer in self._watched else self._now
+                self._heard[peer] = max(heard, self._now - _UNHEARD / 2 * self._deadline)
+                self._socket(addresses[peer])
+            self._addresses, self._watched, self._probed = addresses, watched, {}
+
+    def check(self, generation: int) -> None:
+        if generation != self.generation:
+            raise Abandoned
+
+    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
+        """Never blocks. The tensors must stay as they are until the peer has them."""
+        if peer == self.me:
+            return self._deliver(generation, key, lambda _: Letter(tensors, note))
+        forms, data = frames.pack(tensors)
+        pieces = list(_in_pieces(data))
+        with self._lock:
+            self.check(generation)
+            socket = self._socket(self._addresses[peer])
+            for piece in pieces:
+                self._sent[peer] += 1
+                head = _Piece(self.me, generation, self._sent[peer], key, forms if piece is pieces[-1] else None, note)
+                socket.send_multipart([encode(head), *piece], copy=False)
+        return None
+
+    def __contains__(self, key: object) -> bool:
+        return key in self._letters
+
+    def wait(self, generation: int, ready: Callable[[], T | None]) -> T:
+        """Asks `ready` again whenever a letter arrives, until it has an answer."""
+        with self._lock:
+            while True:
+                self.check(generation)
+                if (answer := ready()) is not None:
+                    return answer
+                self._lock.wait()
+
+    def take(self, generation: int, key: Key, device: torch.device) -> Letter:
+        return self.wait(generation, lambda: self._letters.pop(key, None))(device)
+
+    # For the network thread.
+
+    def begin(self, generation: int) -> None:
+        """Drops all that belongs to earlier generations, and wakes the training thread out of them."""
+        with self._lock:
+            if generation != self.generation:
+                self.generation, self.lost_from = generation, ""
+                for records in (self._letters, self._pieces, self._sent, self._received):
+                    records.clear()
+                self._lock.notify_all()
+
+    def receive(self, now: float) -> None:
+        self._now = now
+        while self.inbox.get(zmq.EVENTS) == zmq.POLLIN:
+            first, *data = self.inbox.recv_multipart(copy=False)
+            if head := self._codec.decode(first.buffer):
+                with self._lock:
+                    self._take_in(head, [frame.buffer for frame in data])
+
+    def probe(self, peers: Mapping[str, str]) -> None:
+        self._probed = peers
+
+    def ping(self) -> None:
+        with self._lock:
+            targets = {peer: self._addresses[peer] for peer in self._watched} | dict(self._probed)
+            for peer, address in targets.items():
+                self._ping(peer, address, answer_to=self.address)
+            self._heard = {peer: heard for peer, heard in self._heard.items() if peer in targets}
+            in_use = {*targets.values(), *self._addresses.values()}
+            for address, used in list(self._used.items()):
+                if self._now - used > _IDLE * self._deadline and address not in in_use:
+                    self._sockets.pop(address).close()
+                    del self._used[address]
+
+    def unheard(self) -> tuple[str, ...]:
+        with self._lock:
+            return tuple(sorted(peer for peer in self._watched if not self._lately(peer, _UNHEARD)))
+
+    def reached(self) -> tuple[str, ...]:
+        return tuple(peer for peer in self._probed if self._lately(peer, _UNHEARD / 2))
+
+    def _lately(self, peer: str, share: float) -> bool:
+        return peer in self._heard and self._now - self._heard[peer] < share * self._deadline
+
+    def _take_in(self, head: _Ping | _Piece, data: list[Any]) -> None:
+        sender = head.sender
+        self._heard[sender] = self._now
+        if isinstance(head, _Ping) and head.answer_to and sender not in self._watched:
+            self._ping(sender, head.answer_to, answer_to="")
+        if head.generation != self.generation or self.lost_from:
+            return
+        self._received[sender] += isinstance(head, _Piece)
+        if head.sent != self._received[sender]:
+            self.lost_from = sender
+        elif isinstance(head, _Piece):
+            self._pieces.setdefault(sender, []).extend(data)
+            if (forms := head.forms) is not None:
+                whole, note = self._pieces.pop(sender), head.note
+                self._deliver(head.generation, head.key, lambda on: Letter(frames.unpack(forms, whole, on), note))
+
+    def _deliver(self, generation: int, key: Key, letter: Callable[[torch.device], Letter]) -> None:
+        with self._lock:
+            if generation == self.generation:
+                self._letters[key] = letter
+                self._lock.notify_all()
+
+    def _ping(self, peer: str, address: str, answer_to: str) -> None:
+        self._socket(address).send(encode(_Ping(self.me, self.generation, self._sent[peer], answer_to)))
+
+    def _socket(self, address: str) -> Socket:
+        if address not in self._sockets:
+            self._sockets[address] = self._network.dial(zmq.PUSH, address)
+        self._used[address] = self._now
+        return self._sockets[address]
+
+
+def _in_pieces(data: list[Any]) -> Iterator[list[Any]]:
+    piece: list[Any] = []
+    size = 0
+    for frame in data:
+        if piece and size + len(frame) > _LETTER_BYTES:
+            yield piece
+            piece, size = [], 0
+        piece.append(frame)
+        size += len(frame)
+    yield piece

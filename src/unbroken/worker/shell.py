@@ -1,0 +1,146 @@
+"""A worker process: a training thread that does tasks, and a network thread that always answers."""
+
+import math
+import os
+import queue
+import signal
+import socket
+import threading
+import time
+import traceback
+from functools import partial
+from typing import NoReturn
+
+import zmq
+
+from unbroken.exact.facts import Facts
+from unbroken.job import Job
+from unbroken.saves.store import open_store
+from unbroken.wire import messages as m
+from unbroken.wire.clock import Stopwatch
+from unbroken.wire.inbox import Inbox
+from unbroken.wire.settings import Membership, Settings
+from unbroken.wire.sockets import Keys, Line, Network
+from unbroken.worker.board import Board
+from unbroken.worker.mail import Mail
+from unbroken.worker.member import Member, Task
+from unbroken.worker.trainer import Trainer
+from unbroken.worker.writer import Writer
+
+_BEATS = 10
+_TICKS = 100
+"""In a deadline."""
+
+
+def work(
+    job: Job,
+    facts: Facts,
+    settings: Settings,
+    membership: Membership,
+    name: str,
+    host: socket.socket,
+    board: int,
+) -> None:
+    """`host` sends the coordinator's address whenever it changes."""
+    network = Network(Keys(membership.token, membership.run), settings)
+    mail = Mail(network, name, settings.deadline)
+    peer = m.Peer(name, socket.gethostname(), os.getpid(), mail.address, settings.memory)
+    shell = _Shell(settings, peer, network, mail, host, Board(board))
+    trainer = Trainer(job, facts, settings, mail, Board(board), shell.store, shell.writer)
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    signal.set_wakeup_fd(shell.signals)  # Handlers run on this thread, which may be busy for long.
+    threading.Thread(target=shell.run, name="network", daemon=True).start()
+    while True:
+        task = shell.tasks.get()
+        shell.inbox.post(partial(shell.member.finished, task, trainer.perform(task)))
+
+
+class _Shell:
+    def __init__(
+        self,
+        settings: Settings,
+        peer: m.Peer,
+        network: Network,
+        mail: Mail,
+        host: socket.socket,
+        board: Board,
+    ) -> None:
+        self.member = Member(peer)
+        self.inbox = Inbox()
+        """Only the network thread touches the member, and it reports after whatever is posted here."""
+        self.tasks: queue.SimpleQueue[Task] = queue.SimpleQueue()
+        self.store = open_store(settings.directory)
+        self.writer = Writer(self.store, peer.id, lambda writing: self.inbox.post(partial(self.member.wrote, writing)))
+        self._signalled, self.signals = os.pipe2(os.O_NONBLOCK)
+        self._deadline, self._network, self._mail, self._host, self._board = (
+            settings.deadline,
+            network,
+            mail,
+            host,
+            board,
+        )
+        self._line: Line[m.ToWorker] | None = None
+        self._poller = zmq.Poller()
+        for source in (mail.inbox, self.inbox.bell, self._signalled, host.fileno()):
+            self._poller.register(source, zmq.POLLIN)
+
+    def run(self) -> NoReturn:
+        try:
+            self._serve()
+        except BaseException:
+            traceback.print_exc()
+            os._exit(1)
+
+    def _serve(self) -> NoReturn:
+        clock, beat, health = Stopwatch(self._deadline), 0.0, None
+        while True:
+            ready = dict(self._poller.poll(math.ceil(1000 * self._deadline / _TICKS)))
+            now = clock.advance(time.monotonic())
+            self._mail.receive(now)
+            changed = self._take_local(ready) | self._take_orders()
+            stuck = self._board.read().name if self._board.overrun(now, self._deadline) else ""
+            was, health = health, (self._mail.unheard(), self._mail.reached(), stuck, self._mail.lost_from)
+            if self._mail.lost_from:
+                lost = f"a message from {self._mail.lost_from} was lost"
+                self.member.trouble(m.Problem("broken", lost, self.member.turn.generation))
+            if now >= beat:
+                beat, changed = now + self._deadline / _BEATS, True
+                self._mail.ping()
+            if self._line and (changed or health != was):
+                self._line.send(self.member.report(*health[:3]))
+
+    def _take_local(self, ready: dict[object, int]) -> bool:
+        if self.inbox.bell in ready:
+            self.inbox.run()
+        if self._signalled in ready and signal.SIGTERM in os.read(self._signalled, 64):
+            self.member.leaving = True
+        if self._host.fileno() in ready:
+            self._follow(self._host.recv(1024).decode() or self._exit())
+        return any(isinstance(source, int) for source in ready)
+
+    def _take_orders(self) -> bool:
+        answered = False
+        for message in self._line.receive() if self._line else ():
+            match message:
+                case m.Dismiss():
+                    self._exit()
+                case m.Probe():
+                    self._mail.probe(message.peers)
+                case m.Halt() | m.Assign() | m.Work():
+                    tasks = self.member.obey(message)
+                    self._mail.begin(self.member.turn.generation)
+                    for task in tasks:
+                        self.tasks.put(task)
+                    answered |= not tasks and message.turn == self.member.turn
+        return answered
+
+    def _follow(self, address: str) -> None:
+        if self._line is not None:
+            self._poller.unregister(self._line.socket)
+            self._line.close()
+        self._line = Line(self._network, address, m.ToWorker)
+        self._poller.register(self._line.socket, zmq.POLLIN)
+
+    def _exit(self) -> NoReturn:
+        self.writer.close(self._deadline)
+        os._exit(0)

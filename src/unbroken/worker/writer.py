@@ -1,0 +1,115 @@
+"""A worker's thread for the store. Training never waits for it."""
+
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Mapping
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass, field
+from typing import IO
+
+from unbroken.errors import UnbrokenError
+from unbroken.exact.parts import State
+from unbroken.saves.logs import Evidence, evidence_log
+from unbroken.saves.manifest import folder
+from unbroken.saves.shards import Contents, serialise, write_shard
+from unbroken.saves.store import Store
+from unbroken.wire.messages import Shard, Turn, Writing
+
+_EVIDENCE_SECONDS = 5.0
+_RETRY_SECONDS = 0.5
+
+
+@dataclass
+class _Copy:
+    """Our share of one save."""
+
+    turn: Turn
+    step: int
+    unwritten: list[tuple[bytes | IO[bytes], Contents]] = field(default_factory=list)
+    written: list[Shard] = field(default_factory=list)
+    files: ExitStack = field(default_factory=ExitStack)
+
+
+class Writer:
+    def __init__(self, store: Store, worker: str, tell: Callable[[Writing], None]) -> None:
+        self._store, self._worker, self._tell = store, worker, tell
+        self._log = evidence_log(store, worker)
+        self._changed = threading.Condition()
+        self._evidence: list[Evidence] = []
+        self._next: _Copy | None = None
+        self._closing = False
+        self._thread = threading.Thread(target=self._run, name="writer", daemon=True)
+        self._thread.start()
+
+    def testify(self, evidence: Evidence) -> None:
+        with self._changed:
+            self._evidence.append(evidence)
+
+    def save(self, turn: Turn, step: int, states: Mapping[str, State], room: int) -> None:
+        """Copies the tensors before it returns. What does not fit in `room` bytes waits on the local disk."""
+        copy = _Copy(turn, step)
+        for data, contents in serialise(states):
+            room -= len(data)
+            copy.unwritten.append((data if room >= 0 else _spill(data, copy.files), contents))
+        with self._changed:
+            self._next = copy
+            self._changed.notify()
+
+    def close(self, patience: float) -> None:
+        """Writes the last evidence, unless that takes too long."""
+        with self._changed:
+            self._closing = True
+            self._changed.notify()
+        self._thread.join(patience)
+
+    def _run(self) -> None:
+        while not self._closing:
+            with self._changed:
+                self._changed.wait_for(lambda: self._next or self._closing, _EVIDENCE_SECONDS)
+                copy, self._next = self._next, None
+            if copy is not None:
+                with copy.files:
+                    self._write(copy)
+            with suppress(UnbrokenError):
+                self._flush_evidence()
+
+    def _write(self, copy: _Copy) -> None:
+        """Tries until it succeeds, or a later save takes its place."""
+        while not (self._next or self._closing):
+            try:
+                if not copy.unwritten:
+                    self._flush_evidence()
+                    return self._tell(Writing(copy.turn, tuple(copy.written)))
+                data, contents = copy.unwritten[0]
+                # The generation is in the name, so a stale writer replaces nothing.
+                name = f"{copy.turn.generation}-{copy.turn.number}-{self._worker}-{len(copy.written)}"
+                path = f"{folder(copy.step)}/{name}.safetensors"
+                copy.written.append(write_shard(self._store, path, _read(data), contents))
+                del copy.unwritten[0], data
+            except (UnbrokenError, OSError) as error:
+                self._tell(Writing(copy.turn, trouble=str(error)))
+                time.sleep(_RETRY_SECONDS)
+        return None
+
+    def _flush_evidence(self) -> None:
+        with self._changed:
+            entries, self._evidence = self._evidence, []
+        for entry in entries:
+            self._log.append(entry)
+        self._log.flush()
+
+
+def _spill(data: bytes, files: ExitStack) -> bytes | IO[bytes]:
+    try:
+        file = files.enter_context(tempfile.TemporaryFile(buffering=0))  # noqa: SIM115
+        return file if file.write(data) == len(data) else data
+    except OSError:  # With a full disk, more memory than was planned is still better than no save.
+        return data
+
+
+def _read(data: bytes | IO[bytes]) -> bytes:
+    if isinstance(data, bytes):
+        return data
+    data.seek(0)
+    return data.read()
