@@ -262,9 +262,7 @@ def compare(paths: list[Path]) -> None:
         shared = [key for key in first if key[0] == setting and key in second]
         unlike = [key[1] for key in shared if first[key] != second[key]]
         if shared:
-            print(
-                f"{setting}: {len(unlike)} of {len(shared)} differ", *unlike[:30], "..." * (len(unlike) > 30)
-            )
+            print(f"{setting}: {len(unlike)} of {len(shared)} differ", *unlike[:30], "..." * (len(unlike) > 30))
 
 
 def main() -> None:

@@ -191,9 +191,7 @@ class EtcdCluster:
         self.members = [f"{host}:{port}" for port in ports[:size]]
         self.endpoints = ",".join(self.members)
         peers = [f"http://{host}:{port}" for port in ports[size:]]
-        self._programs = [
-            _Program(folder / f"member{index}", self._command(index, peers), {}) for index in range(size)
-        ]
+        self._programs = [_Program(folder / f"member{index}", self._command(index, peers), {}) for index in range(size)]
         self._held.callback(self._empty_disks)
         self._held.callback(self.stop)
 

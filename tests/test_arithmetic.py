@@ -28,9 +28,7 @@ RECORDED = {
 
 
 def in_process(check: str, variables: dict[str, str]) -> Any:
-    done = subprocess.run(
-        [sys.executable, __file__, check], env=os.environ | variables, capture_output=True, text=True
-    )
+    done = subprocess.run([sys.executable, __file__, check], env=os.environ | variables, capture_output=True, text=True)
     assert (done.returncode, done.stderr) == (0, "")
     return json.loads(done.stdout)
 

@@ -204,9 +204,7 @@ def has_ended(pid: int) -> bool:
 @pytest.mark.parametrize("killed", ["owner", "owner and children"])
 def test_a_killed_owner_leaves_nothing(tmp_path: Path, killed: str) -> None:
     command, env = [sys.executable, "-c", OWNER], {**os.environ, "TMPDIR": str(tmp_path)}
-    with subprocess.Popen(
-        command, env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
-    ) as owner:
+    with subprocess.Popen(command, env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as owner:
         assert owner.stdout
         endpoint, pid = owner.stdout.readline().split()
         connect(endpoint)

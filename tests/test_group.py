@@ -147,9 +147,7 @@ def test_sums_and_peaks_are_exact_in_one_group_after_another(members: list[Remot
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 @pytest.mark.parametrize("moment", ["unheard", "connecting", "reducing"])
-def test_survivors_walk_away_and_form_again(
-    members: list[Remote], fault: signal.Signals, moment: str
-) -> None:
+def test_survivors_walk_away_and_form_again(members: list[Remote], fault: signal.Signals, moment: str) -> None:
     entries = open_all(members)
     # The member on the middle port is dialled by one survivor and awaited by the other.
     order = sorted(range(3), key=lambda rank: socket.htons(GlooPort.parse(entries[rank][1]).address[1]))

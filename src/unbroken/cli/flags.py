@@ -1,0 +1,180 @@
+"""The flags that several commands share, and the values that they take."""
+
+import math
+import re
+from argparse import ArgumentParser, ArgumentTypeError, Namespace
+from collections.abc import Callable
+from pathlib import Path
+from typing import get_args
+
+from unbroken.exact.arithmetic import Arithmetic, JobFile
+from unbroken.plan.layout import Schedule
+from unbroken.plan.wishes import Wishes
+from unbroken.wire.settings import Cadence, Settings, Transport
+
+_UNITS = {
+    "": 1,
+    "k": 10**3,
+    "m": 10**6,
+    "g": 10**9,
+    "t": 10**12,
+    "ki": 2**10,
+    "mi": 2**20,
+    "gi": 2**30,
+    "ti": 2**40,
+}
+
+
+def add_job_flags(parser: ArgumentParser) -> None:
+    add = parser.add_argument
+    add("job", metavar="JOB.py", help="a file whose function job() returns an unbroken.Job")
+    add(
+        "--set",
+        action="append",
+        default=[],
+        metavar="NAME=VALUE",
+        help="an argument of job(): a literal, or else a string",
+    )
+    add(
+        "--arithmetic",
+        choices=["native", "portable"],
+        default="native",
+        help="portable gives the same bits on unlike processors; fixed at a run's first start (default: native)",
+    )
+    add(
+        "--threads",
+        type=at_least(1),
+        default=1,
+        metavar="N",
+        help="of each worker; fixed likewise (default: 1)",
+    )
+
+
+def add_output_flags(parser: ArgumentParser) -> None:
+    parser.add_argument("--dir", required=True, help="a directory that all hosts share, or s3://bucket/prefix")
+    parser.add_argument("--json", action="store_true", help="print events as JSON lines instead of the display")
+
+
+def add_host_flags(parser: ArgumentParser) -> None:
+    add = parser.add_argument
+    add(
+        "--workers",
+        type=at_least(0),
+        default=1,
+        metavar="N",
+        help="on this host; 0 only coordinates (default: 1)",
+    )
+    add("--stages", type=at_least(1), default=1, metavar="S", help="the fewest pipeline stages (default: 1)")
+    add("--max-stages", type=at_least(1), metavar="S", help="the most pipeline stages (default: no limit)")
+    add("--schedule", choices=["auto", *get_args(Schedule)], default="auto", help="(default: auto)")
+    add(
+        "--memory",
+        type=_size,
+        metavar="SIZE",
+        help="of one worker, such as 2GiB (default: its share of the host)",
+    )
+    add(
+        "--deadline",
+        type=_seconds,
+        default=5.0,
+        metavar="SECONDS",
+        help="to evict a stalled worker (default: 5)",
+    )
+    add("--save-every", type=_cadence, default="60s", metavar="N|Ns", help="steps, or time (default: 60s)")
+    add("--from-save", type=at_least(0), metavar="STEP", help="go back to an older save (default: the newest)")
+    add("--max-restarts", type=at_least(0), metavar="N", help="of a worker that died (default: no limit)")
+    add(
+        "--exchange",
+        choices=get_args(Transport),
+        default="zeromq",
+        help="how gradients are summed (default: zeromq)",
+    )
+    add(
+        "--stop-timeout",
+        type=_seconds,
+        default=60.0,
+        metavar="SECONDS",
+        help="to hand over or save when told to stop (default: 60)",
+    )
+    add("--ports", type=_ports, metavar="LOW-HIGH", help="to listen on (default: any free ones)")
+
+
+def add_cluster_flags(parser: ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--etcd", required=True, metavar="A:PORT,B:PORT", help="the client addresses of etcd's members")
+    add(
+        "--advertise",
+        default="",
+        metavar="HOST",
+        help="at which peers reach us (default: our address towards etcd)",
+    )
+    add(
+        "--bind",
+        default="",
+        metavar="ADDRESS",
+        help="to listen on (default: that address, or all with --advertise)",
+    )
+
+
+def job_file(flags: Namespace) -> JobFile:
+    return JobFile(str(Path(flags.job).absolute()), tuple(flags.set), Arithmetic(flags.arithmetic, flags.threads))
+
+
+def directory(flags: Namespace) -> str:
+    """Absolute, since a job may change its working directory."""
+    return flags.dir if "://" in flags.dir or not flags.dir else str(Path(flags.dir).absolute())
+
+
+def host_settings(flags: Namespace, memory: int) -> Settings:
+    return Settings(
+        job=job_file(flags),
+        directory=directory(flags),
+        workers=flags.workers,
+        wishes=Wishes(flags.stages, flags.max_stages, flags.schedule),
+        memory=flags.memory or memory,
+        deadline=flags.deadline,
+        cadence=flags.save_every,
+        exchange=flags.exchange,
+        from_save=flags.from_save,
+        max_restarts=flags.max_restarts,
+        etcd=getattr(flags, "etcd", ""),
+        bind=getattr(flags, "bind", ""),
+        advertise=getattr(flags, "advertise", ""),
+        ports=flags.ports,
+        stop_timeout=flags.stop_timeout,
+    )
+
+
+def at_least(least: int) -> Callable[[str], int]:
+    def parse(text: str) -> int:
+        if not text.isdecimal() or int(text) < least:
+            raise ArgumentTypeError(f"{text!r} is not a whole number of {least} or more")
+        return int(text)
+
+    return parse
+
+
+def _seconds(text: str) -> float:
+    match = re.fullmatch(r"(\d+\.?\d*|\.\d+)([smh]?)", text)
+    seconds = float(match[1]) * {"m": 60, "h": 3600}.get(match[2], 1) if match else 0
+    if not 0 < seconds < math.inf:
+        raise ArgumentTypeError(f"{text!r} is not a time such as 5, 0.5s or 10m")
+    return seconds
+
+
+def _cadence(text: str) -> Cadence:
+    return Cadence(seconds=_seconds(text)) if text[-1:].isalpha() else Cadence(steps=at_least(1)(text))
+
+
+def _size(text: str) -> int:
+    match = re.fullmatch(r"(\d+\.?\d*) ?([kmgt]i?|)b?", text.lower())
+    if not match or not (size := int(float(match[1]) * _UNITS[match[2]])):
+        raise ArgumentTypeError(f"{text!r} is not a size such as 512MiB or 2GiB")
+    return size
+
+
+def _ports(text: str) -> tuple[int, int]:
+    match = re.fullmatch(r"(\d+)-(\d+)", text)
+    if not match or not 0 < int(match[1]) <= int(match[2]) < 65536:
+        raise ArgumentTypeError(f"{text!r} is not a range of ports such as 7000-7099")
+    return int(match[1]), int(match[2])

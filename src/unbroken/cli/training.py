@@ -1,0 +1,62 @@
+"""The commands that train: `run`, `join` and `reference`."""
+
+import os
+import secrets
+import sys
+from argparse import ArgumentParser, Namespace
+from collections.abc import Callable
+
+from unbroken.cli import flags as shared
+from unbroken.cli.display import display
+from unbroken.errors import Refused
+from unbroken.exact.arithmetic import environment
+
+
+def register(add: Callable[[str, str], ArgumentParser]) -> None:
+    run = add("run", "Train on this machine. The same command again resumes.")
+    join = add("join", "Add this host to a cluster. The same line works on every host, at any time.")
+    reference = add("reference", "Train in one process: the bits that every run must match.")
+    for parser, command in ((run, _run), (join, _join), (reference, _reference)):
+        parser.set_defaults(command=command)
+        shared.add_job_flags(parser)
+        shared.add_output_flags(parser)
+    shared.add_host_flags(run)
+    shared.add_host_flags(join)
+    shared.add_cluster_flags(join)
+
+
+def _run(flags: Namespace) -> int:
+    return _host(flags, os.environ.get("UNBROKEN_TOKEN") or secrets.token_urlsafe(32))
+
+
+def _join(flags: Namespace) -> int:
+    if not flags.etcd.strip():
+        raise Refused("--etcd needs at least one HOST:PORT.")
+    if not (token := os.environ.get("UNBROKEN_TOKEN")):
+        raise Refused(
+            "Set UNBROKEN_TOKEN to the run's secret, the same on every host. `openssl rand -hex 32` makes one."
+        )
+    return _host(flags, token)
+
+
+def _host(flags: Namespace, token: str) -> int:
+    from unbroken.host.admission import memory_share
+    from unbroken.host.supervisor import host
+
+    with display(flags.json) as show:
+        return host(shared.host_settings(flags, memory_share(flags.workers)), token, show)
+
+
+def _reference(flags: Namespace) -> int:
+    file = shared.job_file(flags)
+    if not environment(file.arithmetic).items() <= os.environ.items():
+        os.execve(
+            sys.executable,
+            [sys.executable, "-P", "-m", "unbroken", *sys.argv[1:]],
+            os.environ | environment(file.arithmetic),
+        )
+    from unbroken.host.reference import reference
+
+    with display(flags.json) as show:
+        reference(file, shared.directory(flags), show)
+    return 0

@@ -1,0 +1,147 @@
+"""What a host settles before it starts any worker: its job, its run, its address and its right to take part."""
+
+import fcntl
+import ipaddress
+import os
+import resource
+import socket
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import psutil
+
+from unbroken.coordinator.election import Election, lease_seconds
+from unbroken.errors import Refused, UnbrokenError, error_for
+from unbroken.exact.digests import digest
+from unbroken.exact.identity import Survey
+from unbroken.host.forker import Forker, Surveyed, Surveyor
+from unbroken.saves.record import read_status
+from unbroken.saves.store import Store, StoreError, open_store
+from unbroken.wire.etcd import Etcd, EtcdAway
+from unbroken.wire.settings import Settings
+
+T = TypeVar("T")
+
+_PATIENCE = 12
+"""Deadlines for which a starting host waits for etcd or the store."""
+_STATUS_SECONDS = 3.0
+"""A live coordinator has rewritten its status within this time."""
+
+
+def memory_share(workers: int) -> int:
+    """The default of `--memory`."""
+    total = psutil.virtual_memory().total
+    for path in ("/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"):
+        with suppress(OSError, ValueError):
+            total = min(total, int(Path(path).read_text()))
+    limits = [resource.getrlimit(kind)[0] for kind in (resource.RLIMIT_AS, resource.RLIMIT_DATA)]
+    return min([int(0.85 * total / max(workers, 1)), *(limit for limit in limits if limit > 0)])
+
+
+def survey_job(forker: Forker, settings: Settings) -> Survey:
+    answer = os.memfd_create("unbroken-survey")
+    with open(answer, "rb") as file:
+        forker.start(Surveyor(settings), answer).wait()
+        data = os.pread(answer, os.fstat(file.fileno()).st_size, 0)
+    if not data:
+        raise Refused(f"The job file {settings.job.path} ended its process while it was loaded.")
+    result = msgspec.msgpack.decode(data, type=Surveyed)
+    if result.survey is None:
+        raise error_for(result.status, result.message)
+    return result.survey
+
+
+def patiently(attempt: Callable[[], T], deadline: float, warn: Callable[[str], None]) -> T:
+    """Hosts start in any order, so etcd and the store may not be up yet."""
+    end, warned = time.monotonic() + _PATIENCE * deadline, False
+    while True:
+        try:
+            return attempt()
+        except (EtcdAway, StoreError) as error:
+            if time.monotonic() > end:
+                raise Refused(str(error)) from None
+            if not warned:
+                warn(f"Waiting to start. {error}")
+            warned = True
+            time.sleep(0.2)
+
+
+def claim_directory(store: Store, directory: str, held: ExitStack, alone: bool) -> None:
+    """Makes it if need be. `run` and `reference` must be `alone` in it."""
+    try:
+        open_store(directory, make=True)
+        if alone:
+            _lock(directory, held)
+            _refuse_if_live(store, directory)
+    except StoreError as error:
+        raise Refused(str(error)) from None
+
+
+def _lock(directory: str, held: ExitStack) -> None:
+    """Keeps a second `run` on this machine out, until `held` closes or we die."""
+    try:
+        if directory.startswith("s3://"):
+            name = digest(f"{os.environ.get('AWS_ENDPOINT_URL')} {directory.rstrip('/')}".encode())
+            held.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0unbroken-{name}")
+        else:
+            held.callback(os.close, descriptor := os.open(directory, os.O_RDONLY))
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError as error:
+        if isinstance(error, BlockingIOError) or directory.startswith("s3://"):
+            raise _in_use(directory) from None
+        # Some network file systems have no locks. `_refuse_if_live` still finds a run there.
+
+
+def _refuse_if_live(store: Store, directory: str) -> None:
+    """Finds a run that the lock cannot: one made of `join`s, or on another machine."""
+    status = read_status(store)
+    if status is None or not status.live or time.time() - status.time > 10 * _STATUS_SECONDS:
+        return
+    if status.host != socket.gethostname() or not refuses_connections(status.coordinator):
+        time.sleep(_STATUS_SECONDS)
+        if (later := read_status(store)) and later.live and later.time != status.time:
+            raise _in_use(directory)
+
+
+def refuse_wrong_token(election: Election, deadline: float) -> None:
+    end = time.monotonic() + lease_seconds(deadline) + 1.5  # A dead coordinator's claim has expired by then.
+    while election.held_with_other_token():
+        if time.monotonic() > end:
+            raise Refused("UNBROKEN_TOKEN is not the token of the live run. Use the one that its other hosts have.")
+        time.sleep(0.2)
+
+
+def refuses_connections(address: str) -> bool:
+    """Whether the machine is there and says that nothing listens. Silence proves nothing."""
+    host, _, port = address.rpartition(":")
+    try:
+        socket.create_connection((host, int(port)), timeout=0.2).close()
+    except (OSError, ValueError) as error:
+        return isinstance(error, ConnectionRefusedError)
+    return False
+
+
+def find_address(endpoints: str) -> str:
+    """Our address on the way to etcd, which all hosts reach. Loopback only if that is where etcd was said to be."""
+    found = []
+    for endpoint in endpoints.split(","):
+        with suppress(EtcdAway, UnbrokenError):
+            found.append(Etcd(endpoint).local_address())
+    named_loopback = all(
+        e.strip().removeprefix("http://").startswith(("127.", "localhost")) for e in endpoints.split(",")
+    )
+    if found and not named_loopback:  # Debian resolves a machine's own name to loopback.
+        found += [
+            a.address for addresses in psutil.net_if_addrs().values() for a in addresses if a.family == socket.AF_INET
+        ]
+    if not found:
+        raise EtcdAway(f"There is no route to etcd at {endpoints}. Check --etcd.")
+    return next((address for address in found if not ipaddress.ip_address(address).is_loopback), found[0])
+
+
+def _in_use(directory: str) -> Refused:
+    return Refused(f"A run is using {directory}. Stop it first, add workers to it with `join`, or use another --dir.")

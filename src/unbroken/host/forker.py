@@ -1,0 +1,161 @@
+"""Starts a host's processes by forking one that has imported PyTorch already: 25 ms each, instead of seconds.
+
+The job is loaded after the fork, since open files, threads and accelerators cannot be shared.
+"""
+
+import os
+import signal
+import socket
+import subprocess
+import sys
+from contextlib import suppress
+from functools import partial
+
+import msgspec
+import psutil
+
+from unbroken.coordinator.election import Candidacy
+from unbroken.errors import UnbrokenError
+from unbroken.exact.arithmetic import Arithmetic, environment
+from unbroken.exact.identity import Survey
+from unbroken.host.linux import die_with_parent
+from unbroken.wire.settings import Membership, Settings
+
+_PATIENCE = 10.0
+"""Seconds after which a warm process that has not forked is taken for frozen, and replaced."""
+
+
+class Surveyor(msgspec.Struct, frozen=True, tag=True):
+    settings: Settings
+
+
+class Worker(msgspec.Struct, frozen=True, tag=True):
+    settings: Settings
+    membership: Membership
+    survey: Survey
+    name: str
+
+
+class Candidate(msgspec.Struct, frozen=True, tag=True):
+    """Becomes the coordinator if it wins the election."""
+
+    candidacy: Candidacy
+
+
+Role = Surveyor | Worker | Candidate
+
+
+class Surveyed(msgspec.Struct, frozen=True):
+    survey: Survey | None
+    message: str = ""
+    status: int = 0
+
+
+class Child:
+    """A process of ours, and a private socket to it."""
+
+    def __init__(self, pid: int, link: socket.socket) -> None:
+        self.pid = pid
+        self.status: int | None = None
+        """Once it has ended: its exit status, or minus the signal."""
+        self._link = link
+        link.setblocking(False)
+
+    @property
+    def frozen(self) -> bool:
+        with suppress(psutil.Error):
+            return psutil.Process(self.pid).status() in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)
+        return False
+
+    def tell(self, data: bytes) -> None:
+        with suppress(OSError):
+            self._link.send(data)
+
+    def listen(self) -> bytes:
+        with suppress(OSError):
+            return self._link.recv(4096)
+        return b""
+
+    def hang_up(self) -> None:
+        """Asks it to finish what it is writing, and exit."""
+        with suppress(OSError):
+            self._link.shutdown(socket.SHUT_WR)
+
+    def poll(self) -> int | None:
+        return self._reap(os.WNOHANG)
+
+    def wait(self) -> None:
+        self._reap(0)
+
+    def _reap(self, options: int) -> int | None:
+        if self.status is None and (ended := os.waitpid(self.pid, options))[0]:
+            self.status = os.waitstatus_to_exitcode(ended[1])
+            self._link.close()
+        return self.status
+
+
+class Forker:
+    """Its children become ours, so call `adopt_orphans` first. Use it from the main thread only."""
+
+    def __init__(self, arithmetic: Arithmetic) -> None:
+        # Freed memory goes back to the system in large blocks only; else every pass would fault its pages in anew.
+        tuning = {"MALLOC_TRIM_THRESHOLD_": str(64 << 20), "MALLOC_MMAP_THRESHOLD_": str(16 << 20)}
+        inherited = {name: value for name, value in os.environ.items() if name != "UNBROKEN_TOKEN"}
+        self._environment = tuning | inherited | environment(arithmetic)
+        self._children: list[Child] = []
+        self._socket: socket.socket
+        self._warm = False
+        self._start()
+
+    def start(self, role: Role, *descriptors: int) -> Child:
+        """Waits for the imports, if they are not done."""
+        ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with theirs, open(os.memfd_create("unbroken-role"), "wb", buffering=0) as request:
+            request.write(msgspec.msgpack.encode(role))
+            for _ in range(2):
+                if pid := self._ask([request.fileno(), theirs.fileno(), *descriptors]):
+                    self._children = [*(c for c in self._children if c.status is None), Child(pid, ours)]
+                    return self._children[-1]
+                self._stop()
+                self._start()
+        raise UnbrokenError("Could not start a process. Is PyTorch installed, and is there memory left?")
+
+    def close(self) -> None:
+        """Kills all that it started."""
+        self._stop()
+        for child in (child for child in self._children if child.status is None):
+            os.kill(child.pid, signal.SIGKILL)
+            child.wait()
+
+    def _stop(self) -> None:
+        self._process.kill()
+        self._process.wait()
+        self._socket.close()
+
+    def _ask(self, descriptors: list[int]) -> int:
+        try:
+            socket.send_fds(self._socket, [b"?"], descriptors)
+            self._socket.settimeout(_PATIENCE if self._warm else None)
+            pid, self._warm = int(self._socket.recv(32) or 0), True
+            return pid
+        except OSError:
+            return 0
+
+    def _start(self) -> None:
+        self._warm = False
+        self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with theirs:
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-m", "unbroken.host.zygote", str(theirs.fileno())],
+                env=self._environment,
+                pass_fds=[theirs.fileno()],
+                stdin=subprocess.DEVNULL,
+                stdout=2,  # What a job prints must not get among the events.
+                preexec_fn=partial(_detach, os.getpid()),
+            )
+
+
+def _detach(parent: int) -> None:
+    die_with_parent(parent)
+    for stop in (signal.SIGINT, signal.SIGTERM):  # The host decides how the run stops.
+        signal.signal(stop, signal.SIG_IGN)

@@ -1,0 +1,162 @@
+"""A host's tie to the coordinator: it finds one, listens to it, and puts up a new one when there is none."""
+
+import random
+import threading
+import time
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+import zmq
+
+from unbroken.coordinator.election import Candidacy, Claim, Election, Office
+from unbroken.errors import Refused
+from unbroken.events import Event
+from unbroken.host.admission import refuses_connections
+from unbroken.host.forker import Candidate, Child, Forker
+from unbroken.wire import messages as m
+from unbroken.wire.etcd import EtcdAway
+from unbroken.wire.inbox import Inbox
+from unbroken.wire.sockets import Line, Network
+
+# As shares of the deadline.
+_LOOK = 0.3
+"""Silence after which we ask etcd who coordinates."""
+_OWN_FROZEN = 0.6
+_CALM = 12
+"""Without an election of ours for so long, the next need not wait."""
+
+
+class Liaison:
+    def __init__(
+        self,
+        network: Network,
+        election: Election,
+        forker: Forker,
+        candidacy: Candidacy,
+        warn: Callable[[str], None],
+    ) -> None:
+        self.address = ""
+        """Of the coordinator that has accepted this host."""
+        self.seen = m.Turn(0, 0)
+        self.candidates: list[Child] = []
+        """Ours that still run. All but the last have been replaced, and will notice when they wake."""
+        self.may_stand = True
+        self.newly_connected = False
+        self.poller = zmq.Poller()
+        self._network, self._election, self._forker, self._warn = network, election, forker, warn
+        self._candidacy = candidacy
+        self._deadline = candidacy.settings.deadline
+        self._line: Line[m.ToHost] | None = None
+        self._own: Claim | None = None
+        self._now = self._heard = self._stand_at = self._stood = self._back_off = 0.0
+        self._lost = threading.Event()
+        self._lost.set()
+        self._inbox = Inbox()
+        self.poller.register(self._inbox.bell, zmq.POLLIN)
+        threading.Thread(target=self._look_while_lost, name="seeker", daemon=True).start()
+
+    @property
+    def silence(self) -> float:
+        return self._now - self._heard
+
+    def tend(self, now: float, ready: dict[object, int]) -> list[Event]:
+        """Returns the run's new events."""
+        self._now = now
+        self._tend_candidates()
+        if self._inbox.bell in ready:
+            self._inbox.run()
+        if self._line is None:
+            return []
+        events = [event for message in self._line.receive() for event in self._take(self._line, message)]
+        if self._line.dropped() or self.silence > _LOOK * self._deadline:
+            self._lost.set()
+        return events
+
+    def send(self, watch: m.Watch) -> None:
+        if self._line is not None:
+            self._line.send(watch)
+            self.newly_connected = False
+
+    def under_way(self) -> None:
+        self._candidacy = msgspec.structs.replace(self._candidacy, started=None)
+
+    def _take(self, line: Line[m.ToHost], message: m.ToHost) -> tuple[Event, ...]:
+        if isinstance(message, m.Refusal):
+            raise Refused(message.message)
+        self._heard = self._now
+        self._lost.clear()
+        if message.after != self.seen and not message.catching_up:
+            return ()
+        same = message.after.generation == self.seen.generation
+        known = max(self.seen.number - message.after.number, 0) if same else 0
+        self.address = line.address
+        self.seen = m.Turn(message.after.generation, message.after.number + max(len(message.events), known))
+        return message.events[known:]
+
+    def _tend_candidates(self) -> None:
+        for child in list(self.candidates):
+            while data := child.listen():
+                claim = msgspec.msgpack.decode(data, type=Claim)
+                self._note(claim)
+                if claim.address:
+                    self._own = claim
+                    self._connect(claim.address)
+            if child.poll() is not None:
+                self.candidates.remove(child)
+
+    def _look_while_lost(self) -> None:
+        away_since, warned = None, False
+        while self._lost.wait():
+            try:
+                office = self._election.look()
+                dead = office.claim is not None and refuses_connections(office.claim.address)
+                self._inbox.post(partial(self._consider, office, dead))
+                away_since, warned = None, False
+            except EtcdAway as error:
+                away_since = away_since or time.monotonic()
+                if not warned and time.monotonic() - away_since > self._deadline:
+                    warned = True
+                    self._warn(f"This host has no coordinator, and cannot elect one. {error}")
+            time.sleep(random.uniform(0.02, 0.06) * (1 + min(self.silence, 5)))
+
+    def _consider(self, office: Office, dead: bool) -> None:
+        if not self._lost.is_set():
+            return None
+        claim = office.claim
+        if claim is not None:
+            self._note(claim)
+            if not dead and (self._line is None or claim.address != self._line.address):
+                return self._connect(claim.address)
+        ours = self._own is not None and self._line is not None and self._own.address == self._line.address
+        frozen = ours and self.silence > _OWN_FROZEN * self._deadline
+        useless = claim is not None and claim.paused and self.silence > self._deadline
+        if claim is None or dead or frozen or useless:
+            self._stand(office.revision)
+        return None
+
+    def _stand(self, revision: int) -> None:
+        if not self.may_stand or self._now < self._stand_at:
+            return
+        # Two hosts that cannot reach each other must not take the office from each other for ever.
+        calm = self._now - self._stood > _CALM * self._deadline or self._heard > self._stood + self._deadline / 2
+        self._back_off = (
+            self._deadline / 10 if calm else min(max(1.5 * self._back_off, self._deadline / 10), 4 * self._deadline)
+        )
+        self._stood, self._stand_at = self._now, self._now + self._back_off
+        candidacy = msgspec.structs.replace(self._candidacy, revision=revision)
+        self.candidates.append(self._forker.start(Candidate(candidacy)))
+
+    def _note(self, claim: Claim) -> None:
+        term = max(self._candidacy.term, m.term_of(claim.generation))
+        self._candidacy = msgspec.structs.replace(self._candidacy, term=term)
+
+    def _connect(self, address: str) -> None:
+        if self._line is not None:
+            if self._line.address == address:
+                return
+            self.poller.unregister(self._line.socket)
+            self._line.close()
+        self._line, self._heard = Line(self._network, address, m.ToHost), self._now
+        self.poller.register(self._line.socket, zmq.POLLIN)
+        self.newly_connected = True

@@ -1,0 +1,89 @@
+"""`unbroken reference`: trains in this process, and leaves the same record as a run."""
+
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+
+from unbroken import events
+from unbroken.errors import Refused
+from unbroken.exact.arithmetic import JobFile
+from unbroken.exact.calls import open_job
+from unbroken.exact.digests import model_hash
+from unbroken.exact.identity import Survey
+from unbroken.exact.kernels import probe_kernels
+from unbroken.exact.model import Model
+from unbroken.exact.probe import probe_layer
+from unbroken.exact.reference import train
+from unbroken.exact.survey import assemble, empty_model, sample_examples
+from unbroken.exact.tensors import Tensors
+from unbroken.host.admission import claim_directory
+from unbroken.job import Job
+from unbroken.saves import catalogue
+from unbroken.saves.logs import Evidence, evidence_log, highest_term, history_log
+from unbroken.saves.manifest import Manifest, folder, manifest_path
+from unbroken.saves.record import enrol
+from unbroken.saves.shards import serialise, write_shard
+from unbroken.saves.store import Store, open_store
+from unbroken.wire.messages import first_generation
+
+_FLUSH_SECONDS = 1.0
+
+
+def reference(file: JobFile, directory: str, show: Callable[[events.Event], None]) -> None:
+    """Always starts from step 0: it is what resumed runs are checked against."""
+    job = open_job(file)
+    survey = _survey(job, file)
+    store = open_store(directory)
+    with ExitStack() as held:
+        claim_directory(store, directory, held, alone=True)
+        enrol(store, survey, computes=True)
+        if max(catalogue.saved_steps(store), default=0) > job.steps:
+            raise Refused(f"{directory} holds a save beyond the job's {job.steps} steps. Use another --dir.")
+        generation = first_generation(highest_term(store) + 1, 0)
+        history, evidence = history_log(store, generation), evidence_log(store, f"reference-{generation}")
+        held.callback(history.flush)
+        held.callback(evidence.flush)
+
+        def report(event: events.Event) -> None:
+            history.append(event)
+            show(event.brief() if isinstance(event, events.Stepped) else event)
+
+        report(events.Started(time.time(), None, 0, None, job.steps))
+        model, flushed = empty_model(job), time.time()
+        began = flushed
+        for step, before, v in train(model):
+            after, now = model.digests(), time.time()
+            evidence.append(Evidence("reference", v.step, generation, before, after, step.examples, step.losses))
+            report(
+                events.Stepped(now, v.step, v.loss, v.grad_norm, v.count, model_hash(after), now - began, v.examples)
+            )
+            if now - flushed > _FLUSH_SECONDS or v.step == job.steps:
+                evidence.flush()
+                history.flush()
+                flushed = now
+            began = now
+        manifest = _save(store, model, survey, generation)
+        report(events.Saved(time.time(), job.steps, manifest_path(job.steps)))
+        report(events.Finished(time.time(), job.steps, manifest.hash))
+
+
+def _survey(job: Job, file: JobFile) -> Survey:
+    probes = []
+    outputs: Tensors = ()
+    for index in range(len(job.layers)):
+        probe, outputs = probe_layer(empty_model(job), index, outputs)
+        probes.append(probe)
+    model = empty_model(job)
+    return assemble(model, file, probes, probe_kernels(), dict(sample_examples(model)), footprint=0)
+
+
+def _save(store: Store, model: Model, survey: Survey, generation: int) -> Manifest:
+    step, states = model.job.steps, {name: part.state() for name, part in model.parts.items()}
+    shards = [
+        write_shard(store, f"{folder(step)}/{generation}-reference-{number}.safetensors", data, contents)
+        for number, (data, contents) in enumerate(serialise(states))
+    ]
+    manifest = Manifest(step, model.digests(), tuple(shards), survey.facts.aliases)
+    catalogue.seal(store, manifest)
+    catalogue.clean(store)
+    return manifest

@@ -1,0 +1,209 @@
+"""`unbroken run` and `unbroken join`: one host, from its start to its exit status."""
+
+import math
+import signal
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from functools import partial
+from types import FrameType
+
+import msgspec
+import zmq
+
+from unbroken import events
+from unbroken.coordinator.election import Candidacy, Election
+from unbroken.errors import Refused, error_for
+from unbroken.host import admission
+from unbroken.host.crew import Crew
+from unbroken.host.etcd_server import EtcdServer
+from unbroken.host.forker import Forker, Worker
+from unbroken.host.liaison import Liaison
+from unbroken.host.linux import adopt_orphans
+from unbroken.host.relay import Relay
+from unbroken.plan.planner import Planner
+from unbroken.saves.catalogue import check_save_exists, saved_steps
+from unbroken.saves.record import enrol
+from unbroken.saves.store import open_store
+from unbroken.wire.clock import Stopwatch
+from unbroken.wire.etcd import Etcd, EtcdAway
+from unbroken.wire.messages import Incident, Watch
+from unbroken.wire.settings import Membership, Settings
+from unbroken.wire.sockets import Keys, Network
+
+_SETTLE = 0.5
+"""Seconds for which a new cluster waits for more hosts before its first layout."""
+_BEATS, _TICKS = 10, 100
+"""In a deadline."""
+
+
+class _Signals:
+    """Until a host has workers, a signal ends it at once. Later, only a second Ctrl-C does."""
+
+    def __init__(self) -> None:
+        self.received = 0
+        self.patient = False
+        self._first = 0.0
+        for number in (signal.SIGINT, signal.SIGTERM):
+            signal.signal(number, self._handle)
+
+    def _handle(self, number: int, _: FrameType | None) -> None:
+        if not self.received:
+            self.received, self._first = number, time.monotonic()
+            if not self.patient:
+                raise SystemExit(128 + number)
+        elif number == signal.SIGINT and time.monotonic() - self._first > 0.5:
+            raise SystemExit(128 + number)
+
+
+def host(settings: Settings, token: str, show: Callable[[events.Event], None]) -> int:
+    """With no `settings.etcd`, this is `run`: it starts an etcd of its own, and stays on loopback."""
+    signals, local = _Signals(), not settings.etcd
+    with ExitStack() as held:
+        adopt_orphans()
+        forker = Forker(settings.job.arithmetic)
+        held.callback(forker.close)
+        server = EtcdServer() if local else None
+        if server is not None:
+            held.callback(server.stop)
+            settings = msgspec.structs.replace(settings, etcd=server.endpoint, bind="127.0.0.1", advertise="127.0.0.1")
+        etcd = Etcd(settings.etcd, timeout=max(0.5, settings.deadline / 5))
+        store = open_store(settings.directory)
+        relay = Relay(store, show)
+        held.callback(relay.close)
+        survey = admission.survey_job(forker, settings)
+        Planner(survey.facts, settings.wishes).check(settings.memory)
+        patiently = partial(admission.patiently, deadline=settings.deadline, warn=relay.warn)
+        admission.claim_directory(store, settings.directory, held, alone=local)
+        run = patiently(lambda: enrol(store, survey, computes=settings.workers > 0))
+        started = _started(settings, survey.facts.steps, patiently(lambda: saved_steps(store)))
+        membership, keys = Membership(run.id, token), Keys(token, run.id)
+        election = Election(etcd, run.id, keys)
+        if not local:
+            patiently(lambda: admission.refuse_wrong_token(election, settings.deadline))
+            settings = patiently(lambda: _addressed(settings))
+        network = Network(keys, settings)
+        network.listen(zmq.PULL)[0].close()  # Refuses a bad --bind here, and not in each worker.
+        relay.put(started)
+        _warn_of_risks(settings, etcd, relay, local)
+        agreed = f"{settings.deadline} {settings.exchange}"
+        candidacy = Candidacy(settings, membership, survey.facts, agreed, 0, 0, started, 0 if local else _SETTLE)
+        liaison = Liaison(network, election, forker, candidacy, relay.warn)
+        crew = Crew(settings, forker, partial(Worker, settings, membership, survey))
+        signals.patient = True
+        return _Host(candidacy, crew, liaison, relay, signals, server).run()
+
+
+def _started(settings: Settings, steps: int, saves: list[int]) -> events.Started:
+    if settings.from_save is not None:
+        check_save_exists(saves, settings.from_save)
+    from_step = max(saves, default=0) if settings.from_save is None else settings.from_save
+    if from_step > steps:
+        raise Refused(f"The run is saved at step {from_step}, beyond the job's {steps} steps. steps can only rise.")
+    return events.Started(time.time(), settings.etcd, from_step, None, steps)
+
+
+def _addressed(settings: Settings) -> Settings:
+    if settings.advertise:
+        return msgspec.structs.replace(settings, bind=settings.bind or "0.0.0.0")
+    address = settings.bind if settings.bind not in ("", "0.0.0.0") else admission.find_address(settings.etcd)
+    return msgspec.structs.replace(settings, bind=settings.bind or address, advertise=address)
+
+
+def _warn_of_risks(settings: Settings, etcd: Etcd, relay: Relay, local: bool) -> None:
+    if settings.exchange == "torch":
+        relay.warn(
+            "--exchange torch sends gradients without encryption or authentication. Use it only on a network "
+            "that you trust (see SECURITY.md)."
+        )
+    with suppress(EtcdAway):
+        if not local and (version := etcd.version()) in ("3.5.0", "3.5.1", "3.5.2"):
+            relay.warn(f"etcd {version} can lose writes in a crash. That costs an election here, but do upgrade it.")
+
+
+class _Host:
+    def __init__(
+        self,
+        candidacy: Candidacy,
+        crew: Crew,
+        liaison: Liaison,
+        relay: Relay,
+        signals: _Signals,
+        server: EtcdServer | None,
+    ) -> None:
+        self._candidacy, self._crew, self._liaison = candidacy, crew, liaison
+        self._relay, self._signals, self._server = relay, signals, server
+        self._deadline = candidacy.settings.deadline
+        self._clock = Stopwatch(self._deadline)
+        self._ended: events.Finished | events.Failed | None = None
+        self._beat = 0.0
+
+    def run(self) -> int:
+        self._until(lambda: bool(self._ended or self._signals.received))
+        if not self._ended:
+            self._hand_over()
+        self._liaison.may_stand = False
+        self._crew.dismiss()
+        self._crew.kill_frozen()
+        self._until(lambda: not self._crew.children, 1.2 * self._deadline)
+        self._retire_coordinator()
+        if isinstance(self._ended, events.Failed):
+            raise error_for(self._ended.status, self._ended.message)
+        return 0 if self._ended else 128 + self._signals.received
+
+    def _hand_over(self) -> None:
+        """The coordinator dismisses our workers once others hold their state, or it is saved."""
+        start = self._clock.now
+
+        def done() -> bool:
+            self._crew.ask_to_leave()
+            if self._clock.now - start > self._deadline:
+                self._crew.kill_frozen()
+            return bool(self._ended) or not self._crew.children or self._liaison.silence > 2 * self._deadline
+
+        if not self._until(done, self._candidacy.settings.stop_timeout):
+            self._relay.warn("Stopping without a hand-over or a save, which took longer than --stop-timeout.")
+        self._until(lambda: False, 0.1)  # For the last events.
+
+    def _retire_coordinator(self) -> None:
+        candidates = self._liaison.candidates
+        for child in candidates:
+            child.hang_up()
+        patience = 2 * self._deadline if self._ended else self._candidacy.settings.stop_timeout
+        self._until(lambda: all(child.frozen for child in candidates), patience)
+
+    def _until(self, done: Callable[[], bool], seconds: float = float("inf")) -> bool:
+        end = self._clock.now + seconds
+        while not done():
+            if self._clock.now > end:
+                return False
+            self._tick()
+        return True
+
+    def _tick(self) -> None:
+        liaison = self._liaison
+        ready = dict(liaison.poller.poll(min(math.ceil(1000 * self._deadline / _TICKS), 50)))
+        now = self._clock.advance(time.monotonic())
+        if self._server is not None:
+            self._server.revive()
+        incidents = self._crew.tend(now)
+        for event in liaison.tend(now, ready):
+            self._take(event)
+        self._crew.follow(liaison.address)
+        if incidents or now >= self._beat or liaison.newly_connected:
+            self._send_watch(now, incidents)
+
+    def _take(self, event: events.Event) -> None:
+        if self._ended:
+            return
+        self._relay.put(event)
+        if isinstance(event, events.LaidOut):
+            self._liaison.under_way()
+        if isinstance(event, events.Finished | events.Failed):
+            self._ended, self._beat = event, 0.0
+
+    def _send_watch(self, now: float, incidents: list[Incident]) -> None:
+        self._beat = now + self._deadline / _BEATS
+        crew, candidacy = self._crew, self._candidacy
+        steps, seen = candidacy.facts.steps, self._liaison.seen
+        self._liaison.send(Watch(crew.name, candidacy.job, steps, len(crew.children), seen, tuple(incidents)))

@@ -1,0 +1,128 @@
+"""Surveys a job with each layer in a short-lived process of its own, so that no process holds two."""
+
+import os
+import signal
+import sys
+import traceback
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from multiprocessing.connection import Connection, Pipe
+
+import msgspec
+import psutil
+import torch
+
+from unbroken.errors import JobFailed, Refused, UnbrokenError, error_for
+from unbroken.exact.arithmetic import JobFile
+from unbroken.exact.batches import data_order
+from unbroken.exact.calls import open_job
+from unbroken.exact.identity import Survey, bits_differences, job_differences
+from unbroken.exact.kernels import probe_kernels
+from unbroken.exact.probe import Probe, probe_layer
+from unbroken.exact.survey import SAMPLING_SECONDS, assemble, empty_model, sample_examples, source_digest
+from unbroken.host.linux import die_with_parent
+from unbroken.job import Job
+from unbroken.wire import frames
+
+_RUNTIME = 40 << 20
+"""What a worker's sockets, threads and kernels add to the memory of a process that has loaded the job."""
+
+
+class _Probed(msgspec.Struct, frozen=True):
+    probe: Probe
+    forms: frames.Forms
+    data: list[bytes]
+
+
+class _Failure(msgspec.Struct, frozen=True):
+    message: str
+    status: int
+
+
+def survey(file: JobFile, patience: float) -> Survey:
+    """`patience` is how long one layer may take."""
+    model = empty_model(open_job(file, threads=False))
+    footprint = psutil.Process().memory_info().rss + _RUNTIME
+
+    def apart(what: str, produce: Callable[[], Iterator[object]], seconds: float = patience) -> Iterator[bytes]:
+        return _apart(what, produce, file.arithmetic.threads, seconds)
+
+    def probed(index: int, before: _Probed | None) -> Iterator[_Probed]:
+        inputs = frames.unpack(before.forms, before.data, model.device) if before else ()
+        probe, outputs = probe_layer(model, index, inputs)
+        forms, data = frames.pack(outputs)
+        yield _Probed(probe, forms, [bytes(frame) for frame in data])
+
+    probes, last = [], None
+    for index in range(len(model.job.layers)):
+        (answer,) = apart(f"layer {index}", lambda: probed(index, last))  # noqa: B023
+        last = msgspec.msgpack.decode(answer, type=_Probed)
+        probes.append(last.probe)
+    (kernels,) = apart("PyTorch", lambda: iter([probe_kernels()]))
+    examples: dict[int, str] = {}
+    with suppress(JobFailed):  # An example that hangs or crashes is left for its step to report.
+        for answer in apart("the data set", lambda: sample_examples(model), 8 * SAMPLING_SECONDS):
+            examples.update([msgspec.msgpack.decode(answer, type=tuple[int, str])])
+    return assemble(model, file, probes, msgspec.msgpack.decode(kernels), examples, footprint)
+
+
+def open_surveyed(file: JobFile, surveyed: Survey, patience: float) -> Job:
+    """Loads the job for a worker, which may start weeks after its host. By then the files may have been edited."""
+    if any(source_digest(path) != digest for path, digest in surveyed.sources.items()):
+        now = survey(file, patience)
+        if differences := [
+            *job_differences(surveyed.job, now.job),
+            *bits_differences(surveyed.bits, now.bits),
+        ]:
+            raise Refused(f"A worker cannot start, because the job's files have changed: {differences[0]}.")
+    job = open_job(file)
+    if data_order(job) != surveyed.facts.order:
+        raise Refused("A worker cannot start, because the data set is no longer as long as it was.")
+    return job
+
+
+def _apart(what: str, produce: Callable[[], Iterator[object]], threads: int, patience: float) -> Iterator[bytes]:
+    """What `produce` yields in a child process, encoded."""
+    (ours, theirs), parent = Pipe(duplex=False), os.getpid()
+    if (child := os.fork()) == 0:
+        die_with_parent(parent)
+        torch.set_num_threads(threads)
+        _produce(what, produce, theirs)
+    theirs.close()
+    try:
+        while ours.poll(patience):
+            if not (answer := ours.recv_bytes()):
+                return
+            if answer[:1] == b"!":
+                failure = msgspec.msgpack.decode(answer[1:], type=_Failure)
+                raise error_for(failure.status, failure.message)
+            yield answer[1:]
+        raise JobFailed(f"The job failed at step 1: {what} gave no result in {patience:g} s. Is --deadline too short?")
+    except EOFError:
+        raise JobFailed(f"The job failed at step 1: {what} crashed its process, or ran out of memory.") from None
+    finally:
+        ours.close()
+        os.kill(child, signal.SIGKILL)
+        os.waitpid(child, 0)
+
+
+def _produce(what: str, produce: Callable[[], Iterator[object]], pipe: Connection) -> None:
+    try:
+        try:
+            for item in produce():
+                pipe.send_bytes(b"=" + msgspec.msgpack.encode(item))
+            ending = b""
+        except MemoryError:
+            ending = _failure(Refused(f"There is not enough memory for {what} alone."))
+        except UnbrokenError as error:
+            ending = _failure(error)
+        sys.stdout.flush()
+        pipe.send_bytes(ending)
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        os._exit(0)
+
+
+def _failure(error: UnbrokenError) -> bytes:
+    return b"!" + msgspec.msgpack.encode(_Failure(str(error), error.status))

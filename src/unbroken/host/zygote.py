@@ -1,0 +1,95 @@
+"""The process that `Forker` starts. It has no threads, and does nothing but fork."""
+
+import gc
+import os
+import socket
+import sys
+import time
+import traceback
+import warnings
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+import torch
+
+from unbroken.coordinator.shell import stand
+from unbroken.errors import UnbrokenError
+from unbroken.host.forker import Candidate, Role, Surveyed, Surveyor, Worker
+from unbroken.host.linux import die_with_parent
+from unbroken.host.surveyor import open_surveyed, survey
+from unbroken.wire.settings import Settings
+from unbroken.worker.shell import work
+
+
+def main() -> None:
+    host, requests = os.getppid(), socket.socket(fileno=int(sys.argv[1]))
+    sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
+    _warm_up()
+    while descriptors := socket.recv_fds(requests, 1, 8)[1]:
+        # Forked twice, so that the child becomes the host's, and outlives us.
+        if (middle := os.fork()) == 0:
+            middle = os.getpid()
+            if os.fork():
+                os._exit(0)
+            while os.getppid() == middle:
+                time.sleep(0.0005)
+            die_with_parent(host)
+            requests.send(str(os.getpid()).encode())
+            requests.close()
+            _become(descriptors)
+        if os.waitpid(middle, 0)[1]:
+            requests.send(b"0")
+        for descriptor in descriptors:
+            os.close(descriptor)
+
+
+def _warm_up() -> None:
+    """Triggers the imports that PyTorch leaves until the first backward pass and the first update."""
+    with warnings.catch_warnings(action="ignore"):
+        weight = torch.nn.Parameter(torch.ones(2))
+        torch.autograd.backward([weight * 2], [torch.ones(2)])
+        torch.optim.AdamW([weight]).step()
+    gc.freeze()  # Otherwise each child's collector would copy every page.
+
+
+def _become(descriptors: list[int]) -> NoReturn:
+    status = 1
+    try:
+        request, *rest = descriptors
+        role = msgspec.msgpack.decode(os.pread(request, os.fstat(request).st_size, 0), type=Role)
+        os.close(request)
+        Path("/proc/self/comm").write_text(f"ub-{type(role).__name__.lower()}")
+        _play(role, socket.socket(fileno=rest[0]), rest[1:])
+        status = 0
+    except UnbrokenError as error:
+        print(error, file=sys.stderr)
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        os._exit(status)
+
+
+def _play(role: Role, host: socket.socket, descriptors: list[int]) -> None:
+    match role:
+        case Surveyor(settings):
+            try:
+                result = Surveyed(survey(settings.job, _patience(settings)))
+            except UnbrokenError as error:
+                result = Surveyed(None, str(error), error.status)
+            with open(descriptors[0], "wb") as answer:
+                answer.write(msgspec.msgpack.encode(result))
+        case Worker():
+            job = open_surveyed(role.settings.job, role.survey, _patience(role.settings))
+            work(job, role.survey.facts, role.settings, role.membership, role.name, host, descriptors[0])
+        case Candidate():
+            stand(role.candidacy, host)
+
+
+def _patience(settings: Settings) -> float:
+    """Seconds that one layer may take to be built and probed."""
+    return 24 * settings.deadline + 30
+
+
+if __name__ == "__main__":
+    main()

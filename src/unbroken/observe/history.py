@@ -1,0 +1,26 @@
+"""`unbroken history`: a run's events as its store has them."""
+
+from collections.abc import Iterator
+
+from unbroken.errors import Refused
+from unbroken.events import Event, Stepped
+from unbroken.saves.logs import read_history
+from unbroken.saves.record import RunRecord, read_run
+from unbroken.saves.store import Store, StoreError, open_store
+
+
+def open_run(directory: str) -> tuple[Store, RunRecord]:
+    store = open_store(directory)
+    try:
+        run = read_run(store)
+    except StoreError as error:
+        raise Refused(str(error)) from None
+    if run is None:
+        raise Refused(f"There is no run in {directory}. Give the --dir of a `run`, `join` or `reference`.")
+    return store, run
+
+
+def history(directory: str, examples: bool) -> Iterator[Event]:
+    """A step that was computed again after a restore appears again."""
+    for event in read_history(open_run(directory)[0]):
+        yield event.brief() if isinstance(event, Stepped) and not examples else event
