@@ -48,9 +48,9 @@ class Block(nn.Module):
     def forward(self, x: Tensor) -> Tensor:
         query, key, value = self.attend(x).unflatten(2, (3, self.heads, -1)).permute(2, 0, 3, 1, 4)
         attended = functional.scaled_dot_product_attention(query, key, value, is_causal=True)
-        x = x + self.mix(attended.transpose(1, 2).flatten(2))
-        thought: Tensor = self.think(x)
-        return x + thought
+        mixed: Tensor = x + self.mix(attended.transpose(1, 2).flatten(2))
+        thought: Tensor = self.think(mixed)
+        return mixed + thought
 
 
 class Head(nn.Module):

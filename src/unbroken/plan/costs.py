@@ -44,7 +44,8 @@ class Costs:
 
 def _sums(values: list[float] | list[int] | list[bool]) -> Table:
     running = numpy.concatenate([[0.0], numpy.cumsum(values, dtype=numpy.float64)])
-    return numpy.subtract(running[None, :], running[:, None], dtype=numpy.float64)
+    table: Table = running[None, :] - running[:, None]
+    return table
 
 
 def _maxima(values: list[float]) -> Table:
