@@ -1,0 +1,51 @@
+"""The private network really drops packets, in the directions asked for."""
+
+import subprocess
+import sys
+
+import pytest
+
+from unbroken.chaos.network import Network, why_no_cuts
+
+pytestmark = pytest.mark.skipif(bool(why_no_cuts()), reason="needs network namespaces")
+
+_CONNECT = """
+import socket, sys
+try:
+    socket.create_connection((sys.argv[1], 9), timeout=1)
+except OSError as error:
+    print(type(error).__name__)
+"""
+
+
+def _knock(network: Network, source: int, target: int) -> str:
+    """Nothing listens, so a refusal shows that packets pass both ways."""
+    command = [*network.prefix(source), sys.executable, "-c", _CONNECT, network.address(target)]
+    return subprocess.check_output(command, text=True).strip()
+
+
+def _segments_received(network: Network, host: int) -> int:
+    lines = subprocess.check_output([*network.prefix(host), "cat", "/proc/net/snmp"], text=True).splitlines()
+    names, values = (line.split() for line in lines if line.startswith("Tcp:"))
+    return int(values[names.index("InSegs")])
+
+
+def test_a_one_way_cut_is_silent_and_spares_the_rest() -> None:
+    with Network(3) as network:
+        network.cut([0], [1], one_way=True)
+        assert _knock(network, 0, 1) == "TimeoutError"
+        assert _segments_received(network, 1) == 0
+        assert _knock(network, 1, 0) == "TimeoutError"
+        assert _segments_received(network, 0) > 0
+        assert _knock(network, 0, 2) == "ConnectionRefusedError"
+        network.heal()
+        assert _knock(network, 0, 1) == "ConnectionRefusedError"
+
+
+def test_mending_one_cut_leaves_another() -> None:
+    with Network(3) as network:
+        network.cut([0], [1, 2])
+        network.cut([1], [0])
+        network.mend([0], [1, 2])
+        assert _knock(network, 0, 2) == "ConnectionRefusedError"
+        assert _knock(network, 0, 1) == "TimeoutError"
