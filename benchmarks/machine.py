@@ -1,0 +1,83 @@
+"""How a benchmark starts processes on this machine, and how it names the machine and the code in its results."""
+
+import os
+import signal
+import subprocess
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import psutil
+from settings import ROOT
+
+# Plain PyTorch and the peers get one thread each, and a malloc that keeps what is freed. By default it gives the
+# memory back after each backward pass, and the next forward pass faults it all in again.
+TUNING = {
+    "OMP_NUM_THREADS": "1",
+    "MKL_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    "MALLOC_TRIM_THRESHOLD_": str(2 << 30),
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+}
+
+
+@contextmanager
+def started(
+    words: Sequence[str], cores: Sequence[int], environment: Mapping[str, str] | None = None
+) -> Iterator[subprocess.Popen[str]]:
+    """A process on those cores, with pipes to and from it. Leaving the block kills it and all that it started."""
+    process = subprocess.Popen(
+        ["taskset", "--cpu-list", ",".join(map(str, cores)), *words],
+        env={**os.environ, "PYTHONPATH": str(ROOT / "src"), **(environment or {})},
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    )
+    with process:
+        try:
+            yield process
+        finally:
+            if process.poll() is None:
+                signal_family(process.pid, signal.SIGKILL)
+
+
+def signal_family(pid: int, number: int) -> None:
+    """To a process and all its descendants."""
+    with suppress(psutil.NoSuchProcess):
+        head = psutil.Process(pid)
+        for member in [head, *head.children(recursive=True)]:
+            with suppress(psutil.NoSuchProcess):
+                member.send_signal(number)
+
+
+def pin(pid: int, core: int) -> None:
+    """Every thread of the process. Threads that it starts later inherit the core."""
+    with suppress(psutil.NoSuchProcess, ProcessLookupError):
+        for thread in psutil.Process(pid).threads():
+            os.sched_setaffinity(thread.id, {core})
+
+
+def peak_memory(pid: int) -> int:
+    """The most bytes that it ever had resident, shared libraries included. 0 if it is gone."""
+    with suppress(OSError):
+        return int(_field(Path(f"/proc/{pid}/status"), "VmHWM", "0").split()[0]) << 10
+    return 0
+
+
+def processor() -> str:
+    return _field(Path("/proc/cpuinfo"), "model name", "unknown")
+
+
+def commit(tree: Path = ROOT) -> str:
+    """From git, or else from the file in which `git archive` writes it."""
+    if (tree / ".git").exists():
+        words = ["git", "-C", str(tree), "describe", "--always", "--dirty", "--exclude", "*"]
+        return subprocess.run(words, capture_output=True, text=True, check=False).stdout.strip() or "unknown"
+    stamp = tree / "benchmarks" / "COMMIT"
+    text = stamp.read_text().strip() if stamp.exists() else ""
+    return text if text.isalnum() else "unknown"
+
+
+def _field(path: Path, name: str, default: str) -> str:
+    lines = path.read_text().splitlines()
+    return next((line.partition(":")[2].strip() for line in lines if line.startswith(name)), default)

@@ -1,0 +1,123 @@
+"""Times a trainer by the events that it prints. Unbroken and the peers print the same ones, so one clock serves all."""
+
+import json
+import math
+import statistics
+import sys
+import time
+from collections.abc import Mapping, Sequence
+from contextlib import ExitStack
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import Any
+
+from machine import peak_memory, pin, started
+
+Event = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Slowdown:
+    """A busy loop that shares one worker's core, which the kernel then splits evenly between the two.
+
+    Each worker is pinned to a core of its own from the start, so that it cannot move away from the loop.
+    """
+
+    after: int
+    """The step after which it starts."""
+    until: int | None = None
+    worker: int = 0
+    """A place in the first layout's list of workers."""
+
+    def covers(self, step: int) -> bool:
+        return self.after < step <= (self.until or step)
+
+
+@dataclass(frozen=True)
+class Watched:
+    start: float
+    events: list[Event]
+    peak_memory: list[int]
+    status: int
+
+
+@dataclass(frozen=True)
+class Timing:
+    goodput: float
+    """Tokens a second, from the end of the warm-up to the last step."""
+    share: float | None
+    """Of the ideal, in which a slowed worker counts half."""
+    median_step: float
+    p99_step: float
+    first_step: float
+    """Seconds from the command's start until step 1 is complete."""
+    peak_mib: int
+    """Of the largest worker."""
+    last_loss: float
+    step_seconds: list[float]
+    """Of each step after the warm-up."""
+    slowed_shares: list[float]
+    """Of each step from the slowdown on."""
+
+
+def watch(
+    words: Sequence[str],
+    cores: Sequence[int],
+    environment: Mapping[str, str],
+    slowdown: Slowdown | None = None,
+    pinned: bool = False,
+) -> Watched:
+    """Runs a trainer to its end."""
+    events, peaks, start = [], {}, time.time()
+    with started(words, cores, environment) as process, ExitStack() as busy:
+        for event in (json.loads(line) for line in process.stdout if line.startswith('{"event"')):
+            events.append(event)
+            if event["event"] == "layout":
+                _welcome([worker["pid"] for worker in event["workers"]], peaks, cores if slowdown or pinned else ())
+            if event["event"] != "step":
+                continue
+            peaks = {pid: max(peak, peak_memory(pid)) for pid, peak in peaks.items()}
+            if slowdown and event["step"] == slowdown.after:
+                busy.enter_context(started([sys.executable, "-c", "while True: pass"], [cores[slowdown.worker]]))
+            if slowdown and event["step"] == slowdown.until:
+                busy.close()
+        return Watched(start, events, list(peaks.values()), process.wait())
+
+
+def _welcome(pids: Sequence[int], peaks: dict[int, int], cores: Sequence[int]) -> None:
+    for pid in (pid for pid in pids if pid not in peaks):
+        if cores:
+            pin(pid, cores[len(peaks) % len(cores)])
+        peaks[pid] = 0
+
+
+def first_reports(events: Sequence[Event]) -> list[Event]:
+    """Each step counts once: when it was first complete."""
+    steps: dict[int, Event] = {}
+    for event in sorted((event for event in events if event["event"] == "step"), key=lambda event: event["time"]):
+        steps.setdefault(event["step"], event)
+    return list(steps.values())
+
+
+def timing(watched: Watched, warm_up: int, ideal: float | None, workers: int, slowdown: Slowdown | None) -> Timing:
+    steps = first_reports(watched.events)
+    timed = steps[warm_up:]
+    seconds = [later["time"] - earlier["time"] for earlier, later in pairwise(steps[warm_up - 1 :])]
+    capacity = [1 - 0.5 / workers if slowdown and slowdown.covers(step["step"]) else 1 for step in timed]
+    possible = [(ideal or 0) * part * span for part, span in zip(capacity, seconds, strict=True)]
+    tokens = sum(step["count"] for step in timed)
+    return Timing(
+        goodput=round(tokens / sum(seconds), 1),
+        share=round(tokens / sum(possible), 4) if ideal else None,
+        median_step=round(statistics.median(seconds), 4),
+        p99_step=round(sorted(seconds)[math.ceil(0.99 * len(seconds)) - 1], 4),
+        first_step=round(steps[0]["time"] - watched.start, 2),
+        peak_mib=max(watched.peak_memory, default=0) >> 20,
+        last_loss=steps[-1]["loss"],
+        step_seconds=[round(span, 3) for span in seconds],
+        slowed_shares=[
+            round(step["count"] / most, 2)
+            for step, most in zip(timed, possible, strict=True)
+            if ideal and slowdown and step["step"] > slowdown.after
+        ],
+    )
