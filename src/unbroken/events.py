@@ -25,6 +25,8 @@ class Started(_Event, frozen=True, tag="started"):
     from_step: int
     dashboard: str | None
     steps: int
+    from_save: bool = False
+    """Whether --from-save chose `from_step`."""
 
 
 class LaidOut(_Event, frozen=True, tag="layout"):

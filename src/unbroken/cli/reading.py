@@ -14,6 +14,18 @@ def register(add: Callable[[str, str], ArgumentParser]) -> None:
     history.add_argument("dir", metavar="DIR", help=_DIR)
     history.add_argument("--examples", action="store_true", help="add the indices that each step really used")
     history.set_defaults(command=_history)
+    verify = add("verify", "Check a run's record and saves against the promises. Exit 0 or 1.")
+    verify.add_argument("dir", metavar="DIR", help=_DIR)
+    verify.add_argument("--against", metavar="DIR", help="also compare every step that this run has too")
+    verify.set_defaults(command=_verify)
+    status = add("status", "Show how a run is doing.")
+    status.add_argument("dir", metavar="DIR", help=_DIR)
+    status.add_argument("--json", action="store_true", help="print one JSON object")
+    status.set_defaults(command=_status)
+    export = add("export", "Write the newest save's weights as safetensors, for nn.Sequential(*layers).")
+    export.add_argument("dir", metavar="DIR", help=_DIR)
+    export.add_argument("out", metavar="OUT", help="a folder on this machine")
+    export.set_defaults(command=_export)
 
 
 def _history(flags: Namespace) -> int:
@@ -22,4 +34,27 @@ def _history(flags: Namespace) -> int:
     for event in history(flags.dir, flags.examples):
         sys.stdout.buffer.write(msgspec.json.encode(event) + b"\n")
     sys.stdout.flush()
+    return 0
+
+
+def _verify(flags: Namespace) -> int:
+    from unbroken.observe.verify import verify
+
+    verdict = verify(flags.dir, flags.against)
+    print(verdict)
+    return 0 if verdict.ok else 1
+
+
+def _status(flags: Namespace) -> int:
+    from unbroken.observe.status import describe, status
+
+    report = status(flags.dir)
+    print(msgspec.json.encode(report).decode() if flags.json else describe(report))
+    return 0
+
+
+def _export(flags: Namespace) -> int:
+    from unbroken.observe.export import export
+
+    print(f"exported step {export(flags.dir, flags.out)} to {flags.out}")
     return 0

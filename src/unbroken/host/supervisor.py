@@ -100,7 +100,7 @@ def _started(settings: Settings, steps: int, saves: list[int]) -> events.Started
     from_step = max(saves, default=0) if settings.from_save is None else settings.from_save
     if from_step > steps:
         raise Refused(f"The run is saved at step {from_step}, beyond the job's {steps} steps. steps can only rise.")
-    return events.Started(time.time(), settings.etcd, from_step, None, steps)
+    return events.Started(time.time(), settings.etcd, from_step, None, steps, settings.from_save is not None)
 
 
 def _addressed(settings: Settings) -> Settings:

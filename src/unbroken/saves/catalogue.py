@@ -28,6 +28,12 @@ def saved_steps(store: Store) -> list[int]:
     return _saved(store.list("saves") + store.list("receipts"))
 
 
+def still_counts(store: Store, step: int) -> bool:
+    """False for a save that was cleared away, and for one that a newer save overtook before it was reported."""
+    steps = saved_steps(store)
+    return step in steps and (step == steps[-1] or store.get(_receipt(step)) is not None)
+
+
 def read_manifest(store: Store, step: int) -> Manifest:
     data = store.get(manifest_path(step), LARGEST_MANIFEST)
     if data is None:

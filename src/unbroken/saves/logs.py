@@ -1,6 +1,7 @@
 """Append-only logs on a store that cannot append: the run's history, and each worker's own evidence."""
 
 from collections.abc import Iterator
+from itertools import groupby
 from typing import Any
 
 import msgspec
@@ -69,6 +70,17 @@ def read_history(store: Store) -> Iterator[Event]:
     """Coordinator by coordinator, each in the order of its events."""
     for path in store.list("history"):
         yield from _read(store, path, Event)
+
+
+def read_reigns(store: Store) -> list[list[Event]]:
+    """The history, with a list for each coordinator."""
+    reigns = groupby(store.list("history"), key=lambda path: path.rpartition("-")[0])
+    return [[event for path in paths for event in _read(store, path, Event)] for _, paths in reigns]
+
+
+def read_backwards(store: Store) -> Iterator[Event]:
+    for path in reversed(store.list("history")):
+        yield from reversed(_read(store, path, Event))
 
 
 def read_evidence(store: Store) -> Iterator[Evidence]:

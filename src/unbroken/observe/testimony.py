@@ -1,0 +1,91 @@
+"""Sets what the workers recorded themselves against each other, and against what the coordinators reported."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import chain, pairwise
+
+from unbroken.events import Event, Evicted, LaidOut, Stepped
+from unbroken.exact.digests import Digests, model_hash
+from unbroken.observe.verdict import Finding, Promise
+from unbroken.saves.logs import Evidence
+from unbroken.saves.record import RunRecord
+
+
+class Testimony:
+    """Takes the evidence one record at a time, and keeps only what replicas have in common."""
+
+    def __init__(self, run: RunRecord, events: Sequence[Event], steps: Mapping[int, Stepped]) -> None:
+        self.after: dict[int, dict[str, Digests]] = defaultdict(dict)
+        self.votes = 0
+        self.comparisons = 0
+        """Of a part's hashes with those that another replica recorded for the same step."""
+        self._run, self._steps = run, steps
+        self._before: dict[tuple[int, str, Digests], str] = {}
+        self._losses: dict[int, dict[int, tuple[float, float]]] = defaultdict(dict)
+        self._loaded: dict[int, set[int]] = defaultdict(set)
+        layouts = [event for event in events if isinstance(event, LaidOut)]
+        self._layouts = {e.generation: {worker.id: worker.layers for worker in e.workers} for e in layouts}
+        self._corrupt = {e.worker for e in events if isinstance(e, Evicted) and e.reason.startswith("corrupt")}
+
+    def check(self, evidence: Iterable[Evidence]) -> Iterator[Finding]:
+        for record, following in pairwise(chain(evidence, [None])):
+            if record is None or record.step not in self._steps:
+                continue  # Applied, and not reported yet.
+            goes_on = following and (following.worker, following.generation) == (record.worker, record.generation)
+            # A corrupt worker's last update may be the very one that it was evicted for.
+            if goes_on or record.worker not in self._corrupt:
+                yield from self._take_hashes(record)
+            yield from self._take_vote(record)
+        yield from self._check_chain()
+        for step in sorted(self._steps):
+            yield from self._check_report(self._steps[step])
+
+    def witnessed(self) -> int:
+        parts, batches = set(self._run.parts), self._run.job.order.micro_batches
+        return sum(
+            self.after[step].keys() == parts and len(self._losses[step]) == len(self._loaded[step]) == batches
+            for step in self._steps
+        )
+
+    def _take_hashes(self, record: Evidence) -> Iterator[Finding]:
+        agreed = self.after[record.step]
+        for part, digests in record.after.items():
+            self.comparisons += part in agreed
+            if agreed.setdefault(part, digests) != digests:
+                what = f"{record.worker} differs from another replica of part {part}"
+                yield Promise.REPLICAS, f"after step {record.step}, {what}"
+
+    def _take_vote(self, record: Evidence) -> Iterator[Finding]:
+        self.votes += 1
+        who, size = f"at step {record.step}, {record.worker}", self._run.job.order.micro_batch
+        for part, digests in record.before.items():
+            self._before.setdefault((record.step, part, digests), record.worker)
+        if (layout := self._layouts.get(record.generation)) is not None:
+            if record.worker not in layout:
+                yield Promise.MEMBERS, f"{who} took part without being in the layout"
+            elif not {*map(str, layout[record.worker])} <= record.after.keys():
+                yield Promise.MEMBERS, f"{who} did not update all the layers that the layout gave it"
+        reported = self._steps[record.step].examples or ()
+        for batch, examples in record.examples.items():
+            self._loaded[record.step].add(batch)
+            if examples != reported[batch * size : (batch + 1) * size]:
+                yield Promise.EXACT, f"{who} loaded other examples for micro-batch {batch} than were reported"
+        for batch, loss in record.losses.items():
+            if self._losses[record.step].setdefault(batch, loss) != loss:
+                yield Promise.EXACT, f"{who} got another loss for micro-batch {batch} than an earlier attempt"
+
+    def _check_chain(self) -> Iterator[Finding]:
+        """Each update began from the state that the last one left: nobody was stale, or had half of a step."""
+        for (step, part, digests), worker in self._before.items():
+            if self.after[step - 1].setdefault(part, digests) != digests:
+                yield Promise.MEMBERS, f"at step {step}, {worker} worked on a copy of part {part} that was not current"
+
+    def _check_report(self, report: Stepped) -> Iterator[Finding]:
+        after, losses = self.after[report.step], self._losses[report.step].values()
+        if after.keys() >= set(self._run.parts) and model_hash(after) != report.hash:
+            yield Promise.REPLICAS, f"the hash reported for step {report.step} is not that of the workers' weights"
+        if len(losses) >= self._run.job.order.micro_batches:
+            count = math.fsum(count for _, count in losses)
+            if (math.fsum(loss for loss, _ in losses) / (count or 1.0), count) != (report.loss, report.count):
+                yield Promise.EXACT, f"the loss reported for step {report.step} is not what the workers computed"
