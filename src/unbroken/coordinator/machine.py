@@ -84,6 +84,7 @@ class Coordinator:
         self._lost: set[str] = set()
         """Workers whose loss has been announced since the last layout."""
         self._passed_over: set[str] = set()
+        """Workers that the planner saw and left out. One that came while the others were loading is not among them."""
         self._condemned: set[str] = set()
         """Workers that have yet to drop a state which we know to be wrong."""
         self._saved_when_asked = 0
@@ -340,6 +341,7 @@ class Coordinator:
         candidates = [Candidate(w.id, w.memory, current_parts(holdings[w.id], state)) for w in workers]
         layout = self._planner.plan(candidates, self._layout)
         moves = transfers(self.charter.facts, layout, state, holdings)
+        self._passed_over = self._team - set(layout.workers)
         self._team = {*layout.workers, *(move.giver for move in moves)}
         addresses = {worker: self.roster.live[worker].peer.address for worker in sorted(self._team)}
         turn, news = self._next_turn(), self.ledger.news(whole=True)
@@ -385,7 +387,6 @@ class Coordinator:
         self.paused, self._restored, self._go_back_to = None, None, None
         self._dismiss(self.roster.leaving - self._team)
         self._lost.clear()
-        self._passed_over = self.roster.live.keys() - self._team
         self.laid_out = self._describe(order.layout)
         self._emit(self.laid_out)
         self._step_began = self._clock.now

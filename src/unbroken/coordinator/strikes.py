@@ -27,8 +27,8 @@ class Strikes:
         # One bad machine strikes once a step at most, since the others finish the step without it.
         if incident.deadlines == 0 or not (alone or len({s.incident.slot for s in same}) > 1):
             same = [s for s in same if s.step == step]
-        hung = {s.incident.slot for s in same if s.incident.deadlines >= _LIMIT}
-        if len({s.incident.generation for s in same}) < _LIMIT and not (alone and len(hung) > 1):
+        gone = {s.incident.slot for s in same if s.incident.deadlines >= _LIMIT or s.incident.final}
+        if len({s.incident.generation for s in same}) < _LIMIT and not (alone and len(gone) > 1):
             return None
         if incident.deadlines == 0:
             return f"The job failed at step {step + 1}: {incident.call} crashed one worker after another."

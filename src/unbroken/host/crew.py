@@ -93,7 +93,7 @@ class Crew:
             slot.wait = min(2 * slot.wait, _LONGEST_WAIT) if now - slot.started < _SHORT_LIFE else _FIRST_WAIT
             slot.child, slot.board, slot.due = None, None, now + slot.wait
             crashed = call.name and status not in _FROM_OUTSIDE
-            return [Incident(slot.name, call.name, call.generation, 0)] if crashed else []
+            return [Incident(slot.name, call.name, call.generation, 0, not self._may_restart(slot))] if crashed else []
         overrun = board.overrun(now, self._settings.deadline)
         was, slot.overrun = slot.overrun, overrun
         if overrun <= was:

@@ -24,7 +24,10 @@ _LOOK = 0.3
 """Silence after which we ask etcd who coordinates."""
 _OWN_FROZEN = 0.6
 _CALM = 12
-"""Without an election of ours for so long, the next need not wait."""
+"""When we have challenged no living coordinator for so long, the back-off starts anew."""
+
+_STAND_SECONDS = 0.5
+"""Between two candidates of one host, which gives the first time to win."""
 
 
 class Liaison:
@@ -49,7 +52,7 @@ class Liaison:
         self._deadline = candidacy.settings.deadline
         self._line: Line[m.ToHost] | None = None
         self._own: Claim | None = None
-        self._now = self._heard = self._stand_at = self._stood = self._back_off = 0.0
+        self._now = self._heard = self._stand_at = self._challenge_at = self._back_off = 0.0
         self._lost = threading.Event()
         self._lost.set()
         self._inbox = Inbox()
@@ -130,20 +133,20 @@ class Liaison:
                 return self._connect(claim.address)
         ours = self._own is not None and self._line is not None and self._own.address == self._line.address
         frozen = ours and self.silence > _OWN_FROZEN * self._deadline
-        useless = claim is not None and claim.paused and self.silence > self._deadline
-        if claim is None or dead or frozen or useless:
+        if claim is None or dead or frozen:
+            self._stand(office.revision)
+        elif claim.paused and self.silence > self._deadline and self._now >= self._challenge_at:
+            # Two hosts that cannot reach each other must not take the office from each other all the time.
+            calm = self._now - self._challenge_at > _CALM * self._deadline
+            self._back_off = min(max(0.0 if calm else 2 * self._back_off, self._deadline), 4 * self._deadline)
+            self._challenge_at = self._now + self._back_off
             self._stand(office.revision)
         return None
 
     def _stand(self, revision: int) -> None:
         if not self.may_stand or self._now < self._stand_at:
             return
-        # Two hosts that cannot reach each other must not take the office from each other for ever.
-        calm = self._now - self._stood > _CALM * self._deadline or self._heard > self._stood + self._deadline / 2
-        self._back_off = (
-            self._deadline / 10 if calm else min(max(1.5 * self._back_off, self._deadline / 10), 4 * self._deadline)
-        )
-        self._stood, self._stand_at = self._now, self._now + self._back_off
+        self._stand_at = self._now + _STAND_SECONDS
         candidacy = msgspec.structs.replace(self._candidacy, revision=revision)
         self.candidates.append(self._forker.start(Candidate(candidacy)))
 

@@ -206,6 +206,8 @@ class Incident(msgspec.Struct, frozen=True):
     generation: int
     deadlines: int
     """How many the call has lasted. 0 for a crash."""
+    final: bool = False
+    """The worker has crashed, and will not be restarted."""
 
 
 class Watch(_Message, frozen=True):
