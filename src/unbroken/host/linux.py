@@ -1,7 +1,8 @@
-"""What we ask of Linux so that no process is left behind."""
+"""What we ask of Linux so that no process is left behind, or short of descriptors."""
 
 import ctypes
 import os
+import resource
 import signal
 
 PR_SET_PDEATHSIG = 1
@@ -22,6 +23,12 @@ def die_with_parent(parent: int | None = None) -> None:
 def adopt_orphans() -> None:
     """Become the parent of any descendant whose own parent dies, so that we can wait for it."""
     _prctl(PR_SET_CHILD_SUBREAPER, 1)
+
+
+def allow_many_descriptors() -> None:
+    """For us and all that we start. Each connection takes one, a stranger's too, and the usual limit is 1,024."""
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
 def _prctl(option: int, value: int) -> None:

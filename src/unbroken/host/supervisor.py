@@ -19,7 +19,7 @@ from unbroken.host.crew import Crew
 from unbroken.host.etcd_server import EtcdServer
 from unbroken.host.forker import Forker, Worker
 from unbroken.host.liaison import Liaison
-from unbroken.host.linux import adopt_orphans
+from unbroken.host.linux import adopt_orphans, allow_many_descriptors
 from unbroken.host.relay import Relay
 from unbroken.plan.planner import Planner
 from unbroken.saves.catalogue import check_save_exists, saved_steps
@@ -61,6 +61,7 @@ def host(settings: Settings, token: str, show: Callable[[events.Event], None]) -
     signals, local = _Signals(), not settings.etcd
     with ExitStack() as held:
         adopt_orphans()
+        allow_many_descriptors()
         forker = Forker(settings.job.arithmetic)
         held.callback(forker.close)
         server = EtcdServer() if local else None
@@ -114,7 +115,7 @@ def _warn_of_risks(settings: Settings, etcd: Etcd, relay: Relay, local: bool) ->
     if settings.exchange == "torch":
         relay.warn(
             "--exchange torch sends gradients without encryption or authentication. Use it only on a network "
-            "that you trust (see SECURITY.md)."
+            "that you trust, or use --exchange zeromq (see SECURITY.md)."
         )
     with suppress(EtcdAway):
         if not local and (version := etcd.version()) in ("3.5.0", "3.5.1", "3.5.2"):

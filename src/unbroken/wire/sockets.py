@@ -8,6 +8,7 @@ from typing import Any, Generic, TypeVar
 import msgspec
 import zmq
 import zmq.utils.z85
+from zmq.utils.monitor import parse_monitor_message
 
 from unbroken.errors import Refused
 from unbroken.wire.settings import Settings
@@ -52,6 +53,8 @@ class Network:
         socket = self._socket(kind)
         socket.curve_secretkey, socket.curve_server = self._keys.server_secret, True
         socket.backlog = 4096
+        # Until then a stranger holds a descriptor, and as much of one frame as it cares to send.
+        socket.handshake_ivl = int(max(2.0, self._deadline) * 1000)
         bind, ports = f"tcp://{self._settings.bind}", self._settings.ports
         try:
             port = (
@@ -64,7 +67,11 @@ class Network:
         return socket, f"{self._settings.advertise}:{port}"
 
     def dial(self, kind: int, address: str, backlog: int = 0) -> Socket:
-        """`backlog` bounds the messages that wait for a connection. 0 is no bound."""
+        """`backlog` bounds the messages that wait for a connection. 0 is no bound.
+
+        ZeroMQ never dials again once it has been answered with junk, and a send then blocks for ever. So send
+        with NOBLOCK, and dial again yourself.
+        """
         socket, keys = self._socket(kind), self._keys
         socket.curve_serverkey = keys.server_public
         socket.curve_publickey, socket.curve_secretkey = keys.client_public, keys.client_secret
@@ -72,7 +79,11 @@ class Network:
         # After a cut, TCP's own back-off would keep a connection dead for long after the network is back.
         socket.tcp_maxrt = int(self._deadline * 1000)
         socket.connect_timeout = int(max(1.0, self._deadline / 2) * 1000)
-        socket.connect(f"tcp://{address}")
+        try:
+            socket.connect(f"tcp://{address}")
+        except zmq.ZMQError:
+            socket.close()
+            raise
         return socket
 
     def _socket(self, kind: int) -> Socket:
@@ -105,12 +116,19 @@ class Line(Generic[T]):
     def __init__(self, network: Network, address: str, incoming: Any) -> None:
         self.address = address
         self.socket = network.dial(zmq.DEALER, address, backlog=16)
-        self._monitor = self.socket.get_monitor_socket(zmq.EVENT_DISCONNECTED)
+        self._monitor = self.socket.get_monitor_socket(zmq.EVENT_DISCONNECTED | zmq.EVENT_HANDSHAKE_SUCCEEDED)
         self._codec = Codec[T](incoming)
+        self._closed = self._dropped = False
 
     def send(self, message: msgspec.Struct) -> None:
-        with suppress(zmq.Again):
+        self._read_monitor()
+        try:
             self.socket.send(encode(message), zmq.NOBLOCK)
+        except zmq.Again:
+            if self._closed:  # ZeroMQ may have given up: see `dial`.
+                self._closed = False
+                self.socket.disconnect(f"tcp://{self.address}")
+                self.socket.connect(f"tcp://{self.address}")
 
     def receive(self) -> list[T]:
         messages = [self._codec.decode(frames[0]) for frames in drain(self.socket)]
@@ -118,12 +136,19 @@ class Line(Generic[T]):
 
     def dropped(self) -> bool:
         """Whether the connection has closed since the last call."""
-        return bool(drain(self._monitor))
+        self._read_monitor()
+        dropped, self._dropped = self._dropped, False
+        return dropped
 
     def close(self) -> None:
         self.socket.disable_monitor()
         self._monitor.close(linger=0)
         self.socket.close()
+
+    def _read_monitor(self) -> None:
+        for event in drain(self._monitor):
+            self._closed = parse_monitor_message(event)["event"] == zmq.EVENT_DISCONNECTED
+            self._dropped |= self._closed
 
 
 def drain(socket: Socket, most: int = 4096) -> list[list[bytes]]:

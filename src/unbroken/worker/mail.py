@@ -103,11 +103,10 @@ class Mail:
         pieces = list(_in_pieces(data))
         with self._lock:
             self.check(generation)
-            socket = self._socket(self._addresses[peer])
             for piece in pieces:
                 self._sent[peer] += 1
                 head = _Piece(self.me, generation, self._sent[peer], key, forms if piece is pieces[-1] else None, note)
-                socket.send_multipart([encode(head), *piece], copy=False)
+                self._post(self._addresses[peer], [encode(head), *piece])
         return None
 
     def __contains__(self, key: object) -> bool:
@@ -156,8 +155,7 @@ class Mail:
             in_use = {*targets.values(), *self._addresses.values()}
             for address, used in list(self._used.items()):
                 if self._now - used > _IDLE * self._deadline and address not in in_use:
-                    self._sockets.pop(address).close()
-                    del self._used[address]
+                    self._hang_up(address)
 
     def unheard(self) -> tuple[str, ...]:
         with self._lock:
@@ -192,7 +190,19 @@ class Mail:
                 self._lock.notify_all()
 
     def _ping(self, peer: str, address: str, answer_to: str) -> None:
-        self._socket(address).send(encode(_Ping(self.me, self.generation, self._sent[peer], answer_to)))
+        self._post(address, [encode(_Ping(self.me, self.generation, self._sent[peer], answer_to))])
+
+    def _post(self, address: str, message: list[Any]) -> None:
+        """Loses the message if the address is none, or ZeroMQ has given up on it. The next one dials again."""
+        try:
+            self._socket(address).send_multipart(message, zmq.NOBLOCK, copy=False)
+        except zmq.ZMQError:
+            if address in self._sockets:
+                self._hang_up(address)
+
+    def _hang_up(self, address: str) -> None:
+        self._sockets.pop(address).close()
+        del self._used[address]
 
     def _socket(self, address: str) -> Socket:
         if address not in self._sockets:
