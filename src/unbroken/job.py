@@ -9,6 +9,7 @@ import math
 import sys
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from numbers import Integral, Real
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -46,10 +47,14 @@ class Job:
     """From a list of examples to `(inputs, targets)`. PyTorch's `default_collate` if None."""
 
     def __post_init__(self) -> None:
+        self._make_numbers_plain()
         for name in ("global_batch", "micro_batch", "steps"):
             value = getattr(self, name)
             _require(type(value) is int and value > 0, f"{name} must be a positive integer, not {value!r}")
-        _require(type(self.seed) is int, f"seed must be an integer, not {self.seed!r}")
+        _require(
+            type(self.seed) is int and -(2**63) <= self.seed < 2**64,
+            f"seed must be an integer of 64 bits at most, not {self.seed!r}",
+        )
         for name in ("loss", "optimizer", "learning_rate", "collate"):
             value = getattr(self, name)
             optional = value is None and name in ("learning_rate", "collate")
@@ -61,11 +66,21 @@ class Job:
         )
         self._check_layers()
         self._check_ties()
+        # PyTorch's streams inherit a __getitem__ that only raises.
+        stream = getattr(getattr(self.dataset, "__getitem__", None), "__qualname__", "") == "Dataset.__getitem__"
+        stream &= any(kind.__name__ == "IterableDataset" for kind in type(self.dataset).__mro__)
         _require(
-            hasattr(self.dataset, "__len__") and hasattr(self.dataset, "__getitem__"),
+            hasattr(self.dataset, "__len__") and hasattr(self.dataset, "__getitem__") and not stream,
             "dataset must be map-style, with __len__ and __getitem__: a stream cannot be replayed exactly",
         )
         _require(len(self.dataset) > 0, "the data set is empty")
+
+    def _make_numbers_plain(self) -> None:
+        """NumPy's numbers become Python's, which messages can carry."""
+        for name in ("global_batch", "micro_batch", "steps", "seed", "clip_norm"):
+            value = getattr(self, name)
+            if isinstance(value, Real) and not isinstance(value, bool):
+                object.__setattr__(self, name, int(value) if isinstance(value, Integral) else float(value))
 
     def _check_layers(self) -> None:
         _require(
@@ -81,15 +96,16 @@ class Job:
             )
 
     def _check_ties(self) -> None:
-        seen = set()
-        for group in self.tied or ():
-            for use in group:
-                match use:
-                    case (int(index), str(name)) if 0 <= index < len(self.layers):
-                        _require((index, name) not in seen, f"tied names {use!r} twice")
-                        seen.add((index, name))
-                    case _:
-                        raise Refused(f"Bad job: tied has {use!r}, which is no (layer index, parameter name).")
+        def checked(use: object) -> tuple[int, str]:
+            match use:
+                case (int(index), str(name)) if -len(self.layers) <= index < len(self.layers):
+                    return index % len(self.layers), name
+            raise Refused(f"Bad job: tied has {use!r}, which is no (layer index, parameter name).")
+
+        object.__setattr__(self, "tied", [[checked(use) for use in group] for group in self.tied or ()])
+        uses = [use for group in self.tied for use in group]
+        for use in uses:
+            _require(uses.count(use) == 1, f"tied names {use!r} twice")
 
 
 def _require(condition: bool, problem: str) -> None:

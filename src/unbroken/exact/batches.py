@@ -38,5 +38,5 @@ def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> B
         raise Refused("Each example of the data set must be a pair (input, target), and so must a collated batch.")
     # A copy, because a layer that works in place must not change the data set.
     inputs, target = tree_map_only(Tensor, lambda t: t.detach().to(model.device, copy=True), tuple(collated))
-    several = isinstance(inputs, tuple | list) and all(isinstance(item, Tensor | None) for item in inputs)
+    several = isinstance(inputs, tuple | list) and any(isinstance(item, Tensor) for item in inputs)
     return Batch(tuple(inputs) if several else (inputs,), target, tuple(indices))

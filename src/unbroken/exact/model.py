@@ -46,7 +46,8 @@ class Model:
                 first = tie == f"{index}.{name}"
                 shared.add(self._share(module, index, name, tie, overwrite=first and at_start))
         own = {f"{index}.{name}": p for name, p in module.named_parameters() if p not in shared}
-        self.parts[str(index)] = self._part(str(index), own, module, lambda: _buffers(module, index), uses=1)
+        sparse = {m.weight for m in module.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag) and m.sparse}
+        self.parts[str(index)] = self._part(str(index), own, sparse, lambda: _buffers(module, index), uses=1)
         self.layers[index] = module
 
     def keep(self, parts: Collection[str]) -> None:
@@ -66,6 +67,8 @@ class Model:
                 raise
         if not isinstance(optimizer, Optimizer):
             raise Refused(f"optimizer must return a torch.optim.Optimizer, not {type(optimizer).__name__}.")
+        if not (hasattr(optimizer, "state") and hasattr(optimizer, "param_groups")):
+            raise Refused(f"The optimizer {type(optimizer).__name__} has no `state` and `param_groups` to save.")
         return optimizer
 
     def _module(self, index: int) -> nn.Module:
@@ -78,6 +81,8 @@ class Model:
             if nn.parameter.is_lazy(tensor) or tensor.is_meta:
                 raise Refused(f"{name} has weights with no value yet. Give a lazy module its sizes.")
         for parameter in module.parameters():
+            if parameter.layout != torch.strided:
+                raise Refused(f"{name} has a parameter that is a sparse tensor. Make it dense, or a buffer.")
             # The builder may have wrapped a tensor that outlives the layer, or one at an odd address.
             if parameter.requires_grad:
                 parameter.data = parameter.data.clone()
@@ -91,31 +96,34 @@ class Model:
             raise Refused(f"tied names {name!r}, but {where} has no such parameter.") from None
         if tie not in self.parts:
             built.data = built.data.contiguous()
-            uses = sum(other == tie for other in self._ties.values())
-            self.parts[tie] = self._part(tie, {tie: built}, module if uses == 1 else None, dict, uses)
+            self._add_tie(tie, built)
         kept = self.parts[tie].parameters[tie]
         if (kept.shape, kept.dtype) != (built.shape, built.dtype):
             raise Refused(f"The tied weights {tie} and {index}.{name} differ in shape or type.")
-        if overwrite:
+        if overwrite and kept is not built:
             kept.data.copy_(built.data)
+            self._add_tie(tie, kept)  # An optimizer may have taken note of the initial value.
         for owner in module.modules():
             for attribute, parameter in list(owner.named_parameters(recurse=False, remove_duplicate=False)):
                 if parameter is built:
                     setattr(owner, attribute, kept)
         return kept
 
+    def _add_tie(self, tie: str, weight: nn.Parameter) -> None:
+        # Its other uses may be on other workers, so we cannot tell whether all of them are sparse embeddings.
+        uses = sum(other == tie for other in self._ties.values())
+        self.parts[tie] = self._part(tie, {tie: weight}, {weight} if weight.ndim == 2 else set(), dict, uses)
+
     def _part(
         self,
         name: str,
         parameters: dict[str, nn.Parameter],
-        module: nn.Module | None,
+        sparse: Collection[Tensor],
         buffers: Callable[[], State],
         uses: int,
     ) -> Part:
-        tables = [m for m in module.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag)] if module else []
-        sparse = {table.weight for table in tables if table.sparse}
         trainables = [
-            Trainable(full_name, p, rows=len(p) if p in sparse else 0)
+            Trainable(full_name, p, rows=len(p) + 1 if p in sparse else 0)
             for full_name, p in parameters.items()
             if p.requires_grad
         ]
@@ -129,10 +137,10 @@ def describe_part(name: str) -> str:
 
 
 def _buffers(module: nn.Module, index: int) -> State:
-    """Only the persistent ones. The rest are caches, which the builder makes again."""
+    """Only the persistent dense ones. The rest are constants or caches, which the builder makes again."""
     return {
         ".".join(filter(None, (str(index), path, name))): buffer
         for path, owner in module.named_modules(remove_duplicate=False)
         for name, buffer in owner.named_buffers(recurse=False, remove_duplicate=False)
-        if name not in owner._non_persistent_buffers_set
+        if name not in owner._non_persistent_buffers_set and buffer.layout == torch.strided
     }

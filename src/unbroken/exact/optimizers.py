@@ -2,11 +2,12 @@
 
 import inspect
 from collections.abc import Sequence
+from contextlib import suppress
 
 import torch
 from torch import nn
 
-from unbroken.errors import Refused
+from unbroken.errors import JobFailed, Refused
 from unbroken.exact.model import Model, describe_part
 from unbroken.exact.parts import Part, Trainable
 from unbroken.exact.tensors import tensor_digest
@@ -32,42 +33,61 @@ def check_optimizer(model: Model, part: Part) -> None:
     closure = inspect.signature(part.optimizer.step).parameters.get("closure")
     if closure is not None and closure.default is inspect.Parameter.empty:
         raise Refused(f"{problem}: it needs a closure over the whole model. Use a per-parameter optimizer.")
-    plain, beside_others, resumed = (_miniature(model, part) for _ in range(3))
-    for turn in range(3):
-        if turn == 2:
-            resumed.load(plain.state())
-            _update(model, resumed, turn, others=1.0)
-        _update(model, plain, turn, others=1.0)
-        _update(model, beside_others, turn, others=-30.0)
-    if tensor_digest(plain.trainables[0].parameter) != tensor_digest(beside_others.trainables[0].parameter):
-        raise Refused(
-            f"{problem}: its update of one parameter depends on the others, which may be on other workers. "
-            "Use a per-parameter optimizer, and clip_norm for clipping."
-        )
-    if plain.digests() != resumed.digests():
-        raise Refused(f"{problem}: it keeps state outside `state` and `param_groups`, which a save would lose.")
+    # An optimizer may take only dense gradients, or only sparse ones, or only its parameters' real sizes. So a
+    # failure here proves nothing, and one that is real comes again in the first update.
+    for sparse in (False, True) if any(trainable.rows for trainable in part.trainables) else (False,):
+        with suppress(JobFailed):
+            if _depends_on_others(model, part, sparse):
+                raise Refused(
+                    f"{problem}: its update of one parameter depends on the others, which may be on other workers. "
+                    "Use a per-parameter optimizer, and clip_norm for clipping."
+                )
+        with suppress(JobFailed):
+            if _forgets(model, part, sparse):
+                raise Refused(f"{problem}: it keeps state outside `state` and `param_groups`, which a save would lose.")
 
 
 def _is_plain(value: object) -> bool:
     return all(map(_is_plain, value)) if isinstance(value, tuple) else isinstance(value, int | float | str)
 
 
-def _miniature(model: Model, part: Part) -> Part:
+def _depends_on_others(model: Model, part: Part, sparse: bool) -> bool:
+    """Each parameter gets a twin, so that even a part with one parameter has others."""
+    results = set()
+    for others in (1.0, -30.0):
+        twinned = _miniature(model, part, copies=2)
+        for turn in range(3):
+            _update(model, twinned, turn, sparse, [1.0] * len(part.trainables) + [others] * len(part.trainables))
+        results.add(tuple(tensor_digest(t.parameter) for t in twinned.trainables[: len(part.trainables)]))
+    return len(results) > 1
+
+
+def _forgets(model: Model, part: Part, sparse: bool) -> bool:
+    plain, resumed, scales = _miniature(model, part), _miniature(model, part), [1.0] * len(part.trainables)
+    for turn in range(2):
+        _update(model, plain, turn, sparse, scales)
+    resumed.load(plain.state())
+    for one in (plain, resumed):
+        _update(model, one, 2, sparse, scales)
+    return plain.digests() != resumed.digests()
+
+
+def _miniature(model: Model, part: Part, copies: int = 1) -> Part:
     trainables = []
-    for real in part.trainables:
+    for real in part.trainables * copies:
         corner = real.parameter.detach()[(slice(_SIDE),) * real.parameter.ndim]
         parameter = nn.Parameter(corner.clone(memory_format=torch.contiguous_format))
         vars(parameter).update(vars(real.parameter))
-        trainables.append(Trainable(real.name, parameter, min(real.rows, _SIDE)))
+        trainables.append(Trainable(real.name, parameter, real.rows))
     named = [(trainable.name, trainable.parameter) for trainable in trainables]
     return Part(part.name, dict(named), dict, trainables, model.make_optimizer(part.name, named))
 
 
-def _update(model: Model, part: Part, turn: int, others: float) -> None:
-    """One step on made-up gradients, of which all but the first are scaled by `others`."""
+def _update(model: Model, part: Part, turn: int, sparse: bool, scales: Sequence[float]) -> None:
+    """One step on made-up gradients."""
     with model.calls(f"the update of {describe_part(part.name)}", "at step 1", "check", turn):
-        for position, trainable in enumerate(part.trainables):
-            gradient = torch.rand_like(trainable.parameter) * (others if position else 1.0)
-            trainable.parameter.grad = gradient.to_sparse(1) if trainable.rows else gradient
+        for trainable, scale in zip(part.trainables, scales, strict=True):
+            gradient = torch.rand_like(trainable.parameter) * scale
+            trainable.parameter.grad = gradient.to_sparse(1) if sparse and trainable.rows else gradient
         if part.optimizer is not None:
             part.optimizer.step()

@@ -5,6 +5,7 @@ Parts are the same in every layout, so no optimizer can tell how the model was c
 
 import json
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -27,7 +28,7 @@ class Trainable:
     name: str
     parameter: nn.Parameter
     rows: int = 0
-    """For a sparse embedding: its rows, of which we count the ones that got a gradient."""
+    """If its gradient may be sparse: a count of gradients for each row, and a last one of the dense gradients."""
     grid: int = grid.FIRST_GRID
 
     @property
@@ -56,15 +57,17 @@ class Part:
         notes: dict[str, Any] = {"grids": [trainable.grid for trainable in self.trainables]}
         if self.optimizer is not None:
             kept = {t.name: self.optimizer.state.get(t.parameter) or None for t in self.trainables}
-            groups = [{k: v for k, v in g.items() if k != "params"} for g in self.optimizer.param_groups]
+            groups = list(map(_settings, self.optimizer.param_groups))
             notes["state"] = [_flatten(value, f"{EXTRA}{name}", extra) for name, value in kept.items()]
             notes["groups"] = _flatten(groups, f"{self._notes}.groups", extra)
         extra[self._notes] = torch.frombuffer(bytearray(json.dumps(notes).encode()), dtype=torch.uint8)
-        return {**{name: p.detach() for name, p in self.parameters.items()}, **self.buffers(), **extra}
+        return self._weights() | extra
 
     def load(self, state: State) -> None:
-        with torch.no_grad():
-            for name, tensor in (*self.parameters.items(), *self.buffers().items()):
+        trained = {trainable.name for trainable in self.trainables}
+        for name, tensor in self._weights().items():
+            # A constant is right already as a rule, and may be expanded or read-only.
+            if name in trained or tensor_digest(tensor) != tensor_digest(state[name]):
                 tensor.copy_(state[name])
         notes = json.loads(bytes(memory_of(state[self._notes])))
         for trainable, value in zip(self.trainables, notes["grids"], strict=True):
@@ -85,12 +88,35 @@ class Part:
         hashes = {name: tensor_digest(tensor) for name, tensor in self.state().items()}
         return Digests(weights=combine({name: hashes[name] for name in self.parameters}), state=combine(hashes))
 
+    def _weights(self) -> State:
+        return {name: _storable(tensor) for name, tensor in (*self.parameters.items(), *self.buffers().items())}
+
+
+def _storable(tensor: Tensor) -> Tensor:
+    """safetensors has no complex128, so such a tensor is kept as pairs of float64."""
+    return torch.view_as_real(tensor.detach()) if tensor.dtype == torch.complex128 else tensor.detach()
+
+
+def _settings(group: Mapping[str, object]) -> dict[str, object]:
+    """What cannot be saved, such as a function, is taken for a constant that the job's `optimizer` sets again."""
+    settings = {}
+    for key in group.keys() - {"params"}:
+        with suppress(Refused):
+            _flatten(group[key], key, {})
+            settings[key] = group[key]
+    return settings
+
 
 def _flatten(value: object, name: str, tensors: State) -> Any:
     """`value` as JSON, with its tensors moved into `tensors`."""
     match value:
         case None | bool() | int() | float() | str():
             return value
+        case Tensor() if value.is_sparse:
+            pieces = _flatten([value._indices(), value._values()], name, tensors)
+            return {"sparse": pieces, "shape": value.shape, "coalesced": value.is_coalesced()}
+        case Tensor(dtype=torch.complex128):
+            return {"complex": _flatten(_storable(value), name, tensors)}
         case Tensor() if value.layout == torch.strided:
             tensors[name] = dense(value)
             return {"tensor": name, "strides": tensors[name].stride(), "cpu": value.is_cpu}
@@ -101,10 +127,9 @@ def _flatten(value: object, name: str, tensors: State) -> Any:
             return {"items": [[k, _flatten(value[k], f"{name}.{k}", tensors)] for k in sorted(value, key=str)]}
         case torch.dtype():
             return {"dtype": str(value).removeprefix("torch.")}
-    kind = "sparse tensor" if isinstance(value, Tensor) else type(value).__name__
     raise Refused(
-        f"The optimizer keeps a {kind} in {name.removeprefix(EXTRA)}, which cannot be saved. "
-        "Its state may hold only dense tensors, numbers, strings, and lists or dictionaries of them."
+        f"The optimizer keeps a {type(value).__name__} in {name.removeprefix(EXTRA)}, which cannot be saved. "
+        "Its state may hold only tensors, numbers, strings, and lists or dictionaries of them."
     )
 
 
@@ -114,6 +139,11 @@ def _unflatten(value: Any, tensors: State, device: torch.device) -> Any:
             saved = tensors[name]
             place = "cpu" if cpu else device
             return torch.empty_strided(saved.shape, strides, dtype=saved.dtype, device=place).copy_(saved)
+        case {"sparse": pieces, "shape": shape, "coalesced": coalesced}:
+            indices, values = _unflatten(pieces, tensors, device)
+            return torch.sparse_coo_tensor(indices, values, shape, is_coalesced=coalesced, check_invariants=True)
+        case {"complex": pairs}:
+            return torch.view_as_complex(_unflatten(pairs, tensors, device))
         case {"tuple": items}:
             return tuple(_unflatten(items, tensors, device))
         case {"items": items}:

@@ -3,13 +3,16 @@
 import gc
 import time
 import weakref
+from contextlib import suppress
 from dataclasses import dataclass
 
 import msgspec
 import torch
 from torch import Tensor, nn
+from torch.nn.modules.batchnorm import _NormBase
 
 from unbroken.errors import JobFailed, Refused
+from unbroken.exact import grid
 from unbroken.exact.calls import seed_everything
 from unbroken.exact.digests import combine
 from unbroken.exact.facts import Cost, LayerFacts
@@ -54,12 +57,7 @@ def probe_layer(model: Model, index: int, inputs: Tensors) -> tuple[Probe, Tenso
     bucket = Bucket(parts, 1, model.device)
     initial = _hashes(model)
     passes = [_one_pass(Step(model, [bucket], 1), model, bucket, index, inputs)]
-    if changed := [key for key, value in _hashes(model).items() if initial.get(key) != value]:
-        raise Refused(
-            f"{name} cannot be made exact: its forward pass changes {changed[0]}, as running statistics do, so "
-            "the result would depend on which worker saw which micro-batch. Use GroupNorm or LayerNorm, "
-            "or track_running_stats=False, or put the module in eval mode."
-        )
+    _refuse_changes(model, index, initial)
     for _ in range(1 if passes[0].forward + passes[0].backward > _LONG_PASS else 3):
         step = Step(model, [bucket], 1)
         passes.append(_one_pass(step, model, bucket, index, inputs))
@@ -69,6 +67,8 @@ def probe_layer(model: Model, index: int, inputs: Tensors) -> tuple[Probe, Tenso
             "data set or loss next to it, keeps state between calls or has random numbers of its own. Draw "
             "from the global generators of torch, numpy or random, which are seeded for every call."
         )
+    # A parameter that this micro-batch left out needs room for its optimizer state all the same.
+    bucket.settle([max(peak, grid.ALL_ZERO) for peak in bucket.local_peaks()])
     step.apply(Verdict(1, 0.0, 1, 0.0, 1.0, ()))
     outputs = passes[0].outputs
     facts = LayerFacts(
@@ -112,17 +112,28 @@ def _build_twice(model: Model, index: int) -> None:
         )
 
 
+def _refuse_changes(model: Model, index: int, initial: dict[str, str]) -> None:
+    """The modules that are known to change are also found on a branch that this micro-batch did not take."""
+    changed = [key for key, value in _hashes(model).items() if initial.get(key) != value]
+    for path, module in model.layers[index].named_modules(prefix=str(index)):
+        if isinstance(module, _NormBase) and module.training and module.track_running_stats:
+            changed.append(f"{path}.running_mean")
+        if isinstance(module, nn.Embedding | nn.EmbeddingBag) and module.max_norm is not None:
+            raise Refused(
+                f"{model.name(index)} cannot be made exact: with max_norm, its forward pass changes {path}.weight, "
+                "so the result would depend on which worker saw which micro-batch. Normalise the output instead."
+            )
+    if changed:
+        raise Refused(
+            f"{model.name(index)} cannot be made exact: its forward pass changes {changed[0]}, as running statistics "
+            "do, so the result would depend on which worker saw which micro-batch. Use GroupNorm or LayerNorm, "
+            "or track_running_stats=False, or put the module in eval mode."
+        )
+
+
 def _one_pass(step: Step, model: Model, bucket: Bucket, index: int, inputs: Tensors) -> _Pass:
-    layers, storages = range(index, index + 1), {}
-
-    def note(tensor: Tensor) -> Tensor:
-        if tensor.layout == torch.strided:
-            storages[tensor.untyped_storage().data_ptr()] = tensor.untyped_storage().nbytes()
-        return tensor.detach()
-
-    start = time.perf_counter()
-    with torch.autograd.graph.saved_tensors_hooks(note, lambda tensor: tensor):
-        outputs = step.forward(layers, 0, inputs)
+    layers, start = range(index, index + 1), time.perf_counter()
+    outputs, storages = _watched_forward(step, layers, inputs)
     forward = time.perf_counter() - start
     kept = tuple(None if t is None else dense(t).clone().requires_grad_(t.requires_grad) for t in outputs)
     seed_everything(index, model.device)
@@ -130,12 +141,29 @@ def _one_pass(step: Step, model: Model, bucket: Bucket, index: int, inputs: Tens
     start = time.perf_counter()
     results = (*kept, *step.backward(layers, 0, gradients), bucket.cells)
     backward = time.perf_counter() - start
-    bucket.settle(bucket.local_peaks())
     for parameter in model.layers[index].parameters():
         storages.pop(parameter.untyped_storage().data_ptr(), None)
     hashes = {str(i): tensor_digest(t) for i, t in enumerate(results) if t is not None}
     activations = sum(storages.values()) + sum(t.nbytes for t in kept if t is not None)
     return _Pass(kept, combine(hashes | {"loss": repr(step.losses)}), activations, forward, backward)
+
+
+def _watched_forward(step: Step, layers: range, inputs: Tensors) -> tuple[Tensors, dict[int, int]]:
+    """Also the size of each block of memory that autograd kept, by address."""
+    storages = {}
+
+    def note(tensor: Tensor) -> Tensor:
+        with suppress(RuntimeError):  # Sparse and wrapped tensors have no one block.
+            storages[tensor.untyped_storage().data_ptr()] = tensor.untyped_storage().nbytes()
+        return tensor.detach()
+
+    try:
+        with torch.autograd.graph.saved_tensors_hooks(note, lambda tensor: tensor):
+            return step.forward(layers, 0, inputs), storages
+    except JobFailed as error:
+        if "saved tensor hooks" not in str(error):
+            raise
+    return step.forward(layers, 0, inputs), storages  # torch.func cannot be watched.
 
 
 def _hashes(model: Model) -> dict[str, str]:

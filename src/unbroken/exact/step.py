@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
+import numpy
 import torch
 from torch import Tensor
 
@@ -179,9 +180,10 @@ def _checked_loss(result: Any) -> tuple[Tensor, float]:
                 number = float(count.detach() if isinstance(count, Tensor) else count)
                 if 0 <= number < math.inf:
                     return loss, number
-        case (Tensor() as loss, count) if hasattr(count, "item"):  # a NumPy number
-            if getattr(count, "ndim", None) == 0:
-                return _checked_loss((loss, count.item()))
+        case (loss, numpy.number() as count):
+            return _checked_loss((loss, count.item()))
+        case (int() | float() as loss, Tensor() | int() | float() as count) if loss == 0:  # The sum of nothing.
+            return _checked_loss((torch.zeros(()), count))
     raise Refused(
         "loss must return a pair: the sum of the losses as a floating-point tensor of one element, and the "
         f"count of the items summed, which is a number of zero or more. It returned {_outline(result)}."

@@ -43,6 +43,8 @@ class Slot:
             if self.trainable.rows:
                 self._rows[gradient.indices()[0]] += 1
             gradient = gradient.to_dense()
+        elif self.trainable.rows:
+            self._rows[-1] += 1
         if gradient.is_complex():
             gradient = torch.view_as_real(gradient.resolve_conj())
         values = gradient.reshape(-1).to(self._precision)
@@ -74,7 +76,7 @@ class Slot:
         for out, block in zip(values.split(_BLOCK), self._totals(), strict=True):
             out.copy_(block.mul_(scale))
         gradient = values.view(parameter.dtype).view(parameter.shape)
-        if self.trainable.rows:
+        if self.trainable.rows and not self._rows[-1]:
             rows = self._rows.nonzero().T
             return torch.sparse_coo_tensor(rows, gradient[rows[0]], parameter.shape, check_invariants=False)
         return gradient if gradient.stride() == parameter.stride() else torch.empty_like(parameter).copy_(gradient)

@@ -51,8 +51,8 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
         report(events.Started(time.time(), None, 0, None, job.steps))
         model, flushed = empty_model(job), time.time()
         began = flushed
-        for step, before, v in train(model):
-            after, now = model.digests(), time.time()
+        for step, before, after, v in train(model):
+            now = time.time()
             evidence.append(Evidence("reference", v.step, generation, before, after, step.examples, step.losses))
             report(
                 events.Stepped(now, v.step, v.loss, v.grad_norm, v.count, model_hash(after), now - began, v.examples)

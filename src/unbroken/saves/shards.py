@@ -37,13 +37,19 @@ def serialise(states: Mapping[str, State]) -> Iterator[tuple[bytes, Contents]]:
     """Copies the tensors into shards, one shard at a time."""
     tensors: State = {}
     contents: Contents = {}
+    storages: set[int] = set()
     size = 0
     for part, state in sorted(states.items()):
         for name, tensor in state.items():
             if tensors and size + tensor.nbytes > SHARD_BYTES:
                 yield safetensors.torch.save(tensors), contents
                 tensors, contents, size = {}, {}, 0
-            tensors[name], contents[name] = tensor.contiguous(), part
+            if not tensors:
+                storages.clear()
+            # safetensors refuses tensors that share memory, such as one mask that is a buffer of every block.
+            storage = tensor.untyped_storage().data_ptr()
+            tensors[name], contents[name] = (tensor.clone() if storage in storages else tensor).contiguous(), part
+            storages.add(storage)
             size += tensor.nbytes
     if tensors:
         yield safetensors.torch.save(tensors), contents

@@ -1,0 +1,75 @@
+"""Legal jobs at the edges of what is legal."""
+
+import dataclasses
+from typing import Any
+
+import numpy
+import torch
+from seeding import seeded
+from torch import Tensor, nn
+
+from unbroken import Job
+
+
+class Sign(nn.Module):
+    """No gradient crosses it."""
+
+    def forward(self, x: Tensor) -> Tensor:
+        return (x.sum(1) > 0).long()
+
+
+class ReadsItsTable(nn.Embedding):
+    """A sparse embedding that is also used as a matrix, so that its gradient is dense."""
+
+    def forward(self, words: Tensor) -> Tensor:
+        return super().forward(words) @ self.weight.T
+
+
+class Anchored(torch.optim.SGD):
+    """Pulls each weight towards the value that it had when the optimizer was made."""
+
+    def __init__(self, named: list[tuple[str, nn.Parameter]]) -> None:
+        super().__init__(named, lr=0.05)
+        for _, parameter in named:
+            self.state[parameter]["anchor"] = parameter.detach().clone()
+
+    def step(self) -> None:
+        super().step()
+        for parameter, state in self.state.items():
+            parameter.data.lerp_(state["anchor"], 0.1)
+
+
+def by_size(named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
+    assert all(p.shape[0] in (3, 9) for _, p in named)
+    return torch.optim.Adam([p for _, p in named if p.ndim > 1])
+
+
+def job(edge: str, steps: int = 20) -> Job:
+    def linear() -> nn.Module:
+        return nn.Linear(3, 3)
+
+    data = numpy.random.default_rng(0).normal(size=(5, 2, 3)).astype(numpy.float32)
+    usual = Job(
+        layers=[linear, nn.Tanh, linear],
+        dataset=[(x, y) for x, y in data],
+        loss=lambda output, target: ((output - target).square().sum(), numpy.int64(len(target))),
+        optimizer=lambda named: torch.optim.Adam(named, lr=0.01),
+        global_batch=4,
+        micro_batch=3,
+        steps=steps,
+        shuffle=False,
+    )
+    edges: dict[str, dict[str, Any]] = {
+        "one example, one short micro-batch": {"dataset": usual.dataset[:1], "micro_batch": 100},
+        "a batch of several epochs": {"global_batch": 17, "clip_norm": float("inf")},
+        "nothing to train": {"layers": [nn.Tanh, lambda: linear().requires_grad_(False), nn.Identity]},
+        "no gradient crosses": {"layers": [linear, Sign, lambda: nn.Embedding(2, 3)]},
+        "a sparse table read densely": {"layers": [nn.Tanh, Sign, lambda: ReadsItsTable(3, 3, sparse=True)]},
+        "an optimizer that remembers": {"optimizer": Anchored, "tied": [[(2, "weight"), (0, "weight")]]},
+        "an optimizer that picks": {
+            "layers": [lambda: nn.Linear(3, 9), lambda: nn.LayerNorm(9), lambda: nn.Linear(9, 3)],
+            "optimizer": by_size,
+        },
+    }
+    chosen = dataclasses.replace(usual, **edges[edge])
+    return dataclasses.replace(chosen, layers=seeded(chosen.layers))

@@ -1,0 +1,31 @@
+"""Many wide layers. Each process notes every layer that it builds, and the most that it ever held."""
+
+import os
+import weakref
+from functools import partial
+
+import torch
+from torch import nn
+from torch.utils.data import TensorDataset
+
+from unbroken import Job
+
+
+def job(log: str, layers: int, width: int, steps: int = 2) -> Job:
+    def build(index: int) -> nn.Module:
+        layer = nn.Linear(width, width)
+        alive.add(layer)
+        with open(log, "a") as file:
+            print(os.getpid(), index, len(alive), file=file)
+        return layer
+
+    alive: weakref.WeakSet[nn.Module] = weakref.WeakSet()
+    return Job(
+        layers=[partial(build, index) for index in range(layers)],
+        dataset=TensorDataset(torch.randn(8, width), torch.randn(8, width)),
+        loss=lambda output, target: ((output - target).square().sum(), target.numel()),
+        optimizer=lambda named: torch.optim.Adam(named, amsgrad=True, fused=True),
+        global_batch=2,
+        micro_batch=2,
+        steps=steps,
+    )

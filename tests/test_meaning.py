@@ -1,0 +1,95 @@
+"""A job means what the plain PyTorch loop means. test_layouts.py carries that over to every layout."""
+
+import dataclasses
+import inspect
+from typing import Any
+
+import pytest
+import torch
+
+from tests import plain
+from tests.inprocess import load, probe, train
+from unbroken.exact.model import Model
+from unbroken.job import Job
+
+OPTIMIZERS = [
+    *("ASGD", "Adadelta", "Adafactor", "Adagrad", "Adagrad sparse", "Adam", "Adam foreach", "AdamW", "AdamW fused"),
+    *("Adamax", "Muon", "NAdam", "RAdam", "RMSprop", "Rprop", "SGD", "SGD sparse", "SparseAdam"),
+]
+EDGES = [
+    "one example, one short micro-batch",
+    "a batch of several epochs",
+    "nothing to train",
+    "no gradient crosses",
+    "a sparse table read densely",
+    "an optimizer that remembers",
+    "an optimizer that picks",
+]
+
+
+def assert_plain(job: Job, slack: float = 1.0) -> None:
+    """The weights are compared too: a loss barely shows what happened to a rare or unused one."""
+    curve, model = train(job)
+    expected = plain.build(job)
+    assert plain.disagreements(curve, plain.train(job, expected), slack) == []
+    torch.testing.assert_close(weights(model), dict(expected.named_parameters()), rtol=1e-4 * slack, atol=1e-5 * slack)
+
+
+def weights(model: Model) -> dict[str, torch.Tensor]:
+    return dict(torch.nn.Sequential(*model.layers.values()).named_parameters())
+
+
+@pytest.mark.parametrize("name", ["text", "images"])
+def test_awkward_jobs(name: str) -> None:
+    assert_plain(load(name))
+
+
+def test_the_text_job_is_as_awkward_as_it_says() -> None:
+    curve, _ = train(load("text"))
+    norms = [norm for _, norm, _ in curve]
+    assert norms[1] > 1e10 and 0 < norms[3] < 1e-11 and norms[6] > 1e23 and 0 < norms[7] < 1e-24
+    assert curve[4] == (0, 0, 0)
+
+
+@pytest.mark.parametrize("dtype", ["bfloat16", "float16"])
+def test_narrow_parameters(dtype: str) -> None:
+    """The plain loop rounds each partial sum to the narrow type and we do not, so only that precision is shared."""
+    assert_plain(load("images", types=dtype), slack=torch.finfo(getattr(torch, dtype)).eps / 1e-5)
+
+
+@pytest.mark.parametrize("name", OPTIMIZERS)
+def test_one_optimizer_per_part_equals_one_for_the_model(name: str) -> None:
+    job = load("optimizers", only=name)
+    if name == "Muon":  # It works in bfloat16, where a last bit of the gradient can become 0.4% of an update.
+        assert plain.disagreements(train(job)[0], plain.train(job)) == []
+    else:
+        assert_plain(job)
+
+
+def test_no_optimizer_of_torch_is_left_out() -> None:
+    kinds = {name for name, kind in vars(torch.optim).items() if inspect.isclass(kind)}
+    assert kinds - {name.split()[0] for name in OPTIMIZERS} == {"Optimizer", "LBFGS"}
+
+
+@pytest.mark.parametrize("edge", EDGES)
+def test_edges(edge: str) -> None:
+    assert_plain(load("edges", edge=edge))
+
+
+@pytest.mark.parametrize("factor", [1.001, 0.5, -1.0])
+def test_a_gradient_that_is_wrong_everywhere_does_not_pass(factor: float) -> None:
+    """Adam and clipping hide a wrong scale from the loss, and the norm cannot see a wrong sign."""
+    job = load("plain_gpt", steps=20, blocks=1, width=16, sequence=8, batch=4, micro_batch=2)
+
+    def wrong(output: torch.Tensor, target: torch.Tensor) -> Any:
+        output.register_hook(lambda gradient: gradient * factor)
+        return job.loss(output, target)
+
+    expected = plain.train(job)
+    assert plain.disagreements(train(job)[0], expected) == []
+    assert plain.disagreements(train(dataclasses.replace(job, loss=wrong))[0], expected) != []
+
+
+def test_a_rarely_used_parameter_is_given_room_for_its_optimizer_state() -> None:
+    cost = probe(load("optimizers", only="AdamW"))[1].facts.cost
+    assert cost.state >= 3 * cost.gradient
