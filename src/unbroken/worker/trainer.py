@@ -96,6 +96,7 @@ class Trainer:
         return m.Vote(tally, busy)
 
     def _apply(self, step: Step, decision: m.Decision) -> None:
+        self._check()  # The wait for a decision can be long, and an update would give a corrupt state a new hash.
         before, self._step = self._holding, None
         try:
             step.apply(decision.verdict)
