@@ -1,10 +1,12 @@
 PYTHON ?= python3
 BIN := .venv/bin
 READY := .venv/.ready
+PEERS := build/peers/.ready
+BENCH ?= desk
 # A test starts up to a dozen processes, so a test for every core would starve them.
 JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: setup demo test lint format
+.PHONY: bench bench-setup setup demo test lint format
 
 setup: $(READY)
 
@@ -16,6 +18,17 @@ $(READY): requirements.lock pyproject.toml
 
 demo: $(READY)
 	$(BIN)/python examples/demo.py
+
+bench: bench-setup
+	$(BIN)/python benchmarks/desk.py $(BENCH)
+
+bench-setup: $(READY) $(PEERS)
+
+# In a folder of their own, so that the peers run on the very PyTorch that we do and change nothing in .venv.
+$(PEERS): benchmarks/requirements.txt | $(READY)
+	rm -rf $(@D)
+	$(BIN)/pip install --quiet --no-deps --target $(@D) -r $<
+	touch $@
 
 test: lint
 	$(BIN)/pytest -n $(JOBS) --dist worksteal

@@ -68,7 +68,7 @@ def run_unbroken(trial: Trial, tree: Path, flags: Sequence[str]) -> tuple[Watche
 def add_trial_flags(parser: ArgumentParser) -> None:
     add_setting_flags(parser)
     add = parser.add_argument
-    add("--warm-up", type=int, default=10, help="steps that are not timed, at least 1 (default: 10)")
+    add("--warm-up", type=int, default=12, help="steps that are not timed, at least 1 (default: 12)")
     add("--steps", type=int, default=40, help="steps that are timed (default: 40)")
     add("--pinned", action="store_true", help="pin each worker to a core of its own, as a slowdown does")
     add("--slow-after", type=int, metavar="STEP", help="from then on a busy loop shares one worker's core")

@@ -6,6 +6,7 @@ import subprocess
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import IO
 
 import psutil
 from settings import ROOT
@@ -23,7 +24,10 @@ TUNING = {
 
 @contextmanager
 def started(
-    words: Sequence[str], cores: Sequence[int], environment: Mapping[str, str] | None = None
+    words: Sequence[str],
+    cores: Sequence[int],
+    environment: Mapping[str, str] | None = None,
+    errors: IO[str] | None = None,
 ) -> Iterator[subprocess.Popen[str]]:
     """A process on those cores, with pipes to and from it. Leaving the block kills it and all that it started."""
     process = subprocess.Popen(
@@ -31,6 +35,7 @@ def started(
         env={**os.environ, "PYTHONPATH": str(ROOT / "src"), **(environment or {})},
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
+        stderr=errors,
         text=True,
     )
     with process:
@@ -39,6 +44,11 @@ def started(
         finally:
             if process.poll() is None:
                 signal_family(process.pid, signal.SIGKILL)
+
+
+def log_file(name: str) -> IO[str]:
+    (ROOT / "build" / "logs").mkdir(parents=True, exist_ok=True)
+    return (ROOT / "build" / "logs" / name).open("w")
 
 
 def signal_family(pid: int, number: int) -> None:

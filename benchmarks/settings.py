@@ -39,6 +39,8 @@ SETTINGS = {
     "desk": Setting("examples/gpt.py", _gpt(16, 128, 192, 4), workers=12, stages=4, save_every="10"),
     "rack": Setting("examples/gpt.py", _gpt(32, 1024, 256, 1), workers=64, stages=8, save_every="60s"),
     "larkspur": Setting("examples/gpt.py", _gpt(32, 1024, 2048, 1), workers=512, stages=8, save_every="60s"),
+    "convnet": Setting("examples/convnet.py", (), workers=12, stages=4, save_every="10"),
+    "gru": Setting("examples/gru.py", (), workers=12, stages=4, save_every="10"),
 }
 
 

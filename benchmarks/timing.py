@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
 from itertools import pairwise
-from typing import Any
+from typing import IO, Any
 
 from machine import peak_memory, pin, started
 
@@ -54,6 +54,8 @@ class Timing:
     peak_mib: int
     """Of the largest worker."""
     last_loss: float
+    slowed_share: float | None
+    """Over the slowed steps, but for the first five."""
     step_seconds: list[float]
     """Of each step after the warm-up."""
     slowed_shares: list[float]
@@ -66,16 +68,18 @@ def watch(
     environment: Mapping[str, str],
     slowdown: Slowdown | None = None,
     pinned: bool = False,
+    errors: IO[str] | None = None,
 ) -> Watched:
     """Runs a trainer to its end."""
-    events, peaks, start = [], {}, time.time()
-    with started(words, cores, environment) as process, ExitStack() as busy:
+    events, peaks, newest, start = [], {}, 0, time.time()
+    with started(words, cores, environment, errors) as process, ExitStack() as busy:
         for event in (json.loads(line) for line in process.stdout if line.startswith('{"event"')):
             events.append(event)
             if event["event"] == "layout":
-                _welcome([worker["pid"] for worker in event["workers"]], peaks, cores if slowdown or pinned else ())
-            if event["event"] != "step":
+                _welcome(event["workers"], peaks, cores if slowdown or pinned else ())
+            if event["event"] != "step" or event["step"] <= newest:
                 continue
+            newest = event["step"]
             peaks = {pid: max(peak, peak_memory(pid)) for pid, peak in peaks.items()}
             if slowdown and event["step"] == slowdown.after:
                 busy.enter_context(started([sys.executable, "-c", "while True: pass"], [cores[slowdown.worker]]))
@@ -84,11 +88,11 @@ def watch(
         return Watched(start, events, list(peaks.values()), process.wait())
 
 
-def _welcome(pids: Sequence[int], peaks: dict[int, int], cores: Sequence[int]) -> None:
-    for pid in (pid for pid in pids if pid not in peaks):
+def _welcome(workers: Sequence[Event], peaks: dict[int, int], cores: Sequence[int]) -> None:
+    for worker in (worker for worker in workers if worker["pid"] not in peaks):
         if cores:
-            pin(pid, cores[len(peaks) % len(cores)])
-        peaks[pid] = 0
+            pin(worker["pid"], cores[worker.get("place", len(peaks)) % len(cores)])
+        peaks[worker["pid"]] = 0
 
 
 def first_reports(events: Sequence[Event]) -> list[Event]:
@@ -106,6 +110,8 @@ def timing(watched: Watched, warm_up: int, ideal: float | None, workers: int, sl
     capacity = [1 - 0.5 / workers if slowdown and slowdown.covers(step["step"]) else 1 for step in timed]
     possible = [(ideal or 0) * part * span for part, span in zip(capacity, seconds, strict=True)]
     tokens = sum(step["count"] for step in timed)
+    settled = [i for i, step in enumerate(timed) if capacity[i] < 1 and ideal and step["step"] > slowdown.after + 5]
+    slowed = sum(timed[i]["count"] for i in settled) / sum(possible[i] for i in settled) if settled else None
     return Timing(
         goodput=round(tokens / sum(seconds), 1),
         share=round(tokens / sum(possible), 4) if ideal else None,
@@ -113,7 +119,8 @@ def timing(watched: Watched, warm_up: int, ideal: float | None, workers: int, sl
         p99_step=round(sorted(seconds)[math.ceil(0.99 * len(seconds)) - 1], 4),
         first_step=round(steps[0]["time"] - watched.start, 2),
         peak_mib=max(watched.peak_memory, default=0) >> 20,
-        last_loss=steps[-1]["loss"],
+        last_loss=round(steps[-1]["loss"], 3),
+        slowed_share=slowed and round(slowed, 4),
         step_seconds=[round(span, 3) for span in seconds],
         slowed_shares=[
             round(step["count"] / most, 2)

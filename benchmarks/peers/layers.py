@@ -1,0 +1,31 @@
+"""Prints each layer's time. The peers do not choose their own cuts, so we cut for them, as a careful user would."""
+
+import json
+import sys
+import time
+from pathlib import Path
+
+import torch
+from plain import build, load
+
+from unbroken.job import Job, load_job
+
+
+def layer_seconds(job: Job) -> list[float]:
+    """Forwards and backwards, the least of several tries."""
+    values, seconds = load(job, range(job.micro_batch))[0], []
+    for layer in build(job):
+        tries = []
+        for _ in range(5):
+            start = time.perf_counter()
+            outputs = output if isinstance(output := layer(*values), tuple) else (output,)
+            live = [value for value in outputs if value.requires_grad]
+            torch.autograd.backward(live, [torch.ones_like(value) for value in live])
+            tries.append(time.perf_counter() - start)
+        values = tuple(value.detach().requires_grad_(value.requires_grad) for value in outputs)
+        seconds.append(min(tries))
+    return seconds
+
+
+if __name__ == "__main__":
+    print(json.dumps(layer_seconds(load_job(Path(sys.argv[1]), sys.argv[3::2]))))

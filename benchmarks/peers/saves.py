@@ -1,0 +1,51 @@
+"""The peers' saves, written in the background by torch.distributed.checkpoint (DCP)."""
+
+import shutil
+from concurrent.futures import Future
+from datetime import timedelta
+from pathlib import Path
+
+import torch
+from torch import distributed
+from torch.distributed import checkpoint
+
+from peers.brief import Brief
+from peers.stage import Stage
+
+
+class Saves:
+    def __init__(self, brief: Brief, savers: list[int]) -> None:
+        """`savers` are the ranks of one pipeline. The other replicas need not spend time on the same tensors."""
+        self._root, self._every = Path(brief.directory), brief.save_every
+        self._group = distributed.new_group(savers, timeout=timedelta(seconds=2 * brief.deadline))
+        self._saver = distributed.get_rank() in savers
+        self._pending: Future[object] | None = None
+
+    def restore(self, stage: Stage | None) -> int:
+        """Loads the newest whole save, and gives its step. Every rank calls it."""
+        newest = torch.tensor(max(self._whole(), default=0))
+        distributed.broadcast(newest, 0)
+        if (step := int(newest)) and stage:
+            reader = checkpoint.FileSystemReader(self._root / str(step))
+            entries = reader.read_metadata().state_dict_metadata.items()
+            state = {key: torch.empty(e.size, dtype=e.properties.dtype) for key, e in entries if stage.owns(key)}
+            checkpoint.load(state, storage_reader=reader, no_dist=True)
+            stage.restore(state)
+        distributed.barrier()
+        return step
+
+    def after(self, step: int, stage: Stage) -> None:
+        if step % self._every or not self._saver:
+            return
+        self.wait()
+        for old in sorted(self._whole())[:-2] if distributed.get_rank() == 0 else ():
+            shutil.rmtree(self._root / str(old), ignore_errors=True)
+        path = self._root / str(step)
+        self._pending = checkpoint.async_save(stage.state(), checkpoint_id=path, process_group=self._group)
+
+    def wait(self) -> None:
+        if self._pending:
+            self._pending.result()
+
+    def _whole(self) -> list[int]:
+        return [int(path.parent.name) for path in self._root.glob("*/.metadata")]
