@@ -6,7 +6,7 @@ BENCH ?= desk
 # A test starts up to a dozen processes, so a test for every core would starve them.
 JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: bench bench-setup setup demo test lint format
+.PHONY: bench bench-setup setup demo storm test lint format
 
 setup: $(READY)
 
@@ -29,6 +29,9 @@ $(PEERS): benchmarks/requirements.txt | $(READY)
 	rm -rf $(@D)
 	$(BIN)/pip install --quiet --no-deps --target $(@D) -r $<
 	touch $@
+
+storm: $(READY)
+	$(BIN)/python benchmarks/storm.py
 
 test: lint
 	$(BIN)/pytest -n $(JOBS) --dist worksteal

@@ -76,6 +76,10 @@ class Network:
         """Put it before a command to run that on this host. The command keeps the process id."""
         return _enter(self._hosts[host])
 
+    def holder(self, host: int) -> int:
+        """A process that is in this host's namespaces."""
+        return self._hosts[host]
+
     def cut(self, these: Iterable[int], those: Iterable[int], one_way: bool = False) -> None:
         """Silently drops what `these` send to `those`, and unless `one_way` the reverse. Cuts add up."""
         pairs = _pairs(these, those, one_way)

@@ -12,25 +12,26 @@ import msgspec
 
 from unbroken import events
 
-Show = Callable[[events.Event], None]
+Show = Callable[[msgspec.Struct], None]
+Describe = Callable[[msgspec.Struct], str]
 
 
 @contextmanager
-def display(as_json: bool) -> Iterator[Show]:
+def display(as_json: bool, words: Describe | None = None) -> Iterator[Show]:
     """Takes over standard output. Whatever a job prints goes to standard error from now on."""
     out = os.fdopen(os.dup(sys.stdout.fileno()), "w")
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
-    pace = _Pace()
+    pace, words = _Pace(), words or describe
     if as_json:
         yield lambda event: _print(out, msgspec.json.encode(event).decode())
     elif out.isatty():
-        with _live(out, pace) as show:
+        with _live(out, pace, words) as show:
             yield show
     else:
-        yield lambda event: _print(out, pace.take(event) or describe(event))
+        yield lambda event: _print(out, pace.take(event) or words(event))
 
 
-def describe(event: events.Event) -> str:
+def describe(event: msgspec.Struct) -> str:
     """Empty for events that are shown in another way."""
     match event:
         case events.Started():
@@ -61,7 +62,7 @@ class _Pace:
         self.steps = 0
         self._recent: deque[events.Stepped] = deque(maxlen=20)
 
-    def take(self, event: events.Event) -> str:
+    def take(self, event: msgspec.Struct) -> str:
         """The progress line, if this is a step."""
         if isinstance(event, events.Started):
             self.steps = event.steps
@@ -75,7 +76,7 @@ class _Pace:
 
 
 @contextmanager
-def _live(out: TextIO, pace: _Pace) -> Iterator[Show]:
+def _live(out: TextIO, pace: _Pace, words: Describe) -> Iterator[Show]:
     from rich.console import Console
     from rich.progress import BarColumn, Progress, SpinnerColumn
 
@@ -84,11 +85,11 @@ def _live(out: TextIO, pace: _Pace) -> Iterator[Show]:
     with Progress(*columns, console=console, redirect_stdout=False, redirect_stderr=False) as progress:
         task = progress.add_task("measuring the layers", total=None)
 
-        def show(event: events.Event) -> None:
+        def show(event: msgspec.Struct) -> None:
             line = pace.take(event)
             if isinstance(event, events.Stepped):
                 progress.update(task, description=line, completed=event.step, total=pace.steps)
-            elif text := describe(event):
+            elif text := words(event):
                 trouble = isinstance(event, events.Evicted | events.Paused | events.Warned)
                 console.print(text, style="yellow" if trouble else None)
 

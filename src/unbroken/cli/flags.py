@@ -75,7 +75,7 @@ def add_host_flags(parser: ArgumentParser) -> None:
     )
     add(
         "--deadline",
-        type=_seconds,
+        type=duration,
         default=5.0,
         metavar="SECONDS",
         help="to evict a stalled worker (default: 5)",
@@ -91,7 +91,7 @@ def add_host_flags(parser: ArgumentParser) -> None:
     )
     add(
         "--stop-timeout",
-        type=_seconds,
+        type=duration,
         default=60.0,
         metavar="SECONDS",
         help="to hand over or save when told to stop (default: 60)",
@@ -154,7 +154,7 @@ def at_least(least: int) -> Callable[[str], int]:
     return parse
 
 
-def _seconds(text: str) -> float:
+def duration(text: str) -> float:
     match = re.fullmatch(r"(\d+\.?\d*|\.\d+)([smh]?)", text)
     seconds = float(match[1]) * {"m": 60, "h": 3600}.get(match[2], 1) if match else 0
     if not 0 < seconds < math.inf:
@@ -163,7 +163,7 @@ def _seconds(text: str) -> float:
 
 
 def _cadence(text: str) -> Cadence:
-    return Cadence(seconds=_seconds(text)) if text[-1:].isalpha() else Cadence(steps=at_least(1)(text))
+    return Cadence(seconds=duration(text)) if text[-1:].isalpha() else Cadence(steps=at_least(1)(text))
 
 
 def _size(text: str) -> int:

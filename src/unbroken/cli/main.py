@@ -6,7 +6,7 @@ import sys
 from argparse import ArgumentParser
 from typing import NoReturn
 
-from unbroken.cli import reading, training
+from unbroken.cli import chaos, reading, training
 from unbroken.errors import Refused, UnbrokenError
 
 
@@ -18,7 +18,7 @@ class _Parser(ArgumentParser):
 def main() -> NoReturn:
     parser = _Parser(prog="unbroken", description="Trains a PyTorch model through faults, with every bit intact.")
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
-    for module in (training, reading):
+    for module in (training, reading, chaos):
         module.register(lambda name, about: commands.add_parser(name, help=about, description=about))
     try:
         flags = parser.parse_args()

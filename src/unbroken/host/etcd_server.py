@@ -7,6 +7,7 @@ import shutil
 import socket
 import subprocess
 import tempfile
+from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -46,12 +47,13 @@ def reserve_port(host: str = "127.0.0.1") -> socket.socket:
 class EtcdServer:
     """Starts etcd without waiting for it. Use it from the main thread: etcd dies with its starting thread."""
 
-    def __init__(self) -> None:
-        self._binary = etcd_binary()
+    def __init__(self, address: str = "127.0.0.1", prefix: Sequence[str] = ()) -> None:
+        """`prefix` goes before etcd's command, to run it in another network namespace."""
+        self._program = [*prefix, etcd_binary()]
         _remove_abandoned_folders()
         with ExitStack() as held:
             client, peer = (held.enter_context(reserve_port()).getsockname()[1] for _ in range(2))
-            self.endpoint = f"127.0.0.1:{client}"
+            self.endpoint = f"{address}:{client}"
             self._peer_url = f"http://127.0.0.1:{peer}"
             self._data = _scratch_folder(held) / "data"
             self._process = self._start()
@@ -75,7 +77,7 @@ class EtcdServer:
 
     def _start(self) -> subprocess.Popen[bytes]:
         command = [
-            self._binary,
+            *self._program,
             f"--data-dir={self._data}",
             f"--listen-client-urls=http://{self.endpoint}",
             f"--advertise-client-urls=http://{self.endpoint}",

@@ -98,10 +98,8 @@ class Forker:
     """Its children become ours, so call `adopt_orphans` first. Use it from the main thread only."""
 
     def __init__(self, arithmetic: Arithmetic) -> None:
-        # Freed memory goes back to the system in large blocks only; else every pass would fault its pages in anew.
-        tuning = {"MALLOC_TRIM_THRESHOLD_": str(64 << 20), "MALLOC_MMAP_THRESHOLD_": str(16 << 20)}
-        inherited = {name: value for name, value in os.environ.items() if name != "UNBROKEN_TOKEN"}
-        self._environment = tuning | inherited | environment(arithmetic)
+        self._environment = warm_environment(arithmetic)
+        self._process: subprocess.Popen[bytes] | psutil.Process
         self._children: list[Child] = []
         self._socket: socket.socket
         self._warm = False
@@ -151,11 +149,19 @@ class Forker:
                 pass_fds=[theirs.fileno()],
                 stdin=subprocess.DEVNULL,
                 stdout=2,  # What a job prints must not get among the events.
-                preexec_fn=partial(_detach, os.getpid()),
+                preexec_fn=partial(detach, os.getpid()),
             )
 
 
-def _detach(parent: int) -> None:
+def warm_environment(arithmetic: Arithmetic) -> dict[str, str]:
+    """What a process needs before it imports PyTorch."""
+    # Freed memory goes back to the system in large blocks only; else every pass would fault its pages in anew.
+    tuning = {"MALLOC_TRIM_THRESHOLD_": str(64 << 20), "MALLOC_MMAP_THRESHOLD_": str(16 << 20)}
+    inherited = {name: value for name, value in os.environ.items() if name != "UNBROKEN_TOKEN"}
+    return tuning | inherited | environment(arithmetic)
+
+
+def detach(parent: int) -> None:
     die_with_parent(parent)
     for stop in (signal.SIGINT, signal.SIGTERM):  # The host decides how the run stops.
         signal.signal(stop, signal.SIG_IGN)

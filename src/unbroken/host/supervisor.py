@@ -56,13 +56,13 @@ class _Signals:
             raise SystemExit(128 + number)
 
 
-def host(settings: Settings, token: str, show: Callable[[events.Event], None]) -> int:
+def host(settings: Settings, token: str, show: Callable[[events.Event], None], kind: type[Forker] = Forker) -> int:
     """With no `settings.etcd`, this is `run`: it starts an etcd of its own, and stays on loopback."""
     signals, local = _Signals(), not settings.etcd
     with ExitStack() as held:
         adopt_orphans()
         allow_many_descriptors()
-        forker = Forker(settings.job.arithmetic)
+        forker = kind(settings.job.arithmetic)
         held.callback(forker.close)
         server = EtcdServer() if local else None
         if server is not None:

@@ -23,9 +23,13 @@ from unbroken.worker.shell import work
 
 
 def main() -> None:
-    host, requests = os.getppid(), socket.socket(fileno=int(sys.argv[1]))
+    host = os.getppid()
+    warm_up()
+    serve(host, socket.socket(fileno=int(sys.argv[1])))
+
+
+def serve(host: int, requests: socket.socket) -> None:
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
-    _warm_up()
     while descriptors := socket.recv_fds(requests, 1, 8)[1]:
         # Forked twice, so that the child becomes the host's, and outlives us.
         if (middle := os.fork()) == 0:
@@ -44,7 +48,7 @@ def main() -> None:
             os.close(descriptor)
 
 
-def _warm_up() -> None:
+def warm_up() -> None:
     """Triggers the imports that PyTorch leaves until the first backward pass and the first update."""
     with warnings.catch_warnings(action="ignore"):
         weight = torch.nn.Parameter(torch.ones(2))

@@ -1,0 +1,64 @@
+"""Promise 4, judged from the fault log: how long the run waited for each worker that a fault took away."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+from unbroken import events
+from unbroken.chaos.log import Strike
+from unbroken.coordinator.election import lease_seconds
+
+_GRACE = 0.25
+"""Seconds. On a machine that is shared by all hosts, the coordinator may not be scheduled at once."""
+_ETCD_SWEEP = 0.5
+"""Seconds between etcd's looks for expired leases."""
+
+
+@dataclass(frozen=True)
+class Wait:
+    strike: Strike
+    worker: str
+    seconds: float
+    allowed: float
+    failover: bool
+    """Whether a new coordinator had to be elected first."""
+
+    @property
+    def late(self) -> bool:
+        return self.seconds > self.allowed
+
+
+def waits(heard: Sequence[events.Event], strikes: Sequence[Strike], deadline: float) -> Iterator[Wait]:
+    """A wait ends with the worker's eviction, a layout without it, a pause, or the end of the fault."""
+    ordered = sorted((e for e in heard if not isinstance(e, events.Stepped | events.Saved)), key=lambda e: e.time)
+    last = max((event.time for event in heard), default=0.0)
+    for strike in (s for s in strikes if s.disables and s.kind != "leave"):
+        layouts = [e for e in ordered if isinstance(e, events.LaidOut) and e.time <= strike.time]
+        if not layouts:
+            continue
+        since = [event for event in ordered if event.time >= layouts[-1].time]
+        for worker in strike.workers:
+            end = min(next((e.time for e in since if _releases(e, worker)), last), strike.until or last)
+            if end > strike.time:
+                yield _wait(strike, worker, end, strikes, since, deadline)
+
+
+def _wait(
+    strike: Strike, worker: str, end: float, strikes: Sequence[Strike], since: Sequence[events.Event], deadline: float
+) -> Wait:
+    """Nobody can evict while there is no coordinator, so the deadline then counts from when its claim lapses."""
+    meanwhile = [s for s in strikes if since[0].time <= s.time < end and s.disables]
+    headless = min((s.time for s in meanwhile if s.coordinator), default=None)
+    if headless is None:
+        return Wait(strike, worker, end - strike.time, deadline + _GRACE, failover=False)
+    # A successor is not known until it has laid out, so any later fault may have struck it too.
+    lapse = max(s.time for s in meanwhile) + lease_seconds(deadline) + _ETCD_SWEEP
+    return Wait(strike, worker, end - strike.time, lapse - strike.time + deadline + _GRACE, failover=True)
+
+
+def _releases(event: events.Event, worker: str) -> bool:
+    match event:
+        case events.Evicted():
+            return event.worker == worker
+        case events.LaidOut():
+            return all(placed.id != worker for placed in event.workers)
+    return isinstance(event, events.Paused | events.Finished)
