@@ -34,8 +34,8 @@ class Candidacy(msgspec.Struct, frozen=True):
 class Claim(msgspec.Struct, frozen=True):
     generation: int
     address: str
-    paused: bool = False
-    """A host that cannot reach a paused coordinator may replace it, although it lives."""
+    weak: bool = False
+    """It is paused, or has lost touch with most workers. A host that cannot reach it may replace it."""
 
 
 @dataclass(frozen=True)

@@ -73,6 +73,12 @@ class Roster:
     def missing(self) -> dict[str, str]:
         return {worker: entry.reason for worker, entry in self._entries.items() if entry.reason}
 
+    def outnumbered(self) -> bool:
+        """Whether most workers have gone silent. Then it may be the coordinator that is cut off."""
+        if len(self._entries) <= 2 * len(self.live):
+            return False
+        return sum(entry.reason.startswith("silent") for entry in self._entries.values()) > len(self.live)
+
     def stalled(self) -> dict[str, str]:
         """Workers to evict for silence or a hung call, with the reasons."""
         found = {}

@@ -136,7 +136,7 @@ class _Shell:
                 self._roll_calls.append(now)
             self._call_roll(now)
             self._carry_out()
-            self._tenure.paused = self._machine.paused is not None
+            self._tenure.weak = self._machine.paused is not None or self._machine.roster.outnumbered()
         if not self._outranked:
             self._clerk.status = self._status(stopped=True)
             self._clerk.close(deadline)

@@ -14,7 +14,7 @@ from unbroken.wire.messages import term_of
 
 class Tenure:
     def __init__(self, election: Election, claim: Claim, deadline: float) -> None:
-        self.paused = False
+        self.weak = False
         self._election, self._claim = election, claim
         self._seconds = lease_seconds(deadline)
         self._lease = 0
@@ -42,7 +42,7 @@ class Tenure:
             office = self._election.look()
             if office.claim and office.claim.generation > self._claim.generation:
                 return term_of(office.claim.generation)
-            ours = msgspec.structs.replace(self._claim, paused=self.paused)
+            ours = msgspec.structs.replace(self._claim, weak=self.weak)
             if not self._election.etcd.renew(self._lease):
                 self._lease = self._election.etcd.grant(self._seconds)
             elif office.claim == ours:

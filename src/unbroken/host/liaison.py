@@ -135,7 +135,7 @@ class Liaison:
         frozen = ours and self.silence > _OWN_FROZEN * self._deadline
         if claim is None or dead or frozen:
             self._stand(office.revision)
-        elif claim.paused and self.silence > self._deadline and self._now >= self._challenge_at:
+        elif claim.weak and self.silence > self._deadline and self._now >= self._challenge_at:
             # Two hosts that cannot reach each other must not take the office from each other all the time.
             calm = self._now - self._challenge_at > _CALM * self._deadline
             self._back_off = min(max(0.0 if calm else 2 * self._back_off, self._deadline), 4 * self._deadline)
