@@ -110,7 +110,10 @@ class Command:
         self._reader.join(PATIENCE)
 
     def story(self) -> str:
-        return "\n".join([*(json.dumps(event)[:300] for event in self.events[-40:]), self.errors])
+        """The latest events, with only the last of each row of steps."""
+        kinds = [event["event"] for event in self.events]
+        told = [e for e, after in zip(self.events, [*kinds[1:], ""], strict=False) if not e["event"] == after == "step"]
+        return "\n".join([*(json.dumps(event)[:600] for event in told[-40:]), self.errors])
 
     def _read(self) -> None:
         assert self.process.stdout is not None

@@ -1,0 +1,143 @@
+"""Workers and coordinators that die at every phase of a step, a save and a recovery."""
+
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from tests.harness import Command, Event
+from tests.trial import DEADLINE, LATENESS, Trial, boss, evicted_in_time, evictions, pids, pools, settled
+
+TWO_STAGES = ("--stages", 2, "--max-stages", 2)
+IN_A_STEP = {
+    "zeromq": ["forward", "backward", "all-reduce", "voted", "decided", "applying", "saving"],
+    "torch": ["backward", "gloo-all-reduce", "voted"],
+}
+IN_A_RECOVERY = {"zeromq": ["halting", "loading", "giving", "joining"], "torch": ["gloo-forming"]}
+
+
+def replaced(run: Command, before: Event, dead: set[int], since: int) -> Event:
+    """Waits until the pool is full again. Only the dead may have gone."""
+    after = settled(run, len(pids(before)), without=dead, since=since)
+    assert pids(before) - dead <= pids(after)
+    assert evictions(run, since).keys() <= dead
+    return after
+
+
+@pytest.mark.parametrize("exchange", IN_A_STEP)
+def test_a_worker_killed_in_each_phase_of_a_step(tmp_path: Path, exchange: str) -> None:
+    with Trial(tmp_path, *TWO_STAGES, "--exchange", exchange, "--save-every", 5) as trial:
+        run = trial.run(4)
+        layout = settled(run, 4)
+        for phase in IN_A_STEP[exchange]:
+            since = len(run.events)
+            death = trial.arm(phase, "kill").fired()
+            evicted_in_time(run, death.pid, death.time)
+            layout = replaced(run, layout, {death.pid}, since)
+        trial.finish(run)
+        assert not run.all("restored")
+        assert len({boss(layout) for layout in run.all("layout")}) == 1
+
+
+@pytest.mark.parametrize("exchange", IN_A_RECOVERY)
+def test_a_worker_killed_in_each_phase_of_recovery_from_another_death(tmp_path: Path, exchange: str) -> None:
+    with Trial(tmp_path, "--max-stages", 1, "--exchange", exchange) as trial:
+        run = trial.run(4)
+        layout = settled(run, 4)
+        for phase in IN_A_RECOVERY[exchange]:
+            since, trap, first = len(run.events), trial.arm(phase, "kill"), min(pids(layout))
+            os.kill(first, signal.SIGKILL)
+            layout = replaced(run, layout, {first, trap.fired().pid}, since)
+        trial.finish(run)
+        assert not run.all("restored")
+
+
+def test_a_worker_that_comes_while_the_others_load_is_taken_in(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--max-stages", 1) as trial:
+        run = trial.run(2)
+        victim, survivor = pids(settled(run, 2))
+        trial.arm("loading", "sleep", 2, only=survivor)
+        os.kill(victim, signal.SIGKILL)
+        settled(run, 2, without=[victim])
+        trial.finish(run)
+
+
+@pytest.mark.parametrize("exchange", IN_A_STEP)
+def test_the_coordinator_killed_in_each_phase(tmp_path: Path, exchange: str) -> None:
+    with Trial(tmp_path, *TWO_STAGES, "--exchange", exchange, "--save-every", 5) as trial:
+        run = trial.run(4)
+        layout = settled(run, 4)
+        for phase in IN_A_STEP[exchange] + IN_A_RECOVERY[exchange]:
+            since, dead = len(run.events), {boss(layout)}
+            trap = trial.arm(phase, "kill", boss(layout))
+            if phase in IN_A_RECOVERY[exchange]:
+                dead.add(victim := max(pools(layout), key=len)[0])
+                os.kill(victim, signal.SIGKILL)
+            struck = trap.fired().time
+            layout = replaced(run, layout, dead, since)
+            first = run.wait_for("layout", lambda event: boss(event) not in dead, since)  # noqa: B023
+            print(f"{phase}: laid out after {first['time'] - struck:.3f} s")
+            assert first["time"] - struck < DEADLINE + LATENESS
+        trial.finish(run)
+        assert not run.all("restored")
+
+
+def test_the_coordinator_and_a_worker_killed_between_a_decision_and_its_update(tmp_path: Path) -> None:
+    with Trial(tmp_path, *TWO_STAGES) as trial:
+        run = trial.run(4)
+        layout = settled(run, 4)
+        since, victim = len(run.events), pools(layout)[0][0]
+        trial.arm("decided", "freeze", only=victim).fired()
+        for pid in (boss(layout), victim):
+            os.kill(pid, signal.SIGKILL)
+        replaced(run, layout, {boss(layout), victim}, since)
+        assert victim in evictions(run)
+        trial.finish(run)
+        assert not run.all("restored")
+
+
+@pytest.mark.parametrize("save_every", ["5", "1h"])
+def test_losing_every_holder_of_a_stage_goes_back_to_the_last_save(tmp_path: Path, save_every: str) -> None:
+    with Trial(tmp_path, *TWO_STAGES, "--save-every", save_every) as trial:
+        run = trial.run(4)
+        layout = settled(run, 4)
+        for stage, with_coordinator in ((0, False), (1, True)):
+            saved = run.wait_for("saved", since=len(run.events))["step"] if save_every == "5" else 0
+            since, dead = len(run.events), {*pools(layout)[stage], *([boss(layout)] if with_coordinator else [])}
+            for number in (signal.SIGSTOP, signal.SIGKILL):  # So that neither hands anything over.
+                for pid in dead:
+                    os.kill(pid, number)
+            layout = replaced(run, layout, dead, since)
+            assert run.wait_for("restored", since=since)["step"] >= saved
+        trial.finish(run)
+
+
+def test_workers_move_to_a_stage_that_has_lost_all_but_one(tmp_path: Path) -> None:
+    with Trial(tmp_path, *TWO_STAGES, "--max-restarts", 0) as trial:
+        run = trial.run(6)
+        before = settled(run, 6)
+        small, large = sorted(pools(before), key=len)
+        dead = [*small[1:], *large[3:]][:2]
+        for pid in dead:
+            os.kill(pid, signal.SIGKILL)
+        after = settled(run, 4, without=dead)
+        assert pids(after) == pids(before) - set(dead)
+        assert [len(pool) for pool in pools(after)] == [2, 2]
+        assert any(small[0] in pool and set(pool) & set(large) for pool in pools(after))
+        trial.finish(run)
+        assert not run.all("restored")
+
+
+def test_a_worker_is_restarted_only_as_often_as_allowed(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--max-stages", 1, "--max-restarts", 1) as trial:
+        run = trial.run(2)
+        victim, survivor = pids(settled(run, 2))
+        os.kill(victim, signal.SIGKILL)
+        (second,) = pids(settled(run, 2, without=[victim])) - {survivor}
+        since = len(run.events)
+        os.kill(second, signal.SIGKILL)
+        step = run.wait_for("step", since=run.events.index(settled(run, 1, since=since)))["step"]
+        run.wait_for("step", lambda event: event["step"] > step + 20)
+        trial.finish(run)
+        assert [pids(e) for e in run.events[since:] if e["event"] == "layout"] == [{survivor}]

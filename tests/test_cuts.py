@@ -1,0 +1,142 @@
+"""Hosts in network namespaces of their own, between which packets really vanish."""
+
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from time import time
+
+import pytest
+
+from tests.harness import Command, Event
+from tests.trial import DEADLINE, Trial, evicted_in_time, evictions, pids, settled
+from unbroken.chaos.network import Network, why_no_cuts
+from unbroken.host.etcd_server import etcd_binary
+
+
+@dataclass(frozen=True)
+class Cluster:
+    trial: Trial
+    network: Network
+    hosts: list[Command]
+    """Host 0 starts first, and so coordinates. etcd is on the one after the last."""
+    layout: Event
+
+    def pid(self, host: int) -> int:
+        return next(int(w["pid"]) for w in self.layout["workers"] if w["host"] == Network.name(host))
+
+    def whole_again(self) -> None:
+        self.network.heal()
+        for host in self.hosts:
+            assert pids(settled(host, len(pids(self.layout)))) == pids(self.layout)
+
+
+@contextmanager
+def cluster(folder: Path, workers: list[int], *flags: object) -> Iterator[Cluster]:
+    if reason := why_no_cuts():
+        pytest.skip(reason)
+    with Network(len(workers) + 1) as network, Trial(folder, *flags) as trial:
+        endpoint = f"{network.address(len(workers))}:2379"
+        urls = [f"--{kind}-client-urls=http://{endpoint}" for kind in ("listen", "advertise")]
+        command = [*network.prefix(len(workers)), etcd_binary(), f"--data-dir={folder / 'etcd'}", *urls]
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as etcd:
+            try:
+                hosts = [trial.join(endpoint, workers[0], prefix=network.prefix(0))]
+                hosts[0].wait_for("layout" if workers[0] else "paused")
+                hosts += [trial.join(endpoint, n, prefix=network.prefix(i)) for i, n in enumerate(workers) if i]
+                yield Cluster(trial, network, hosts, settled(hosts[0], sum(workers)))
+                trial.finish(*hosts)
+            finally:
+                etcd.kill()
+
+
+def stays_as_it_is(host: Command, workers: int) -> None:
+    """No flapping: the layout lasts for longer than it would take to let a worker back in and evict it again."""
+    layout = settled(host, workers)
+    host.wait_for("step", lambda step: step["time"] > layout["time"] + 1.5 * DEADLINE)
+    assert host.all("layout")[-1] == layout
+
+
+@pytest.mark.parametrize("exchange", ["zeromq", "torch"])
+def test_a_host_cut_off_both_ways_or_one_way_is_evicted_and_returns(tmp_path: Path, exchange: str) -> None:
+    with cluster(tmp_path, [1, 1, 1], "--max-stages", 1, "--exchange", exchange) as c:
+        watcher = c.hosts[0]
+        for these, those, one_way in (([2], [0, 1, 3], False), ([1], [0, 2, 3], True), ([0, 1, 3], [2], True)):
+            (victim,) = min(these, those, key=len)
+            since = len(watcher.events)
+            c.network.cut(these, those, one_way)
+            evicted_in_time(watcher, c.pid(victim), time(), since)
+            settled(watcher, 2, since=since)
+            healed = time()
+            c.whole_again()
+            print(f"back after {watcher.all('layout')[-1]['time'] - healed:.3f} s")
+            assert evictions(watcher, since).keys() == {c.pid(victim)}
+
+
+@pytest.mark.parametrize("exchange", ["zeromq", "torch"])
+def test_cuts_between_workers_evict_as_few_as_mend_them(tmp_path: Path, exchange: str) -> None:
+    with cluster(tmp_path, [0, 1, 1, 1], "--max-stages", 1, "--exchange", exchange) as c:
+        watcher = c.hosts[0]
+        for those, one_way in (([2], False), ([3], True), ([2, 3], False)):
+            since = len(watcher.events)
+            c.network.cut([1], those, one_way)
+            struck = time()
+            watcher.wait_for("evicted", since=since)
+            stays_as_it_is(watcher, 2)
+            (victim,) = evictions(watcher, since)
+            assert "cut off from" in evicted_in_time(watcher, victim, struck, since)["reason"]
+            assert victim in map(c.pid, [1, *those] if len(those) == 1 else [1])
+            c.whole_again()
+
+
+def test_a_cut_that_breaks_the_only_pipeline_pauses_the_run_until_it_heals(tmp_path: Path) -> None:
+    with cluster(tmp_path, [0, 1, 1], "--stages", 2) as c:
+        since = len(c.hosts[0].events)
+        c.network.cut([1], [2])
+        assert c.hosts[0].wait_for("paused", since=since)["have"] == 1
+        c.whole_again()
+        assert len(evictions(c.hosts[0])) == 1
+        assert not c.hosts[0].all("restored")
+
+
+def test_a_partition_leaves_a_coordinator_and_a_pipeline_on_each_side_and_then_heals(tmp_path: Path) -> None:
+    with cluster(tmp_path, [1, 1], "--max-stages", 1, "--save-every", 5) as c:
+        c.network.cut([0], [1, 2])
+        sides = [settled(host, 1, without=[c.pid(1 - index)]) for index, host in enumerate(c.hosts)]
+        assert [side["coordinator"]["host"] for side in sides] == ["host0", "host1"]
+        for host in c.hosts:
+            host.wait_for("saved", since=len(host.events))
+        c.whole_again()
+        assert len({host.all("layout")[-1]["generation"] for host in c.hosts}) == 1
+
+
+@pytest.mark.parametrize("own", [0, 1])
+def test_a_coordinator_that_reaches_etcd_but_few_workers_is_replaced(tmp_path: Path, own: int) -> None:
+    with cluster(tmp_path, [own, 1, 1], "--max-stages", 1) as c:
+        struck = time()
+        c.network.cut([0], [1, 2])
+        layout = settled(c.hosts[1], 2, without=[c.layout["coordinator"]["pid"]])
+        print(f"laid out after {layout['time'] - struck:.3f} s")
+        stays_as_it_is(c.hosts[1], 2)
+        c.whole_again()
+
+
+@pytest.mark.parametrize(
+    ("exchange", "phases"),
+    [("zeromq", ["forward", "all-reduce", "voted", "decided"]), ("torch", ["gloo-all-reduce", "forward"])],
+    ids=["zeromq", "torch"],
+)
+def test_connections_that_are_reset_end_no_process(tmp_path: Path, exchange: str, phases: list[str]) -> None:
+    with Trial(tmp_path, "--stages", 2, "--max-stages", 2, "--exchange", exchange) as trial:
+        run = trial.run(4)
+        everyone = pids(settled(run, 4))
+        for phase in phases:
+            since = len(run.events)
+            reset = trial.arm(phase, "reset connections").fired()
+            step = run.wait_for("step", since=len(run.events))["step"]
+            print(f"two steps after {run.wait_for('step', lambda e: e['step'] > step)['time'] - reset.time:.3f} s")  # noqa: B023
+            assert pids(settled(run, 4)) == everyone
+            assert evictions(run, since).keys() <= {reset.pid}
+        trial.finish(run)
+        assert not run.all("restored")

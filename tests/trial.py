@@ -1,0 +1,144 @@
+"""One run of jobs/trapped.py under faults, from its first host to the comparison with `reference`."""
+
+import functools
+import itertools
+import json
+import tempfile
+from collections.abc import Collection, Sequence
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+from tests.harness import JOBS, Bits, Command, Event, bits_of, sets, unbroken
+from tests.servers import eventually
+
+JOB = JOBS / "trapped.py"
+DEADLINE = 4.0
+"""Long enough that two busy cores starve nobody for all of it."""
+LATENESS = 0.5
+"""What a busy machine may add to an eviction, by running the coordinator late."""
+
+
+@functools.cache
+def reference(seed: int) -> Bits:
+    with tempfile.TemporaryDirectory() as folder:
+        return unbroken("reference", JOB, "--dir", folder, "--json", *sets(seed=seed)).bits()
+
+
+def pids(layout: Event) -> set[int]:
+    return {worker["pid"] for worker in layout["workers"]}
+
+
+def pools(layout: Event) -> list[list[int]]:
+    """The pids of each stage."""
+    stages = sorted({worker["stage"] for worker in layout["workers"]})
+    return [[worker["pid"] for worker in layout["workers"] if worker["stage"] == stage] for stage in stages]
+
+
+def boss(layout: Event) -> int:
+    return int(layout["coordinator"]["pid"])
+
+
+def settled(host: Command, workers: int, without: Collection[int] = (), since: int = 0) -> Event:
+    """A layout of so many workers and none of these processes, once it has made a step."""
+
+    def find() -> Event | None:
+        assert host.process.poll() is None, f"the host has ended\n{host.story()}"
+        layout = None
+        for event in host.events[since:]:
+            if event["event"] in ("layout", "evicted", "paused"):
+                layout = event if event["event"] == "layout" else None
+                stepped = False
+            stepped = layout is not None and (stepped or event["event"] == "step")
+        fits = layout and len(pids(layout)) == workers and not {*pids(layout), boss(layout)} & set(without)
+        return layout if fits and stepped else None
+
+    return eventually(find, f"a step on {workers} workers")
+
+
+def evictions(host: Command, since: int = 0) -> dict[int, Event]:
+    """By pid, the first of each worker that was ever laid out."""
+    known = {worker["id"]: worker["pid"] for layout in host.all("layout") for worker in layout["workers"]}
+    found = [e for e in host.events[since:] if e["event"] == "evicted" and e["worker"] in known]
+    return {known[event["worker"]]: event for event in reversed(found)}
+
+
+def evicted_in_time(host: Command, pid: int, struck: float, since: int = 0) -> Event:
+    event = eventually(lambda: evictions(host, since).get(pid), f"the eviction of {pid}")
+    print(f"evicted after {event['time'] - struck:.3f} s: {event['reason']}")
+    assert event["time"] - struck < DEADLINE + LATENESS
+    return event
+
+
+@dataclass(frozen=True)
+class Firing:
+    pid: int
+    time: float
+
+
+@dataclass(frozen=True)
+class Trap:
+    folder: Path
+    name: str
+
+    def firings(self) -> list[Firing]:
+        names = [path.name.split() for path in self.folder.glob(f"{self.name} *")]
+        return [Firing(int(pid), float(time)) for _, pid, time in names]
+
+    def fired(self) -> Firing:
+        return eventually(self.firings, f"trap {self.name} to fire")[0]
+
+
+class Trial:
+    def __init__(self, folder: Path, *flags: object, deadline: float = DEADLINE, seed: int = 0) -> None:
+        """`flags` are for every host."""
+        self.directory, self._traps = folder / "run", folder / "traps"
+        self._traps.mkdir(parents=True)
+        self._seed, self._numbers, self._held = seed, itertools.count(), ExitStack()
+        self._armed: list[Trap] = []
+        self._flags = [JOB, "--dir", self.directory, "--json", "--deadline", deadline, *sets(seed=seed), *flags]
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *error: object) -> None:
+        self._held.__exit__(*error)
+
+    def run(self, workers: int, *flags: object) -> Command:
+        return self._start("run", *self._flags, "--workers", workers, *flags)
+
+    def join(self, etcd: str, workers: int, *flags: object, prefix: Sequence[str] = ()) -> Command:
+        return self._start("join", *self._flags, "--etcd", etcd, "--workers", workers, *flags, prefix=prefix)
+
+    def arm(self, phase: str, action: str, argument: int = 0, only: int | None = None, again: bool = False) -> Trap:
+        """See traps.py for phases and actions. It fires once, in `only` that worker or in the first to get there."""
+        trap = Trap(self._traps, f"{phase}.{next(self._numbers)}")
+        draft = self._traps / "draft"
+        draft.write_text(
+            json.dumps({"name": trap.name, "action": action, "argument": argument, "only": only, "again": again})
+        )
+        draft.rename(self._traps / phase)
+        self._armed.append(trap)
+        return trap
+
+    def disarm(self, phase: str) -> None:
+        (self._traps / phase).unlink()
+
+    def finish(self, *hosts: Command) -> None:
+        """Lets the run end, and checks that its faults struck and changed no bit."""
+        assert all(trap.firings() for trap in self._armed)
+        (self._traps / "hurry").touch()
+        expected = reference(self._seed)
+        for host in hosts:
+            host.wait()
+            assert host.bits().items() <= expected.items()
+            assert host.all("finished")[-1]["hash"] == expected[max(expected)][-1]
+            assert "Traceback" not in host.errors
+        assert bits_of(unbroken("history", self.directory).events) == expected
+        verdict = unbroken("verify", self.directory, status=None)
+        assert verdict.process.returncode == 0, verdict.output
+
+    def _start(self, *words: object, prefix: Sequence[str] = ()) -> Command:
+        env = {"TRAPS": str(self._traps), "UNBROKEN_TOKEN": "a token that is only for the tests"}
+        return self._held.enter_context(Command(*words, env=env, prefix=prefix))
