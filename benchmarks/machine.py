@@ -22,17 +22,21 @@ TUNING = {
 }
 
 
+def environment(variables: Mapping[str, str]) -> dict[str, str]:
+    return {**os.environ, "PYTHONPATH": str(ROOT / "src"), **variables}
+
+
 @contextmanager
 def started(
     words: Sequence[str],
     cores: Sequence[int],
-    environment: Mapping[str, str] | None = None,
+    variables: Mapping[str, str],
     errors: IO[str] | None = None,
 ) -> Iterator[subprocess.Popen[str]]:
     """A process on those cores, with pipes to and from it. Leaving the block kills it and all that it started."""
     process = subprocess.Popen(
         ["taskset", "--cpu-list", ",".join(map(str, cores)), *words],
-        env={**os.environ, "PYTHONPATH": str(ROOT / "src"), **(environment or {})},
+        env=environment(variables),
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         stderr=errors,
@@ -47,17 +51,25 @@ def started(
 
 
 def log_file(name: str) -> IO[str]:
-    (ROOT / "build" / "logs").mkdir(parents=True, exist_ok=True)
-    return (ROOT / "build" / "logs" / name).open("w")
+    """Empty, and open for appending, so that many processes can share it."""
+    path = ROOT / "build" / "logs" / name
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text("")
+    return path.open("a")
+
+
+def family(pid: int) -> list[psutil.Process]:
+    """A process and all its descendants. A process group will not do, since torchrun's workers leave theirs."""
+    with suppress(psutil.NoSuchProcess):
+        head = psutil.Process(pid)
+        return [head, *head.children(recursive=True)]
+    return []
 
 
 def signal_family(pid: int, number: int) -> None:
-    """To a process and all its descendants."""
-    with suppress(psutil.NoSuchProcess):
-        head = psutil.Process(pid)
-        for member in [head, *head.children(recursive=True)]:
-            with suppress(psutil.NoSuchProcess):
-                member.send_signal(number)
+    for member in family(pid):
+        with suppress(psutil.NoSuchProcess):
+            member.send_signal(number)
 
 
 def pin(pid: int, core: int) -> None:

@@ -10,7 +10,7 @@ from settings import ROOT
 
 FOLDER = ROOT / "benchmarks" / "results"
 _LONGEST_LINE = 1900
-_DETAILS = ("step_seconds", "slowed_shares", "faults", "last_loss", "peak_mib", "first_step", "median_step")
+_DETAILS = ("step_seconds", "slowed_shares", "last_loss", "peak_mib", "first_step", "median_step", "lost")
 
 
 def publish(title: str, record: Mapping[str, Any]) -> None:

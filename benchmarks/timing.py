@@ -82,7 +82,7 @@ def watch(
             newest = event["step"]
             peaks = {pid: max(peak, peak_memory(pid)) for pid, peak in peaks.items()}
             if slowdown and event["step"] == slowdown.after:
-                busy.enter_context(started([sys.executable, "-c", "while True: pass"], [cores[slowdown.worker]]))
+                busy.enter_context(started([sys.executable, "-c", "while True: pass"], [cores[slowdown.worker]], {}))
             if slowdown and event["step"] == slowdown.until:
                 busy.close()
         return Watched(start, events, list(peaks.values()), process.wait())

@@ -1,0 +1,120 @@
+"""Unbroken and the peers through the same seeded storms, on the same cores. It needs root, for the cuts.
+
+python benchmarks/weather.py desk --gap 15 --seeds 1,2,3 --steps 250
+python benchmarks/weather.py desk --no-unbroken --peers torchft --faults crashes.jsonl --seconds 300
+"""
+
+import os
+import sys
+import tempfile
+from argparse import ArgumentParser, Namespace
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Any
+
+from contenders import Variant, describe
+from desk import add_contender_flags, chosen_contenders
+from ideal import measure_ideal
+from peers.brief import SCHEDULES
+from peers.commands import Peer, time_layers
+from peers.ordeal import Stuck, weather
+from results import add_run, publish
+from settings import DEADLINE, Setting, add_setting_flags, chosen_cores, chosen_setting
+from timing import Watched, first_reports, watch
+
+from unbroken.chaos.faults import read_faults, storm
+
+Figures = dict[str, Any]
+
+
+def unbroken(command: str, variant: Variant, setting: Setting, directory: Path, *flags: object) -> Watched:
+    words = [sys.executable, "-m", "unbroken", command, *setting.job_words(), "--workers", setting.workers]
+    words += [*setting.flags(), "--dir", directory, "--json", *flags, *variant.flags]
+    return watch(list(map(str, words)), sorted(os.sched_getaffinity(0)), {"PYTHONPATH": str(variant.tree / "src")})
+
+
+def storm_unbroken(variant: Variant, setting: Setting, seed: int, flags: Namespace, scratch: Path) -> Figures | None:
+    """A run with no faults stands in for the reference, which would take twelve times as long."""
+    calm = scratch / f"calm-{variant.tree.name}"
+    if not calm.exists() and unbroken("run", variant, setting, calm).status:
+        return None
+    # --cold, since the peers' hosts import PyTorch anew too.
+    words = ["--seed", seed, "--gap", flags.gap, "--cold", "--against", calm]
+    words += ["--faults", flags.faults] if flags.faults else []
+    watched = unbroken("chaos", variant, setting, scratch / f"{variant.name}-{seed}", *words)
+    verdict, steps = watched.events[-1] if watched.events else {}, first_reports(watched.events)
+    if watched.status or verdict["left_out"]:
+        print(verdict)
+        return None
+    lost = [(loss["kind"], loss["seconds"]) for loss in verdict["losses"]]
+    seconds = steps[-1]["time"] - steps[0]["time"]
+    return _figures(verdict["goodput"], verdict["mean_hosts"], seconds, sum(verdict["faults"].values()), lost)
+
+
+def storm_peer(
+    peer: Peer, setting: Setting, seed: int, flags: Namespace, layers: Sequence[float], seconds: float
+) -> Figures | None:
+    hosts = setting.workers
+    faults = read_faults(flags.faults, hosts) if flags.faults else storm(seed, hosts, flags.gap, DEADLINE)
+    try:
+        timeline, losses, strikes = weather(peer, setting, layers, faults, seed, seconds)
+    except Stuck as stuck:
+        print(f"{peer.name} is stuck: {stuck}. Its logs are in build/logs.")
+        return None
+    lost = [(loss.kind, loss.seconds) for loss in losses]
+    return _figures(timeline.goodput(), timeline.mean_capacity(), seconds, len(strikes), lost)
+
+
+def _figures(goodput: float, hosts: float, seconds: float, faults: int, lost: Iterable[tuple[str, float]]) -> Figures:
+    by_kind: dict[str, list[float]] = {}
+    for kind, loss in lost:
+        by_kind.setdefault(kind, []).append(round(loss, 2))
+    sizes = {"goodput": round(goodput, 1), "hosts": round(hosts, 2), "seconds": round(seconds)}
+    return sizes | {"struck": faults, "lost": by_kind}
+
+
+def compare(flags: Namespace, scratch: Path) -> dict[str, Any]:
+    setting, cores = chosen_setting(flags).having(f"steps={flags.steps}"), chosen_cores(flags)
+    os.sched_setaffinity(0, cores)
+    contenders = chosen_contenders(flags, flags.schedule)
+    layers = time_layers(setting, cores[0]) if flags.peers else []
+    runs, ideals, size, failures = {each.name: {"as": describe(each)} for each in contenders}, [], None, 0
+    for seed in flags.seeds:
+        ideal, seconds = measure_ideal(setting, cores, flags.ideal_seconds, size), flags.seconds
+        ideals, size = [*ideals, ideal.total], ideal.micro_batch
+        for each in contenders:
+            if isinstance(each, Variant):
+                figures = storm_unbroken(each, setting, seed, flags, scratch)
+            else:
+                figures = storm_peer(each, setting, seed, flags, layers, seconds or 10 * flags.gap)
+            print(f"seed {seed}: {each.name}: {figures or 'failed'}", flush=True)
+            failures += figures is None
+            if figures:
+                seconds = seconds or figures["seconds"]
+                share = figures["goodput"] / (ideal.total * figures["hosts"] / setting.workers)
+                add_run(runs[each.name], {"share": round(share, 4)} | figures)
+    return {"ideal": ideals, "ideal_micro_batch": size, "failures": failures, "runs": runs}
+
+
+def main() -> None:
+    parser = ArgumentParser(description=__doc__.splitlines()[0])
+    add_setting_flags(parser)
+    add_contender_flags(parser)
+    add = parser.add_argument
+    add("--gap", type=float, default=15.0, help="seconds between faults, on average (default: 15)")
+    add("--seeds", type=lambda text: list(map(int, text.split(","))), default=[1, 2, 3], help="(default: 1,2,3)")
+    add("--faults", metavar="FILE", help="a list in place of the storm, as `unbroken chaos` takes it")
+    add("--steps", type=int, default=250, help="of Unbroken's runs (default: 250)")
+    add("--seconds", type=float, help="of the peers' runs (default: as long as Unbroken's, or else ten gaps)")
+    add("--schedule", choices=SCHEDULES, default="1f1b", help="the peers'; desk.py finds the best (default: 1f1b)")
+    add("--ideal-seconds", type=float, default=10.0, help="to measure the ideal (default: 10)")
+    flags = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="unbroken-bench-") as scratch:
+        record = compare(flags, Path(scratch))
+    faults = Path(flags.faults).stem if flags.faults else f"storm-{flags.gap:g}s"
+    publish(flags.title or f"{Path(flags.setting).stem}-{faults}", {"command": sys.argv[1:]} | record)
+    sys.exit(1 if record["failures"] else 0)
+
+
+if __name__ == "__main__":
+    main()
