@@ -1,0 +1,273 @@
+"""Frames, messages and stored files that are broken or make no sense. Each ends in a result or in one of our errors."""
+
+import json
+import math
+import shutil
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import pytest
+import torch
+import zmq
+from hypothesis import HealthCheck, given, settings
+from hypothesis import strategies as st
+from msgspec import inspect
+
+from tests.harness import GPT, PATIENCE, sets, unbroken
+from tests.test_security import KEYS, SMALL, network_of
+from unbroken.errors import Damaged, UnbrokenError
+from unbroken.exact.digests import digest
+from unbroken.exact.tensors import memory_of
+from unbroken.host.admission import refuses_connections
+from unbroken.observe.history import history
+from unbroken.saves import catalogue, logs, record
+from unbroken.saves.manifest import Manifest, decode_manifest, folder
+from unbroken.saves.shards import read_parts, read_tensors
+from unbroken.saves.store import open_store
+from unbroken.wire import frames
+from unbroken.wire import messages as m
+from unbroken.wire.sockets import Codec, encode
+from unbroken.worker.mail import Mail, _Piece, _Ping
+from unbroken.worker.member import Member, Outcome
+
+pytestmark = pytest.mark.filterwarnings("ignore:ComplexHalf")
+fuzz = settings(derandomize=True, deadline=None, max_examples=300, suppress_health_check=list(HealthCheck))
+
+CPU = torch.device("cpu")
+NUMBERS = st.integers(0, 3) | st.sampled_from([-1, 1 << 31, 1 << 40, (1 << 63) - 1, (1 << 64) - 1, -(1 << 63)])
+# None of these is the address of another machine, so nothing leaves this one.
+WORDS = st.sampled_from(["", "a", "b", "\0", "é", "..", "/", ":", "*:*", "127.0.0.1:1", "127.0.0.1:" + "9" * 30])
+DTYPES = sorted(name for name, value in vars(torch).items() if isinstance(value, torch.dtype))
+
+
+def values_of(kind: inspect.Type) -> st.SearchStrategy[Any]:
+    """Values of the right type and no sense."""
+    match kind:
+        case inspect.StructType():
+            return st.builds(kind.cls, **{field.name: values_of(field.type) for field in kind.fields})
+        case inspect.NamedTupleType():
+            return st.builds(kind.cls, *(values_of(field.type) for field in kind.fields))
+        case inspect.UnionType():
+            return st.one_of([values_of(member) for member in kind.types])
+        case inspect.VarTupleType():
+            return st.lists(values_of(kind.item_type), max_size=2).map(tuple)
+        case inspect.TupleType():
+            return st.tuples(*map(values_of, kind.item_types))
+        case inspect.ListType():
+            return st.lists(values_of(kind.item_type), max_size=2)
+        case inspect.DictType():
+            return st.dictionaries(values_of(kind.key_type), values_of(kind.value_type), max_size=2)
+        case inspect.LiteralType():
+            return st.sampled_from(kind.values)
+    simple = {
+        inspect.IntType: NUMBERS,
+        inspect.StrType: WORDS,
+        inspect.FloatType: st.floats(),
+        inspect.BoolType: st.booleans(),
+        inspect.BytesType: st.binary(max_size=8),
+        inspect.NoneType: st.none(),
+    }
+    return simple[type(kind)]
+
+
+def any_of(kind: Any) -> st.SearchStrategy[Any]:
+    return values_of(inspect.type_info(kind))
+
+
+@st.composite
+def spoilt(draw: st.DrawFn, data: bytes) -> bytes:
+    start = draw(st.integers(0, len(data)))
+    stop = draw(st.sampled_from([start, start + 1, len(data)]))
+    bombs = st.sampled_from([b"\xdd\xff\xff\xff\xff", b"\xdf\xff\xff\xff\xff", b"\x91" * 100_000, b"[" * 100_000])
+    return data[:start] + draw(st.binary(max_size=4) | bombs) + data[stop:]
+
+
+@st.composite
+def reworded(draw: st.DrawFn, value: Any) -> Any:
+    """The same JSON with one part replaced."""
+    if not isinstance(value, dict | list) or not value or draw(st.integers(0, 9)) == 9:
+        return draw(NUMBERS | WORDS | st.sampled_from([None, [], {}, 1e308, 10**30]))
+    key = draw(st.sampled_from(list(value) if isinstance(value, dict) else range(len(value))))
+    changed = value.copy()
+    changed[key] = draw(reworded(value[key]))
+    return changed
+
+
+# Frames and messages.
+
+
+@settings(fuzz, max_examples=1500)
+@given(
+    st.sampled_from([*DTYPES, "load", "__class__", ""]),
+    st.lists(st.tuples(NUMBERS, NUMBERS), max_size=3),
+    st.booleans(),
+    st.integers(0, 8),
+)
+def test_a_tensor_is_exactly_the_bytes_that_came(
+    dtype: str, sizes: list[tuple[int, int]], requires_grad: bool, cut: int
+) -> None:
+    form = frames.Form(dtype, tuple(s for s, _ in sizes), tuple(s for _, s in sizes), requires_grad)
+    size = math.prod(form.shape) * getattr(vars(torch).get(dtype), "itemsize", 1)
+    data = bytes(range(size if 0 <= size < 256 else 7))
+    with suppress(frames.Malformed):
+        (tensor,) = frames.unpack((form,), [data[:cut], data[cut:]], CPU)
+        assert tensor is not None and tensor.untyped_storage().nbytes() == len(data)
+        assert bytes(memory_of(tensor)) == data
+
+
+@pytest.mark.parametrize("kind", [m.ToCoordinator, m.ToWorker, m.ToHost], ids=["coordinator", "worker", "host"])
+@fuzz
+@given(data=st.data())
+def test_a_spoilt_message_is_dropped_or_well_typed(kind: Any, data: st.DataObject) -> None:
+    whole, codec = encode(data.draw(any_of(kind))), Codec[Any](kind)
+    assert encode(codec.decode(whole)) == whole
+    assert isinstance(codec.decode(data.draw(spoilt(whole))), kind | None)
+
+
+@settings(fuzz, max_examples=100)
+@given(st.lists(any_of(m.Order), max_size=4))
+def test_a_worker_can_report_after_any_orders(orders: list[m.Order]) -> None:
+    member = Member(m.Peer("a", "host", 1, "127.0.0.1:1", 1))
+    for order in orders:
+        for task in member.obey(order):
+            member.finished(task, Outcome(m.Holding()))
+        assert Codec[m.Report](m.Report).decode(encode(member.report())) is not None
+
+
+def test_mail_works_after_any_nonsense_from_a_member() -> None:
+    heads = any_of(_Ping | _Piece).map(encode)
+    in_turn = any_of(_Piece).map(lambda piece: encode(msgspec.structs.replace(piece, generation=1, sent=1, key=("x",))))
+    messages = st.tuples(heads | in_turn | in_turn.flatmap(spoilt), st.lists(st.binary(max_size=8), max_size=2))
+    with network_of(KEYS) as network:
+        mail = Mail(network, "a", 2.0)
+        peer = network.dial(zmq.PUSH, mail.address)
+
+        @fuzz
+        @given(st.lists(messages, max_size=4), any_of(dict[str, str]))
+        def check(nonsense: list[tuple[bytes, list[bytes]]], probed: dict[str, str]) -> None:
+            mail.begin(1)
+            for head, data in nonsense:
+                peer.send_multipart([head, *data])
+            peer.send(encode(_Ping("last", 0, 0, "")))
+            mail.probe({"last": "127.0.0.1:1"})
+            while not mail.reached():
+                assert mail.inbox.poll(int(1000 * PATIENCE))
+                mail.receive(0.0)
+            if ("x",) in mail:
+                with suppress(frames.Malformed):
+                    mail.take(1, ("x",), CPU)
+            mail.probe(probed)
+            mail.ping()
+            mail.begin(2)
+            peer.send(encode(_Piece("b", 2, 1, ("sound",), (), b"note")))
+            while ("sound",) not in mail:
+                assert mail.inbox.poll(int(1000 * PATIENCE))
+                mail.receive(0.0)
+            assert mail.take(2, ("sound",), CPU).note == b"note"
+
+        check()
+
+
+# The store.
+
+
+@pytest.fixture(scope="module")
+def finished(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    directory = tmp_path_factory.mktemp("finished")
+    unbroken("run", GPT, "--dir", directory, "--json", *sets(steps=2, **SMALL))
+    return directory
+
+
+@pytest.fixture
+def directory(finished: Path, tmp_path: Path) -> Path:
+    return shutil.copytree(finished, tmp_path / "run")
+
+
+def read_everything(directory: Path) -> None:
+    store = open_store(str(directory))
+    with suppress(Damaged):
+        if manifest := catalogue.newest_save(store):
+            list(read_parts(store, manifest, manifest.parts))
+    for read in (record.read_run, record.read_bits, logs.highest_term, lambda s: list(logs.read_evidence(s))):
+        with suppress(Damaged):
+            read(store)
+    with suppress(UnbrokenError):
+        list(history(str(directory), examples=True))
+    record.read_status(store)
+
+
+def test_a_spoilt_file_is_read_or_called_damaged(directory: Path) -> None:
+    files = {path: path.read_bytes() for path in sorted(directory.rglob("*")) if path.is_file()}
+
+    @fuzz
+    @given(st.sampled_from(list(files)), st.data())
+    def check(path: Path, data: st.DataObject) -> None:
+        changes = [spoilt(files[path])]
+        if path.suffix.startswith(".json"):
+            whole = files[path] if path.suffix == ".json" else data.draw(st.sampled_from(files[path].splitlines()))
+            changes.append(reworded(json.loads(whole)).map(lambda value: json.dumps(value).encode()))
+        path.write_bytes(data.draw(st.one_of(changes)))
+        try:
+            read_everything(directory)
+        finally:
+            path.write_bytes(files[path])
+
+    check()
+
+
+@fuzz
+@given(WORDS)
+def test_any_address_in_a_status_can_be_tried(address: str) -> None:
+    assert refuses_connections(address) in (True, False)
+
+
+def test_a_manifest_with_a_good_checksum_still_names_only_its_own_files(directory: Path) -> None:
+    store = open_store(str(directory))
+    manifest = catalogue.read_manifest(store, 2)
+    pieces = st.sampled_from([folder(2), folder(1), "/", "/", "..", ".", "\\", "\0", "\n", "a", ".safetensors"])
+    paths = st.lists(pieces, max_size=6).map("".join)
+
+    @fuzz
+    @given(paths | paths.map(lambda middle: f"{folder(2)}/{middle}.safetensors"))
+    def check(path: str) -> None:
+        shards = (msgspec.structs.replace(manifest.shards[0], path=path), *manifest.shards[1:])
+        with suppress(Damaged):
+            decode_manifest(msgspec.structs.replace(manifest, shards=shards).encode(), 2)
+            assert (directory / path).resolve().parent == directory / folder(2)
+
+    check()
+
+
+def test_a_forged_manifest_loads_or_is_called_damaged(directory: Path) -> None:
+    store = open_store(str(directory))
+    genuine = json.loads(catalogue.read_manifest(store, 2).encode())
+
+    @fuzz
+    @given(reworded(genuine))
+    def check(forgery: Any) -> None:
+        with suppress(msgspec.ValidationError, Damaged):
+            manifest = decode_manifest(msgspec.convert(forgery, Manifest).encode(), 2)
+            list(read_parts(store, manifest, manifest.parts))
+
+    check()
+
+
+def test_a_forged_shard_loads_or_is_called_damaged(directory: Path) -> None:
+    store = open_store(str(directory))
+    shard = catalogue.read_manifest(store, 2).shards[0]
+    whole = (directory / shard.path).read_bytes()
+    body = 8 + int.from_bytes(whole[:8], "little")
+    headers = reworded(json.loads(whole[8:body])).map(lambda header: json.dumps(header).encode())
+
+    @fuzz
+    @given(spoilt(whole[:body]) | headers.map(lambda header: len(header).to_bytes(8, "little") + header))
+    def check(head: bytes) -> None:
+        data = head + whole[body:]
+        (directory / shard.path).write_bytes(data)
+        with suppress(Damaged):
+            tensors = read_tensors(store, msgspec.structs.replace(shard, size=len(data), checksum=digest(data)))
+            assert sum(tensor.nbytes for tensor in tensors.values()) <= len(data)
+
+    check()

@@ -1,0 +1,310 @@
+"""What SECURITY.md promises, tried by someone without the token."""
+
+import ast
+import json
+import os
+import secrets
+import signal
+import socket
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+import psutil
+import pytest
+import zmq
+import zmq.utils.z85
+
+from tests import strangers
+from tests.harness import GPT, PATIENCE, ROOT, Bits, Command, sets, unbroken
+from tests.servers import S3Server, eventually
+from tests.strangers import Tap, connect, say
+from unbroken.coordinator.election import Claim, Election
+from unbroken.exact.arithmetic import Arithmetic, JobFile
+from unbroken.plan.wishes import Wishes
+from unbroken.saves.record import read_run
+from unbroken.saves.store import open_store
+from unbroken.wire import messages as m
+from unbroken.wire.etcd import Etcd
+from unbroken.wire.settings import Cadence, Settings
+from unbroken.wire.sockets import Keys, Line, Network, Socket, drain, encode
+from unbroken.worker.mail import Mail
+
+TOKEN = secrets.token_hex(16)
+KEYS = Keys(TOKEN, "run")
+SMALL = {"blocks": 2, "width": 16, "heads": 2, "sequence": 8, "batch": 8, "micro_batch": 2}
+ENDLESS = sets(steps=100_000, **SMALL)
+
+
+@contextmanager
+def network_of(keys: Keys) -> Iterator[Network]:
+    job, wishes = JobFile("", (), Arithmetic("native", 1)), Wishes(1, None, "auto")
+    settings = Settings(job, "", 1, wishes, 1, 2.0, Cadence(1), "zeromq", bind="127.0.0.1", advertise="127.0.0.1")
+    network = Network(keys, settings)
+    with ExitStack() as held:
+        held.callback(network.context.destroy, 0)
+        yield network
+
+
+@pytest.fixture
+def network() -> Iterator[Network]:
+    with network_of(KEYS) as network:
+        yield network
+
+
+def received(socket: Socket) -> list[bytes]:
+    assert socket.poll(int(1000 * PATIENCE))
+    return socket.recv_multipart()
+
+
+def assert_only_members_are_heard(network: Network, server: Socket, address: str, kind: int) -> None:
+    with network.dial(kind, address) as member:
+        member.send(b"member")
+        assert received(server)[-1] == b"member"
+    assert drain(server) == []
+
+
+# One socket at a time.
+
+
+@pytest.mark.parametrize(("ours", "theirs"), [(zmq.PULL, zmq.PUSH), (zmq.ROUTER, zmq.DEALER)])
+def test_no_older_or_weaker_handshake_gets_in(network: Network, ours: int, theirs: zmq.SocketType) -> None:
+    server, address = network.listen(ours)
+    for name, opening in strangers.openings(theirs.name.encode(), b"stranger").items():
+        assert len(say(connect(address), opening)) <= len(strangers.greeting()), name
+    assert_only_members_are_heard(network, server, address, theirs)
+
+
+@pytest.mark.parametrize("name", ["ZMTP 1.0 unversioned", "ZMTP 1.0", "ZMTP 2.0", "NULL", "PLAIN"])
+def test_those_handshakes_do_get_into_an_open_socket(network: Network, name: str) -> None:
+    server = network.context.socket(zmq.PULL)
+    server.plain_server = name == "PLAIN"
+    gate = network.context.socket(zmq.REP)
+    gate.bind("inproc://zeromq.zap.01")
+    with connect(f"127.0.0.1:{server.bind_to_random_port('tcp://127.0.0.1')}") as line:
+        line.sendall(strangers.openings(b"PUSH", b"stranger")[name])
+        if name == "PLAIN":
+            gate.send_multipart([*received(gate)[:2], b"200", b"", b"", b""])
+        if name.startswith("ZMTP"):
+            assert received(server) == [b"stranger"]
+        else:
+            assert line.makefile("rb").read(72)[67:] == (b"READY" if name == "NULL" else b"WELCO")
+
+
+@pytest.mark.parametrize("keys", [Keys("another", "run"), Keys(TOKEN, "another")], ids=["token", "run"])
+def test_other_keys_can_neither_send_nor_receive(network: Network, keys: Keys) -> None:
+    with network_of(keys) as other:
+        for listener, dialler in ((network, other), (other, network)):
+            server, address = listener.listen(zmq.PULL)
+            failures = server.get_monitor_socket(zmq.EVENT_HANDSHAKE_FAILED_PROTOCOL)
+            with dialler.dial(zmq.PUSH, address) as client:
+                client.send(b"wrong")
+                received(failures)
+            assert_only_members_are_heard(listener, server, address, zmq.PUSH)
+            server.disable_monitor()
+
+
+def test_a_capture_shows_no_key_or_message_and_cannot_be_replayed(network: Network) -> None:
+    server, address = network.listen(zmq.PULL)
+    with Tap(address) as tap, network.dial(zmq.PUSH, tap.address) as client:
+        client.send(b"gradient" * 100)
+        received(server)
+    keys = (KEYS.server_public, KEYS.server_secret, KEYS.client_public, KEYS.client_secret)
+    for secret in (b"gradient", TOKEN.encode(), *keys, *map(zmq.utils.z85.decode, keys)):
+        assert secret not in tap.sent + tap.answered
+    assert b"READY" in tap.answered
+    assert b"READY" not in say(connect(address), bytes(tap.sent))
+    assert_only_members_are_heard(network, server, address, zmq.PUSH)
+
+
+def test_a_fake_server_learns_nothing_and_is_not_believed(network: Network) -> None:
+    server, address = network.listen(zmq.ROUTER)
+    with Tap(address) as tap, network.dial(zmq.DEALER, tap.address) as client:
+        client.send(b"")
+        server.send_multipart([received(server)[0], b"order"])
+        received(client)
+    for speech in (*strangers.openings(b"DEALER", b"order").values(), bytes(tap.answered)):
+        with socket.create_server(("127.0.0.1", 0)) as fake:
+            client = network.dial(zmq.DEALER, f"127.0.0.1:{fake.getsockname()[1]}")
+            client.send(b"gradient")
+            heard = say(fake.accept()[0], speech)
+        assert b"gradient" not in heard and b"INITIATE" not in heard
+        assert drain(client) == []
+        client.close()
+
+
+def test_strangers_who_say_too_much_or_nothing_are_hung_up_on(network: Network) -> None:
+    server, address = network.listen(zmq.PULL)
+    for opening in (b"", strangers.greeting() + strangers.frame(b"", flags=4, size=1 << 40)):
+        say(connect(address), opening)
+    assert_only_members_are_heard(network, server, address, zmq.PUSH)
+
+
+def test_a_stranger_on_a_dead_peers_port_neither_blocks_mail_nor_hides_the_next_peer(network: Network) -> None:
+    mail = Mail(network, "a", 2.0)
+    with socket.create_server(("127.0.0.1", 0)) as stranger:
+        address = f"127.0.0.1:{stranger.getsockname()[1]}"
+        mail.connect(0, {"b": address}, ["b"])
+        say(stranger.accept()[0], b"HTTP/1.1 400 Bad Request\r\n\r\n")
+    peer = network.context.socket(zmq.PULL)
+    peer.curve_secretkey, peer.curve_server = KEYS.server_secret, True
+    peer.bind(f"tcp://{address}")
+    eventually(lambda: mail.ping() or drain(peer), "a ping")
+
+
+def test_a_flipped_bit_is_not_delivered_and_the_line_comes_back(network: Network) -> None:
+    server, address = network.listen(zmq.ROUTER)
+
+    def exchange() -> list[m.ToHost]:
+        line.send(m.Ping())
+        for route, _ in drain(server):
+            server.send_multipart([route, encode(m.Refusal("intact"))])
+        messages = line.receive()
+        assert set(messages) <= {m.Refusal("intact")}
+        return messages
+
+    with Tap(address) as tap, closing(Line[m.ToHost](network, tap.address, m.ToHost)) as line:
+        eventually(exchange, "an answer")
+        tap.spoil_answer.set()
+        eventually(lambda: exchange() is None or line.dropped(), "the connection to close")
+        line.receive()
+        eventually(exchange, "an answer on a new connection")
+
+
+def test_the_source_has_no_way_to_unpickle() -> None:
+    modules = {"pickle", "_pickle", "cloudpickle", "dill", "marshal", "shelve", "joblib"}
+    calls = ("torch.load", "jit.load", "numpy.load", "np.load", "_pyobj", "_object", "_object_list")
+    for path in (ROOT / "src").rglob("*.py"):
+        nodes = list(ast.walk(ast.parse(path.read_text())))
+        imports = [n for n in nodes if isinstance(n, ast.Import | ast.ImportFrom)]
+        names = {f"{getattr(n, 'module', '')}.{alias.name}" for n in imports for alias in n.names}
+        imported = {part for name in names for part in name.split(".")}
+        assert not modules & imported, path
+        forbidden = (*calls, ".recv", "Queue", "Pool") if "multiprocessing" in imported else calls
+        names |= {ast.unparse(n) for n in nodes if isinstance(n, ast.Attribute)}
+        assert not [name for name in names if name.endswith(forbidden) and not name.startswith("safetensors.")], path
+
+
+# Whole runs.
+
+
+def family(run: Command) -> list[psutil.Process]:
+    host = psutil.Process(run.process.pid)
+    return [host, *host.children(recursive=True)]
+
+
+def open_ports(run: Command) -> list[str]:
+    found = [line for process in family(run) for line in process.net_connections("inet")]
+    return [f"{c.laddr.ip}:{c.laddr.port}" for c in found if c.status in (psutil.CONN_LISTEN, psutil.CONN_NONE)]
+
+
+def await_more_steps(run: Command, workers: int = 0) -> None:
+    laid_out = run.wait_for("layout", lambda event: len(event["workers"]) >= workers)
+    last = max(run.bits(), default=0)
+    run.wait_for("step", lambda event: event["step"] > last + 1, since=run.events.index(laid_out))
+
+
+def assert_undisturbed_and_stop(run: Command, processes: list[psutil.Process], since: int) -> Bits:
+    await_more_steps(run)
+    assert family(run) == processes
+    assert {event["event"] for event in run.events[since:]} <= {"step", "saved"}, run.story()
+    run.process.terminate()
+    return run.wait(128 + signal.SIGTERM).bits()
+
+
+def assert_equals_reference(bits: Bits, folder: Path) -> None:
+    steps = sets(steps=max(bits), **SMALL)
+    assert bits == unbroken("reference", GPT, "--dir", folder, "--json", *steps).bits()
+
+
+def throw_junk(address: str, held: ExitStack) -> bool:
+    """Leaves half of the connections open. False if the port is deaf, as Gloo's is once its group has formed."""
+    try:
+        connect(address, timeout=2).close()
+    except TimeoutError:
+        return False
+    for data in [*strangers.junk(seed=0), *[b""] * 100]:
+        for hang_up in (True, False):
+            line = held.enter_context(connect(address))
+            with suppress(ConnectionError):
+                line.sendall(data)
+            if hang_up:
+                line.close()
+    return True
+
+
+@pytest.mark.parametrize("exchange", ["zeromq", "torch"])
+def test_junk_on_every_port_changes_nothing(tmp_path: Path, exchange: str) -> None:
+    flags = ("--workers", 2, "--max-stages", 1, "--exchange", exchange, "--save-every", 5)
+    few_files = ("prlimit", "--nofile=128:")  # Idle connections would use up the soft limit.
+    with Command("run", GPT, "--dir", tmp_path / "run", "--json", *ENDLESS, *flags, prefix=few_files) as run:
+        await_more_steps(run, workers=2)
+        warned = any("without encryption" in event["message"] for event in run.all("warning"))
+        assert warned == (exchange == "torch")
+        processes, since, ports = family(run), len(run.events), open_ports(run)
+        assert all(port.startswith("127.0.0.1:") for port in ports), ports
+        reached = 0
+        for port in ports:
+            with ExitStack() as held:
+                reached += throw_junk(port, held)
+                run.wait_for("saved", since=len(run.events))
+        assert reached >= 5, "etcd has two ports, and the coordinator and the workers one each"
+        bits = assert_undisturbed_and_stop(run, processes, since)
+    assert_equals_reference(bits, tmp_path / "reference")
+
+
+def test_a_wrong_token_cannot_join_and_etcd_cannot_steer(tmp_path: Path) -> None:
+    job = (GPT, "--dir", tmp_path / "run", "--json", *ENDLESS)
+    with Command("run", *job, env={"UNBROKEN_TOKEN": TOKEN}) as run, ExitStack() as held:
+        await_more_steps(run)
+        processes, since, address = family(run), len(run.events), run.wait_for("started")["etcd"]
+        record, etcd = read_run(open_store(str(tmp_path / "run"))), Etcd(address, timeout=PATIENCE)
+        assert record is not None
+        election = Election(etcd, record.id, Keys(TOKEN, record.id))
+        genuine = election.look().claim
+        usurper = msgspec.json.encode(Claim(1 << 62, "127.0.0.1:1"))
+        signature = etcd.under("")[0].value[:64]
+        for forgery in (b"", b"\xff" * 100, signature + usurper, b"0" * 64 + usurper):
+            (entry,) = etcd.under("")
+            assert etcd.swap(entry.key, entry.revision, forgery)
+            assert election.look().claim in (None, genuine)
+            eventually(lambda: election.look().claim == genuine, "the coordinator to put its claim back")
+        intruder = held.enter_context(Command("join", *job, "--etcd", address, env={"UNBROKEN_TOKEN": "guess"}))
+        (complaint,) = intruder.wait(2).errors.splitlines()
+        assert "UNBROKEN_TOKEN" in complaint and "guess" not in complaint and intruder.output == ""
+        assert_undisturbed_and_stop(run, processes, since)
+
+
+WATCHED_JOB = """
+import os, runpy, sys
+def forbid(event, arguments):
+    if event == "pickle.find_class":
+        print("UNPICKLED", arguments, file=sys.stderr)
+sys.addaudithook(forbid)
+assert "UNBROKEN_TOKEN" not in os.environ
+job = runpy.run_path({path})["job"]
+"""
+
+
+def test_a_run_on_s3_leaks_no_secret_and_unpickles_nothing(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    (tmp_path / "job.py").write_text(WATCHED_JOB.format(path=json.dumps(str(GPT))))
+    with S3Server(tmp_path / "s3") as s3:
+        for name, value in (s3.env | {"UNBROKEN_TOKEN": TOKEN}).items():
+            monkeypatch.setenv(name, value)
+        words = ("run", tmp_path / "job.py", "--dir", s3.location("run"), "--json", *ENDLESS, "--save-every", 2)
+        with Command(*words, "--workers", 2, "--stages", 2) as run:
+            run.wait_for("saved")
+            os.kill(run.all("layout")[-1]["workers"][0]["pid"], signal.SIGKILL)
+            run.wait_for("step", since=run.events.index(run.wait_for("restored", lambda event: event["step"] > 0)))
+            public = [" ".join(process.cmdline()).encode() for process in family(run)]
+            public += [e.key.encode() + e.value for e in Etcd(run.wait_for("started")["etcd"], PATIENCE).under("")]
+            run.process.terminate()
+            run.wait(128 + signal.SIGTERM)
+        store = open_store(s3.location("run"))
+        public += [path.encode() + (store.get(path) or b"") for path in store.list("")]
+        refused = unbroken("history", s3.location("run"), status=None, env={"AWS_SECRET_ACCESS_KEY": TOKEN})
+        assert refused.process.returncode != 0
+    text = b"".join(public) + (run.output + run.errors + refused.output + refused.errors).encode()
+    for secret in (TOKEN, s3.env["AWS_ACCESS_KEY_ID"], s3.env["AWS_SECRET_ACCESS_KEY"], "UNPICKLED"):
+        assert secret.encode() not in text
