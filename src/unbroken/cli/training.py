@@ -26,17 +26,22 @@ def register(add: Callable[[str, str], ArgumentParser]) -> None:
 
 
 def _run(flags: Namespace) -> int:
-    return _host(flags, os.environ.get("UNBROKEN_TOKEN") or secrets.token_urlsafe(32))
+    return _host(flags, _token() or secrets.token_urlsafe(32))
 
 
 def _join(flags: Namespace) -> int:
     if not flags.etcd.strip():
         raise Refused("--etcd needs at least one HOST:PORT.")
-    if not (token := os.environ.get("UNBROKEN_TOKEN")):
+    if not (token := _token()):
         raise Refused(
             "Set UNBROKEN_TOKEN to the run's secret, the same on every host. `openssl rand -hex 32` makes one."
         )
     return _host(flags, token)
+
+
+def _token() -> str:
+    """Random bytes make a good token too, though they are not text."""
+    return os.environb.get(b"UNBROKEN_TOKEN", b"").decode(errors="backslashreplace")
 
 
 def _host(flags: Namespace, token: str) -> int:

@@ -65,9 +65,15 @@ class Election:
         body = msgspec.json.encode(claim)
         return self.etcd.swap(self._key, revision, self._signature(body) + body, lease)
 
-    def held_with_other_token(self) -> bool:
-        keys = {entry.key for entry in self.etcd.under(self._prefix)}
-        return bool(keys) and self._key not in keys
+    def reserve(self, seconds: int) -> bool:
+        """False if hosts with another token hold the office, or have reserved it in the last `seconds`.
+
+        Without a reservation, hosts that start together would elect one coordinator for each token.
+        """
+        ours = self._key.encode()
+        while not (entries := self.etcd.under(self._prefix)):
+            self.etcd.swap(self._prefix + "reserved", 0, ours, self.etcd.grant(seconds))
+        return any(entry.key == self._key or entry.value == ours for entry in entries)
 
     def _signature(self, body: bytes) -> bytes:
         return self._keys.sign(b"claim " + body).hex().encode()

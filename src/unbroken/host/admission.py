@@ -109,7 +109,7 @@ def _refuse_if_live(store: Store, directory: str) -> None:
 
 def refuse_wrong_token(election: Election, deadline: float) -> None:
     end = time.monotonic() + lease_seconds(deadline) + 1.5  # A dead coordinator's claim has expired by then.
-    while election.held_with_other_token():
+    while not election.reserve(lease_seconds(deadline)):
         if time.monotonic() > end:
             raise Refused("UNBROKEN_TOKEN is not the token of the live run. Use the one that its other hosts have.")
         time.sleep(0.2)
@@ -120,7 +120,7 @@ def refuses_connections(address: str) -> bool:
     host, _, port = address.rpartition(":")
     try:
         socket.create_connection((host, int(port)), timeout=0.2).close()
-    except (OSError, ValueError) as error:
+    except (OSError, ValueError, OverflowError) as error:
         return isinstance(error, ConnectionRefusedError)
     return False
 
