@@ -8,7 +8,7 @@ import threading
 from contextlib import ExitStack, suppress
 from typing import Self
 
-import psutil
+from zmq.backend.cython import _zmq
 
 from tests.harness import PATIENCE
 
@@ -33,7 +33,7 @@ def hello(client: bytes, box: bytes) -> bytes:
 
 def hello_from_weak_key(point: int) -> bytes:
     """With a point of low order as the client's key, the shared secret is zero whatever the server's key is."""
-    sodium = ctypes.CDLL(next(m.path for m in psutil.Process().memory_maps() if "libsodium" in m.path))
+    sodium = ctypes.CDLL(_zmq.__file__)  # It is linked to libsodium.
     key, box = ctypes.create_string_buffer(32), ctypes.create_string_buffer(80)
     sodium.crypto_core_hsalsa20(key, bytes(16), bytes(32), None)
     nonce = b"CurveZMQHELLO---" + (1).to_bytes(8, "big")

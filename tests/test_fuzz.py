@@ -5,6 +5,7 @@ import math
 import shutil
 from contextlib import suppress
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any
 
 import msgspec
@@ -21,9 +22,12 @@ from unbroken.errors import Damaged, UnbrokenError
 from unbroken.exact.digests import digest
 from unbroken.exact.tensors import memory_of
 from unbroken.host.admission import refuses_connections
+from unbroken.observe.export import export
 from unbroken.observe.history import history
+from unbroken.observe.status import describe, status
+from unbroken.observe.verify import verify
 from unbroken.saves import catalogue, logs, record
-from unbroken.saves.manifest import Manifest, decode_manifest, folder
+from unbroken.saves.manifest import Manifest, decode_manifest, folder, manifest_path
 from unbroken.saves.shards import read_parts, read_tensors
 from unbroken.saves.store import open_store
 from unbroken.wire import frames
@@ -118,7 +122,7 @@ def test_a_tensor_is_exactly_the_bytes_that_came(
 
 
 @pytest.mark.parametrize("kind", [m.ToCoordinator, m.ToWorker, m.ToHost], ids=["coordinator", "worker", "host"])
-@fuzz
+@settings(fuzz, max_examples=150)
 @given(data=st.data())
 def test_a_spoilt_message_is_dropped_or_well_typed(kind: Any, data: st.DataObject) -> None:
     whole, codec = encode(data.draw(any_of(kind))), Codec[Any](kind)
@@ -195,7 +199,12 @@ def read_everything(directory: Path) -> None:
             read(store)
     with suppress(UnbrokenError):
         list(history(str(directory), examples=True))
-    record.read_status(store)
+    with suppress(UnbrokenError):
+        describe(status(str(directory)))
+    with suppress(UnbrokenError):
+        str(verify(str(directory), str(directory)))
+    with suppress(UnbrokenError), TemporaryDirectory() as out:
+        export(str(directory), out)
 
 
 def test_a_spoilt_file_is_read_or_called_damaged(directory: Path) -> None:
@@ -247,9 +256,9 @@ def test_a_forged_manifest_loads_or_is_called_damaged(directory: Path) -> None:
     @fuzz
     @given(reworded(genuine))
     def check(forgery: Any) -> None:
-        with suppress(msgspec.ValidationError, Damaged):
-            manifest = decode_manifest(msgspec.convert(forgery, Manifest).encode(), 2)
-            list(read_parts(store, manifest, manifest.parts))
+        with suppress(msgspec.ValidationError):
+            (directory / manifest_path(2)).write_bytes(msgspec.convert(forgery, Manifest).encode())
+            read_everything(directory)
 
     check()
 

@@ -18,7 +18,7 @@ import zmq.utils.z85
 
 from tests import strangers
 from tests.harness import GPT, PATIENCE, ROOT, Bits, Command, sets, unbroken
-from tests.servers import S3Server, eventually
+from tests.servers import EtcdCluster, S3Server, eventually
 from tests.strangers import Tap, connect, say
 from unbroken.coordinator.election import Claim, Election
 from unbroken.exact.arithmetic import Arithmetic, JobFile
@@ -224,7 +224,7 @@ def throw_junk(address: str, held: ExitStack) -> bool:
         connect(address, timeout=2).close()
     except TimeoutError:
         return False
-    for data in [*strangers.junk(seed=0), *[b""] * 100]:
+    for data in [*strangers.junk(seed=0), *[b""] * 300]:
         for hang_up in (True, False):
             line = held.enter_context(connect(address))
             with suppress(ConnectionError):
@@ -237,7 +237,7 @@ def throw_junk(address: str, held: ExitStack) -> bool:
 @pytest.mark.parametrize("exchange", ["zeromq", "torch"])
 def test_junk_on_every_port_changes_nothing(tmp_path: Path, exchange: str) -> None:
     flags = ("--workers", 2, "--max-stages", 1, "--exchange", exchange, "--save-every", 5)
-    few_files = ("prlimit", "--nofile=128:")  # Idle connections would use up the soft limit.
+    few_files = ("prlimit", "--nofile=256:")  # Idle connections would use up the soft limit.
     with Command("run", GPT, "--dir", tmp_path / "run", "--json", *ENDLESS, *flags, prefix=few_files) as run:
         await_more_steps(run, workers=2)
         warned = any("without encryption" in event["message"] for event in run.all("warning"))
@@ -270,10 +270,16 @@ def test_a_wrong_token_cannot_join_and_etcd_cannot_steer(tmp_path: Path) -> None
             assert etcd.swap(entry.key, entry.revision, forgery)
             assert election.look().claim in (None, genuine)
             eventually(lambda: election.look().claim == genuine, "the coordinator to put its claim back")
-        intruder = held.enter_context(Command("join", *job, "--etcd", address, env={"UNBROKEN_TOKEN": "guess"}))
+        intruder = held.enter_context(Command("join", *job, "--etcd", address, env={"UNBROKEN_TOKEN": "guess\udcff"}))
         (complaint,) = intruder.wait(2).errors.splitlines()
         assert "UNBROKEN_TOKEN" in complaint and "guess" not in complaint and intruder.output == ""
         assert_undisturbed_and_stop(run, processes, since)
+
+
+def test_hosts_that_start_together_with_two_tokens_do_not_make_two_runs(tmp_path: Path) -> None:
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        elections = [Election(Etcd(cluster.endpoints, PATIENCE), "run", Keys(t, "run")) for t in ("a", "b", "a")]
+        assert [election.reserve(60) for election in elections] == [True, False, True]
 
 
 WATCHED_JOB = """
