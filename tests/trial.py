@@ -16,7 +16,7 @@ from tests.servers import eventually
 JOB = JOBS / "trapped.py"
 DEADLINE = 4.0
 """Long enough that two busy cores starve nobody for all of it."""
-LATENESS = 0.5
+LATENESS = 0.25
 """What a busy machine may add to an eviction, by running the coordinator late."""
 
 

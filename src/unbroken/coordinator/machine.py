@@ -40,6 +40,9 @@ _STRAGGLERS = 0.25
 _WARNINGS = 6
 """Between two warnings of one kind, and before a save counts as slow."""
 
+_FINDING_SECONDS = 0.7
+"""A live host finds a new coordinator within this time of the others, whatever the deadline."""
+
 
 @dataclass(frozen=True)
 class Charter:
@@ -324,6 +327,8 @@ class Coordinator:
         """Whether to wait before the first layout, or the first after a pause."""
         quiet = (self._clock.now - self._arrival) / self.charter.deadline
         if self._layout is not None:
+            if whole and len(self._team) >= self._expected and quiet * self.charter.deadline > _FINDING_SECONDS:
+                return False
             return not self._team.issuperset(self._layout.workers) and quiet < (_STRAGGLERS if whole else 0.5)
         if len(self._team) < self._expected and not self.roster.leaving:
             return quiet < (1 if self._team else 6)

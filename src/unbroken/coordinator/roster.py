@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from unbroken.wire.messages import Report
 
 # As shares of the deadline.
-_SILENCE = 0.9
+_SILENCE, _LEAST_SILENCE = 0.9, 0.75
 """Workers report ten times a deadline, so this keeps an eviction within it."""
 _QUIET = 0.4
 """A worker that we have not heard for so long either is not cut off from one peer, but gone."""
@@ -17,6 +17,9 @@ _FIRST_WAIT = 0.04
 _LONGEST_WAIT = 12
 _MEMORY = 60
 """How long an eviction counts against a worker."""
+
+_TCP_SECONDS = 0.5
+"""TCP goes on sending for this long without acknowledgements, so a worker that is cut off one way falls silent late."""
 
 
 @dataclass
@@ -36,6 +39,7 @@ class Roster:
         """The latest report of each worker that is in."""
         self.leaving: set[str] = set()
         self._deadline = deadline
+        self._patience = max(_SILENCE - _TCP_SECONDS / deadline, _LEAST_SILENCE)
         self._entries: dict[str, _Entry] = {}
         self._cuts: dict[tuple[str, str], float] = {}
 
@@ -87,7 +91,7 @@ class Roster:
             if entry.reason:
                 if silence > _MEMORY:
                     del self._entries[worker]
-            elif silence > _SILENCE:
+            elif silence > self._patience:
                 found[worker] = f"silent for {self.now - entry.heard:.1f} s"
             elif entry.report.stuck:
                 found[worker] = f"stuck in {entry.report.stuck}"
