@@ -228,7 +228,10 @@ class Coordinator:
     def _take_inventory(self, worker: str, inventory: m.Inventory) -> None:
         self.ledger.learn(inventory)
         self._condemned.discard(worker)
-        self._layout = self._layout or inventory.layout
+        if self._layout is None and inventory.layout is not None:
+            # Until now we knew only newcomers, and may have stopped waiting for those that hold the state.
+            self._layout = inventory.layout
+            self._gathering |= self.order.turn.generation == self.charter.generation + 1
         save, writing = self.saving.save, self.roster.live[worker].writing
         if save and not (writing and writing.turn == save.turn):
             self.saving.lose(worker)
@@ -379,6 +382,8 @@ class Coordinator:
         return self._lookup
 
     def _after_loading(self, order: m.Assign) -> None:
+        if order.step < self.ledger.saved:
+            return self._halt()  # A later save was sealed while they loaded.
         holdings = {worker: self.roster.live[worker].holding for worker in order.layout.workers}
         agreement = agree(self.charter.facts.parts(), holdings, known=m.Holding(order.step, order.digests))
         if agreement.dissenters or agreement.state is None:

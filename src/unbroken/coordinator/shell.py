@@ -109,6 +109,7 @@ class _Shell:
         self._roll_calls: list[float] = []
         self._leave_at: float | None = None
         self._outranked = False
+        self._woke = -math.inf
         router.router_mandatory = True
         self._monitor = router.get_monitor_socket(zmq.EVENT_DISCONNECTED)
         if candidacy.started:
@@ -125,7 +126,7 @@ class _Shell:
             now = time.monotonic()
             if now - last > deadline / 2 and (term := self._tenure.rival()):
                 return self._resign(term)  # We were frozen, and the closed connections are not deaths.
-            last = now
+            self._woke, last = now if now - last > deadline / 10 else self._woke, now
             self._machine.tick(now, time.time())
             if self._host.fileno() in ready:
                 poller.unregister(self._host.fileno())
@@ -175,7 +176,11 @@ class _Shell:
             gone = [worker for worker, route in self._routes.items() if not self._send(route, ping)]
             for worker in gone:
                 del self._routes[worker]
-            self._machine.closed(gone)
+            # A rival that stood while we were frozen may win only after we wake, and take our workers then.
+            if gone and now - self._woke < self._machine.charter.deadline and (term := self._tenure.rival()):
+                self._resign(term)
+            else:
+                self._machine.closed(gone)
             self._audience.forget_silent(self._machine.roster.now)
             self._machine.expect(self._audience.workers)
 
