@@ -6,7 +6,7 @@ BENCH ?= desk
 # A test starts up to a dozen processes, so a test for every core would starve them.
 JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: bench bench-setup setup demo storm test lint format
+.PHONY: bench bench-setup setup demo storm simulate test lint format
 
 setup: $(READY)
 
@@ -32,6 +32,9 @@ $(PEERS): benchmarks/requirements.txt | $(READY)
 
 storm: $(READY)
 	$(BIN)/python benchmarks/storm.py
+
+simulate: $(READY)
+	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 100000
 
 test: lint
 	$(BIN)/pytest -n $(JOBS) --dist worksteal

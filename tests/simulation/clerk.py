@@ -1,0 +1,119 @@
+"""coordinator/clerk.py, around the real catalogue and the real history."""
+
+from contextlib import suppress
+from functools import partial
+from typing import TYPE_CHECKING
+
+from tests.simulation.store import Client
+from tests.simulation.world import DEADLINE, Activity, Thread
+from unbroken.coordinator.effects import FindSave, Seal
+from unbroken.errors import UnbrokenError
+from unbroken.events import Event, Stepped
+from unbroken.saves import catalogue
+from unbroken.saves.contract import Store, StoreError
+from unbroken.saves.logs import history_log
+from unbroken.saves.manifest import Manifest
+
+if TYPE_CHECKING:
+    from tests.simulation.coordinator import Leader
+
+_FLUSH_SECONDS = 1.0
+_RETRY_SECONDS = 0.5
+
+
+class Clerk:
+    def __init__(self, leader: "Leader") -> None:
+        self.closing = False
+        self.floor = 0
+        """The last step that anyone had reported as saved when the latest answered search began."""
+        self._leader, self._machine, self._storage = leader, leader.machine, leader.run.storage
+        self._log = history_log(Client(self._storage, leader), leader.machine.charter.generation)
+        self._events: list[Event] = []
+        self._errands: list[FindSave | Seal] = []
+        self._logged = 0
+        self._urgent = self._untidy = False
+        self._thread = Thread(leader, self._run())
+        self._sweeper = Thread(leader, self._sweep())
+
+    def record(self, event: Event) -> None:
+        self._events.append(event)
+        if not isinstance(event, Stepped):
+            self._hurry()
+        elif len(self._events) == 1:
+            self._leader.world.after(_FLUSH_SECONDS, self._leader, self._hurry)
+
+    def run_errand(self, errand: FindSave | Seal) -> None:
+        self._errands.append(errand)
+        self._hurry()
+
+    def close(self) -> None:
+        self.closing = True
+        self._hurry()
+        self._leader.world.after(DEADLINE, self._leader, self._exit)
+
+    def _exit(self) -> None:
+        self._leader.tenure.give_up()
+        self._leader.kill()
+
+    def _hurry(self) -> None:
+        self._urgent = True
+        self._thread.wake()
+
+    def _run(self) -> Activity[None]:
+        while True:
+            while not self._urgent:
+                yield None
+            closing, self._urgent = self.closing, False
+            try:
+                yield from self._work(list(self._errands))
+                if closing:
+                    return self._exit()
+            except StoreError as error:
+                self._leader.post(self._machine.warn, "store", f"Saves and restores are delayed. {error}")
+                self._urgent = True
+                yield _RETRY_SECONDS
+            except UnbrokenError as error:
+                self._errands.clear()
+                self._leader.post(self._machine.fail, error)
+
+    def _work(self, errands: list[FindSave | Seal]) -> Activity[None]:
+        leader, machine, storage = self._leader, self._machine, self._storage
+        for errand in (errand for errand in errands if isinstance(errand, FindSave)):
+            floor = leader.run.checks.saved
+            save = yield from storage.run(leader, self._find)
+            self.floor = floor
+            self._errands.remove(errand)
+            leader.post(machine.found, save)
+        events, self._events = self._events, []
+        for event in events:
+            self._log.append(event)
+            self._logged = max(self._logged, event.step if isinstance(event, Stepped) else 0)
+        yield storage.delay()
+        self._log.flush()
+        leader.post(machine.recorded, self._logged)
+        for seal in (errand for errand in errands if isinstance(errand, Seal)):
+            newest = yield from storage.run(leader, partial(catalogue.seal, manifest=seal.manifest))
+            self._untidy = True
+            self._sweeper.wake()
+            self._errands.remove(seal)
+            leader.world.paths["seal overtaken by a rival's save"] += newest != seal.manifest.step
+            leader.post(machine.sealed, seal.manifest, newest)
+
+    def _find(self, store: Store) -> Manifest | UnbrokenError | None:
+        try:
+            save = catalogue.newest_save(store)
+            for shard in save.shards if save and save.step >= self._machine.charter.facts.steps else ():
+                catalogue.read_shard(store, shard)
+        except StoreError:
+            raise
+        except UnbrokenError as error:
+            return error
+        return save
+
+    def _sweep(self) -> Activity[None]:
+        while True:
+            while not self._untidy:
+                yield None
+            self._untidy = False
+            with suppress(UnbrokenError):
+                yield from self._storage.run(self._leader, catalogue.clean)

@@ -1,0 +1,149 @@
+"""coordinator/shell.py, around the real `Coordinator` and `Tenure`."""
+
+from collections.abc import Callable
+from functools import cache
+from typing import TYPE_CHECKING, Any
+
+from tests.simulation.clerk import Clerk
+from tests.simulation.etcd import Ballot
+from tests.simulation.symbols import Shape
+from tests.simulation.transcript import describe
+from tests.simulation.vigil import Vigil
+from tests.simulation.worker import MEMORY, Worker
+from tests.simulation.world import DEADLINE, Process
+from unbroken import events
+from unbroken.coordinator.effects import Effect, Emit, FindSave, Resign, Seal, Send
+from unbroken.coordinator.election import Claim
+from unbroken.coordinator.machine import Charter, Coordinator
+from unbroken.coordinator.tenure import Tenure
+from unbroken.plan.planner import Planner
+from unbroken.plan.wishes import Wishes
+from unbroken.wire import messages as m
+
+if TYPE_CHECKING:
+    from tests.simulation.host import Host
+    from tests.simulation.run import Run
+
+_TICK = DEADLINE / 20
+_LINGER = 0.3
+
+
+@cache
+def _planner(shape: Shape, wishes: Wishes) -> Planner:
+    """The real one, shared by all runs so that its search for cuts is not most of their time."""
+    planner = Planner(shape.facts(1), wishes)
+    planner._cut = cache(planner._cut)
+    return planner
+
+
+class Leader(Process):
+    """A coordinator's process."""
+
+    def __init__(self, run: "Run", home: "Host", generation: int) -> None:
+        super().__init__(run.world, f"c{len(run.leaders)}", home.name)
+        scenario, process = run.scenario, events.Process(home.name, len(run.leaders))
+        self.run, self.home = run, home
+        self.machine = Coordinator(
+            Charter(run.facts, scenario.wishes, scenario.cadence, DEADLINE, MEMORY, generation, process, settle=0.5)
+        )
+        self.machine._planner = _planner(scenario.shape, scenario.wishes)
+        self.tenure = Tenure(Ballot(run.etcd, self), Claim(generation, self.name), DEADLINE)
+        self.vigil = Vigil(self)
+        self.clerk = Clerk(self)
+        self._hosts: dict[str, tuple[Host, int, float]] = {}
+        self._last = self.world.now
+        self._woke = -DEADLINE
+        self._ticks = 0
+        self._leave_at: float | None = None
+
+    def start(self) -> None:
+        self.world.note(self.name, "election", f"on {self.host}, term {m.term_of(self.machine.charter.generation)}")
+        self._tick()
+
+    def post(self, call: Callable[..., None], *arguments: Any) -> None:
+        self.world.after(0, self, self._enter, call, *arguments)
+
+    def hear(self, report: m.Report) -> None:
+        self._enter(self.machine.hear, report)
+        self.vigil.heard(report)
+
+    def hang_up(self, worker: Worker) -> None:
+        if self.run.network.connects(worker, self):
+            self.world.after(self.world.about(0.01), self, self._enter, self._closed, worker.name)
+
+    def watched_by(self, host: "Host", workers: int) -> None:
+        known = self._hosts.get(host.name)
+        self._hosts[host.name] = (host, workers, self.awake)
+        if known is None or known[1] != workers:
+            self.post(self._count_workers)
+
+    def kill(self, quietly: bool = False) -> None:
+        if self.alive and not quietly:
+            for host, _, _ in self._hosts.values():
+                self.world.after(self.world.about(0.01), host, host.listen)
+        super().kill()
+
+    def retire(self) -> None:
+        self._leave_at = self.world.now + _LINGER
+
+    def _closed(self, worker: str) -> None:
+        if self.world.now - self._woke < DEADLINE and (term := self.tenure.rival()):
+            return self._resign(term, "resigned on waking")
+        return self.machine.closed([worker])
+
+    def _count_workers(self) -> None:
+        self._hosts = {name: h for name, h in self._hosts.items() if h[0].alive and self.awake - h[2] < 2 * DEADLINE}
+        self.machine.expect(sum(workers for _, workers, _ in self._hosts.values()))
+
+    def _tick(self) -> None:
+        self._ticks += 1
+        self._enter(self._count_workers if self._ticks % 4 == 0 else lambda: None)
+        if not self.alive:
+            return None
+        self.vigil.tick()
+        self.tenure.weak = self.machine.paused is not None or self.machine.roster.outnumbered()
+        if self._ticks % 2 == 0 and (term := self.tenure.rival()):
+            return self._resign(term, "resigned for a claim in etcd")
+        if self._leave_at is not None and self.world.now > self._leave_at and not self.machine.roster.leaving:
+            return self.clerk.close()
+        return self.world.after(_TICK, self, self._tick)
+
+    def _enter(self, call: Callable[..., None], *arguments: Any) -> None:
+        now = self.world.now
+        if self.clerk.closing:
+            return None
+        if now - self._last > DEADLINE / 2 and (term := self.tenure.rival()):
+            return self._resign(term, "resigned on waking")
+        self._woke, self._last = now if now - self._last > DEADLINE / 10 else self._woke, now
+        self.machine.tick(now + self.skew, now)
+        call(*arguments)
+        for effect in self.machine.effects():
+            if self.alive:
+                self._carry_out(effect)
+        return None
+
+    def _carry_out(self, effect: Effect) -> None:
+        run = self.run
+        if self.world.verbose:
+            self.world.say(self.name, describe(effect))
+        run.checks.effect(self, effect)
+        match effect:
+            case Send():
+                for worker in map(run.workers.__getitem__, effect.workers):
+                    run.network.send(self, worker, worker.take, self, effect.message)
+                    run.faults.sent(self, effect)
+                    if not self.alive:
+                        return
+            case Emit():
+                self.clerk.record(effect.event)
+            case FindSave() | Seal():
+                self.clerk.run_errand(effect)
+            case Resign():
+                self._resign(effect.term, "resigned for a worker's generation")
+        run.faults.saw(self, effect)
+
+    def _resign(self, term: int, why: str) -> None:
+        self.world.note(self.name, why)
+        self.home.term = max(self.home.term, term)
+        self.tenure.give_up()
+        self.kill()

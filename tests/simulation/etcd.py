@@ -1,0 +1,62 @@
+"""One key with leases, which is all that an election uses of etcd. The real `Tenure` runs on it."""
+
+from tests.simulation.network import Network
+from tests.simulation.world import Process, World
+from unbroken.coordinator.election import Claim, Office
+from unbroken.wire.etcd import EtcdAway
+
+
+class Etcd(Process):
+    def __init__(self, world: World, network: Network) -> None:
+        super().__init__(world, "etcd", "etcd")
+        self.network = network
+        self.office, self.lease = Office(None, 0), 0
+        self.revision = 0
+        self.leases: dict[int, tuple[int, float]] = {}
+        """The length and the end of each."""
+
+    def empty(self) -> None:
+        self.office, self.revision, self.leases = Office(None, 0), 0, {}
+
+    def holds(self, lease: int) -> bool:
+        return lease in self.leases and self.leases[lease][1] > self.world.now
+
+
+class Ballot:
+    """What `Election` and its etcd client are to one process."""
+
+    def __init__(self, server: Etcd, process: Process) -> None:
+        self.etcd = self
+        self._server, self._process = server, process
+
+    def look(self) -> Office:
+        server = self._reach()
+        return server.office if server.holds(server.lease) else Office(None, 0)
+
+    def take(self, claim: Claim, revision: int, lease: int) -> bool:
+        if won := self.look().revision == revision:
+            server = self._server
+            server.revision += 1
+            server.office, server.lease = Office(claim, server.revision), lease
+        return won
+
+    def grant(self, seconds: int) -> int:
+        server = self._reach()
+        lease = server.world.random.getrandbits(62)
+        server.leases[lease] = (seconds, server.world.now + seconds)
+        return lease
+
+    def renew(self, lease: int) -> bool:
+        server = self._reach()
+        if held := server.holds(lease):
+            seconds = server.leases[lease][0]
+            server.leases[lease] = (seconds, server.world.now + seconds)
+        return held
+
+    def revoke(self, lease: int) -> None:
+        self._reach().leases.pop(lease, None)
+
+    def _reach(self) -> Etcd:
+        if not self._server.network.connects(self._process, self._server):
+            raise EtcdAway("etcd is away.")
+        return self._server

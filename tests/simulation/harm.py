@@ -1,0 +1,229 @@
+"""What each kind of fault does, and how it is mended."""
+
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
+from typing import TYPE_CHECKING, TypeVar
+
+from tests.simulation.coordinator import Leader
+from tests.simulation.etcd import Ballot
+from tests.simulation.host import Host
+from tests.simulation.network import Cut
+from tests.simulation.worker import Worker
+from tests.simulation.world import DEADLINE, Process
+from unbroken.saves import catalogue
+
+if TYPE_CHECKING:
+    from tests.simulation.run import Run
+
+P = TypeVar("P", bound=Process)
+
+
+class Harm:
+    def __init__(self, run: "Run") -> None:
+        self._run, self._world, self._draw = run, run.world, run.world.random
+        self._cures: list[Callable[[], None]] = []
+
+    def mend(self) -> None:
+        while self._cures:
+            self._cures.pop()()
+
+    def lasting(self) -> None:
+        for worker in self._workers():
+            if self._world.chance(0.5) or not worker.peers:
+                worker.freeze()
+            else:
+                self._run.network.cuts.append(Cut(frozenset([worker.name]), frozenset([worker.peers[0].name])))
+
+    # Processes.
+
+    def kill_worker(self) -> None:
+        for worker in self._workers():
+            worker.kill(quietly=self._world.chance(0.2))
+
+    def kill_stage(self) -> None:
+        for worker in (w for w in self._run.workers.values() if "0" in w.trainer.states):
+            worker.kill()
+
+    def kill_coordinator(self) -> None:
+        for leader in self._leaders():
+            leader.kill()
+
+    def kill_host(self) -> None:
+        self._take_down(self._hosts(), partial(Host.kill, quietly=self._world.chance(0.5)))
+
+    def power_loss(self) -> None:
+        self._take_down(self._run.hosts, partial(Host.kill, quietly=True))
+        for leader in self._run.leaders.values():
+            leader.kill(quietly=True)
+
+    def leave(self) -> None:
+        self._take_down(self._hosts(), Host.stop)
+
+    def stop_all(self) -> None:
+        self._take_down(self._run.hosts, Host.stop)
+
+    def join(self) -> None:
+        self._run.add_host(1)
+
+    def freeze_worker(self) -> None:
+        self._freeze(self._workers())
+
+    def freeze_coordinator(self) -> None:
+        self._freeze(self._leaders())
+
+    def freeze_host(self) -> None:
+        for host in self._hosts():
+            self._freeze([host, *host.workers, *host.leaders])
+
+    def hang(self) -> None:
+        for worker in self._workers():
+            worker.hang = self._a_while()
+
+    def flip_bit(self) -> None:
+        for worker in self._workers():
+            worker.trainer.flip()
+
+    def miscompute(self) -> None:
+        for worker in self._workers():
+            worker.trainer.miscomputes = True
+
+    def missum(self) -> None:
+        for worker in self._workers():
+            worker.trainer.missums = True
+
+    def jump_clock(self) -> None:
+        for process in (*self._leaders(), *self._workers()):
+            process.skew += self._draw.choice((-3600, -DEADLINE, DEADLINE, 3600))
+            if isinstance(process, Leader):
+                process.vigil.lost_time += DEADLINE / 20
+
+    # Elections.
+
+    def rival(self) -> None:
+        """A host stands although the coordinator is well, and the old one is slow to hear of it."""
+        for leader in self._leaders():
+            self._cut([leader.name], ["etcd"])
+        for host in self._hosts():
+            host.stand(Ballot(self._run.etcd, self._run.etcd).look().revision)
+
+    def empty_etcd(self) -> None:
+        self._run.etcd.empty()
+
+    def forget_terms(self) -> None:
+        """Only the workers still know how far the generations have come."""
+        self.kill_coordinator()
+        self.empty_etcd()
+        self.store_away()
+        for host in self._run.hosts:
+            host.term = 0
+
+    def etcd_away(self) -> None:
+        self._cut(["etcd"], [host.name for host in self._run.hosts])
+
+    # The network.
+
+    def cut_pair(self) -> None:
+        for worker in self._workers():
+            self._cut([worker.name], [peer.name for peer in self._one(worker.peers)])
+
+    def cut_host(self) -> None:
+        for host in self._hosts():
+            self._cut([host.name], ["etcd", "store", *(other.name for other in self._run.hosts if other is not host)])
+
+    def cut_coordinator(self) -> None:
+        workers = [worker for worker in self._run.workers if self._world.chance(0.5)]
+        self._cut([leader.name for leader in self._leaders()], workers)
+
+    def partition(self) -> None:
+        """Both sides keep the store, so both may train and save."""
+        places = ["etcd", *(host.name for host in self._run.hosts)]
+        side = [place for place in places if self._world.chance(0.5)]
+        self._cut(side, [place for place in places if place not in side])
+
+    def bad_network(self) -> None:
+        for name in ("loss", "lateness", "repeats"):
+            self._set(self._run.network, name, self._draw.choice((0.0, 0.05, 0.2, 0.5)), 0.0)
+
+    def reset_connection(self) -> None:
+        for worker in self._workers():
+            if worker.line:
+                worker.line.hang_up(worker)
+
+    def lose_letter(self) -> None:
+        for worker in self._workers():
+            worker.lost_letter = bool(worker.peers)
+
+    # The store.
+
+    def store_away(self) -> None:
+        self._cut(["store"], [host.name for host in self._run.hosts])
+
+    def slow_store(self) -> None:
+        self._set(self._run.storage, "latency", self._draw.choice((0.3, 1.0, 5.0)), 0.01)
+
+    def flaky_store(self) -> None:
+        self._set(self._run.storage, "failures", self._draw.choice((0.1, 0.4)), 0.0)
+
+    def damage_save(self) -> None:
+        files, checks = self._run.storage.files, self._run.checks
+        if checks.saved and not checks.damaged and catalogue.saved_steps(files)[-1] == checks.saved:
+            self.power_loss()
+            checks.damaged = True
+            shards = catalogue.read_manifest(files, checks.saved).shards
+            path = self._draw.choice([catalogue.manifest_path(checks.saved), *(shard.path for shard in shards)])
+            files.delete(path) if self._world.chance(0.5) else files.put(path, files.data[path][:-1])
+
+    def _workers(self) -> list[Worker]:
+        return self._one(list(self._run.workers.values()))
+
+    def _leaders(self) -> list[Leader]:
+        return self._one(list(self._run.leaders.values()))
+
+    def _hosts(self) -> list[Host]:
+        return self._one(self._run.hosts)
+
+    def _one(self, processes: Sequence[P]) -> list[P]:
+        """One that is alive, if there is any."""
+        alive = [process for process in processes if process.alive]
+        chosen = [self._draw.choice(alive)] if alive else []
+        for process in chosen:
+            self._world.say("FAULT", f"  picks {process.name}")
+        return chosen
+
+    def _a_while(self) -> float:
+        return self._world.about(self._draw.choice((0.1, 0.3, 0.7, 1.5, 3, 8)) * DEADLINE)
+
+    def _for_a_while(self, cure: Callable[[], None]) -> None:
+        def expire() -> None:
+            if cure in self._cures:
+                self._cures.remove(cure)
+                cure()
+
+        self._cures.append(cure)
+        self._world.say("FAULT", f"  for {(seconds := self._a_while()):.2f} s")
+        self._world.after(seconds, None, expire)
+
+    def _set(self, owner: object, name: str, value: float, usual: float) -> None:
+        setattr(owner, name, value)
+        self._for_a_while(partial(setattr, owner, name, usual))
+
+    def _freeze(self, processes: Sequence[Process]) -> None:
+        for process in processes:
+            process.freeze()
+        self._for_a_while(lambda: [process.thaw() for process in processes])
+
+    def _cut(self, one: Iterable[str], other: Iterable[str]) -> None:
+        there, back = Cut(frozenset(one), frozenset(other)), Cut(frozenset(other), frozenset(one))
+        cuts = self._draw.choice(([there], [back], [there, back]))
+        self._run.network.cuts += cuts
+        for cut in cuts:
+            self._world.say("FAULT", f"  cuts {sorted(cut.sources)} from {sorted(cut.targets)}")
+        self._for_a_while(lambda: [self._run.network.cuts.remove(cut) for cut in cuts])
+
+    def _take_down(self, hosts: Iterable[Host], end: Callable[[Host], None]) -> None:
+        """As many new ones come later."""
+        sizes = []
+        for host in (host for host in list(hosts) if host.alive):
+            sizes += [host.size] * (host.stopping_since is None)
+            end(host)
+        self._for_a_while(lambda: [self._run.add_host(size) for size in sizes])

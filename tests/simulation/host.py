@@ -1,0 +1,161 @@
+"""host/: restarts its workers, follows the coordinator, stands for election and hands over when it stops."""
+
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+from tests.simulation.coordinator import Leader
+from tests.simulation.etcd import Ballot
+from tests.simulation.store import Client
+from tests.simulation.worker import Worker
+from tests.simulation.world import DEADLINE, Process
+from unbroken.coordinator.election import Office
+from unbroken.saves.contract import StoreError
+from unbroken.saves.logs import highest_term
+from unbroken.wire import messages as m
+from unbroken.wire.etcd import EtcdAway
+
+if TYPE_CHECKING:
+    from tests.simulation.run import Run
+
+_TICK = DEADLINE / 10
+_STOP_TIMEOUT = 60.0
+
+
+@dataclass
+class _Slot:
+    name: str
+    worker: Worker | None = None
+    starts: int = 0
+    overrun: int = 0
+
+
+class Host(Process):
+    def __init__(self, run: "Run", name: str, workers: int) -> None:
+        super().__init__(run.world, name, name)
+        self.run, self.size = run, workers
+        self.term = 0
+        self.powered = True
+        self._seeking = False
+        self.stopping_since: float | None = None
+        self._slots = [_Slot(f"{name}-{index}") for index in range(workers)]
+        self._ballot = Ballot(run.etcd, self)
+        self._line: Leader | None = None
+        self._followed: Leader | None = None
+        self._heard = self._stand_at = self._challenge_at = self._back_off = 0.0
+        self.world.after(self.world.random.random() * _TICK, self, self._tick)
+
+    @property
+    def workers(self) -> list[Worker]:
+        return [slot.worker for slot in self._slots if slot.worker and slot.worker.alive]
+
+    @property
+    def leaders(self) -> list[Leader]:
+        return [leader for leader in self.run.leaders.values() if leader.home is self and leader.alive]
+
+    def kill(self, quietly: bool = False) -> None:
+        for process in (*self.workers, *self.leaders):
+            process.kill(quietly)
+        self.powered = not quietly
+        super().kill()
+
+    def stop(self) -> None:
+        self.stopping_since = self.awake
+        for worker in self.workers:
+            self.world.after(0, worker, worker.leave)
+
+    def stand(self, revision: int) -> None:
+        self.world.after(self.world.about(0.05), self, self._elect, revision)
+
+    def _tick(self) -> None:
+        for slot in self._slots:
+            self._tend(slot)
+        self.listen()
+        if self.stopping_since is not None:
+            waited, silence = self.awake - self.stopping_since, self.awake - self._heard
+            if not self.workers or silence > 2 * DEADLINE or waited > _STOP_TIMEOUT:
+                return self._retire()
+        return self.world.after(_TICK, self, self._tick)
+
+    def _retire(self) -> None:
+        for worker in self.workers:
+            worker.kill()
+        for leader in self.leaders:
+            leader.retire()
+        super().kill()
+
+    def _tend(self, slot: _Slot) -> None:
+        worker = slot.worker
+        if worker is None or not worker.alive:
+            if self.stopping_since is None and self.world.chance(0.7):
+                slot.worker = worker = Worker(self.run, f"{slot.name}-{slot.starts}", self.name)
+                slot.starts, slot.overrun = slot.starts + 1, 0
+                self.run.workers[worker.name] = worker
+                worker.follow(self._followed)
+        elif worker.hung_since is not None:
+            was, slot.overrun = slot.overrun, int((worker.awake - worker.hung_since) / DEADLINE)
+            if slot.overrun > was and (line := self._line) and self.run.network.reaches(self, line):
+                line.post(line.machine.incident, m.Incident(slot.name, "a layer", worker.generation, slot.overrun))
+            if slot.overrun >= 2:
+                worker.kill()
+
+    def listen(self) -> None:
+        line = self._line
+        if line and line.running and self.run.network.connects(self, line):
+            self._heard = self.awake
+            line.watched_by(self, len(self.workers))
+            if line is not self._followed:
+                self._followed = line
+                for worker in self.workers:
+                    self.world.after(0, worker, worker.follow, line)
+        elif line is None or self._refuses(line) or self.awake - self._heard > 0.3 * DEADLINE:
+            with suppress(EtcdAway):
+                self._consider(self._ballot.look())
+            if not self._seeking:
+                self._seeking = True
+                self.world.after(self.world.about(0.04) * (1 + min(self.awake - self._heard, 5)), self, self._seek)
+
+    def _seek(self) -> None:
+        self._seeking = False
+        self.listen()
+
+    def _refuses(self, leader: Leader) -> bool:
+        return not leader.alive and leader.home.powered and self.run.network.connects(self, leader)
+
+    def _consider(self, office: Office) -> None:
+        claim, silence = office.claim, self.awake - self._heard
+        dead = claim is not None and self._refuses(self.run.leaders[claim.address])
+        if claim is not None:
+            self.term = max(self.term, m.term_of(claim.generation))
+            if not dead and self.run.leaders[claim.address] is not self._line:
+                return self._connect(self.run.leaders[claim.address])
+        frozen = self._line is not None and self._line.home is self and silence > 0.6 * DEADLINE
+        if claim is None or dead or frozen:
+            self._stand_soon(office.revision)
+        elif claim.weak and silence > DEADLINE and self.awake >= self._challenge_at:
+            calm = self.awake - self._challenge_at > 12 * DEADLINE
+            self._back_off = min(max(0.0 if calm else 2 * self._back_off, DEADLINE), 4 * DEADLINE)
+            self._challenge_at = self.awake + self._back_off
+            self._stand_soon(office.revision)
+        return None
+
+    def _stand_soon(self, revision: int) -> None:
+        if self.awake >= self._stand_at:
+            self._stand_at = self.awake + 0.5
+            self.stand(revision)
+
+    def _connect(self, leader: Leader) -> None:
+        self._line, self._heard = leader, self.awake
+        self.listen()
+
+    def _elect(self, revision: int) -> None:
+        term = self.term
+        with suppress(StoreError):
+            term = max(term, highest_term(Client(self.run.storage, self)))
+        leader = Leader(self.run, self, m.first_generation(term + 1, self.world.random.getrandbits(32)))
+        if not leader.tenure.win(revision):
+            return leader.kill()
+        self.world.paths["two coordinators at once"] += any(other.alive for other in self.run.leaders.values())
+        self.run.leaders[leader.name], self.term = leader, term + 1
+        leader.start()
+        return self._connect(leader)

@@ -1,0 +1,50 @@
+"""A network that loses, delays, repeats and reorders messages, and can be cut in one direction."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+from tests.simulation.world import DEADLINE, Process, World
+
+_LATENCY = 0.004
+
+
+@dataclass(frozen=True, eq=False)
+class Cut:
+    """Nothing gets from the first places to the second. A place is a process, a host, "store" or "etcd"."""
+
+    sources: frozenset[str]
+    targets: frozenset[str]
+
+
+class Network:
+    def __init__(self, world: World) -> None:
+        self.cuts: list[Cut] = []
+        self.loss = self.lateness = self.repeats = 0.0
+        """Each is a share of all messages."""
+        self._world = world
+
+    def reaches(self, source: Process, target: Process) -> bool:
+        for cut in self.cuts:
+            if (source.name in cut.sources or source.host in cut.sources) and (
+                target.name in cut.targets or target.host in cut.targets
+            ):
+                return False
+        return True
+
+    def connects(self, one: Process, other: Process) -> bool:
+        return not self.cuts or (self.reaches(one, other) and self.reaches(other, one))
+
+    def send(self, source: Process, target: Process, deliver: Callable[..., None], *message: Any) -> None:
+        world = self._world
+        if (self.cuts and not self.reaches(source, target)) or (self.loss and world.chance(self.loss)):
+            world.paths["message lost"] += 1
+            return
+        late = self.lateness and world.chance(self.lateness)
+        world.after(self._long() if late else world.about(_LATENCY), target, deliver, *message)
+        if self.repeats and world.chance(self.repeats):
+            world.after(self._long(), target, deliver, *message)
+
+    def _long(self) -> float:
+        self._world.paths["message late or repeated"] += 1
+        return 3 * DEADLINE * self._world.random.random() ** 4

@@ -1,0 +1,125 @@
+"""Bugs to plant in the real code, one at a time, to show that the simulation's checks can fail."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from tests.simulation.trainer import Trainer
+from tests.simulation.writer import Writer
+from unbroken.coordinator import machine, recovery
+from unbroken.coordinator.ledger import Ledger
+from unbroken.coordinator.machine import Coordinator
+from unbroken.coordinator.roster import Roster
+from unbroken.errors import Damaged
+from unbroken.plan import layout
+from unbroken.saves import catalogue
+from unbroken.wire import messages as m
+from unbroken.wire.clock import Stopwatch
+from unbroken.worker.member import Apply, Member
+
+
+@dataclass(frozen=True)
+class Bug:
+    owner: object
+    name: str
+    instead: Callable[..., Any]
+    """Called with the real function, and then its arguments."""
+    caught_by: str
+
+    def plant(self, patch: Callable[[object, str, object], None]) -> None:
+        real = getattr(self.owner, self.name)
+        patch(self.owner, self.name, lambda *arguments, **named: self.instead(real, *arguments, **named))
+
+
+def _apply_undecided(real: Any, member: Member, decisions: Any) -> Any:
+    prepared, last = member._prepared, member._decision
+    if (tasks := real(member, decisions)) or not (prepared and last and member._halting):
+        return tasks
+    return [Apply(member.turn, msgspec.structs.replace(last, attempt=prepared))]
+
+
+def _decide_early(real: Any, coordinator: Coordinator, reasons: dict[str, str]) -> None:
+    order = coordinator.order
+    if isinstance(order, m.Work) and order.compute and reasons and reasons.keys() == coordinator._unanswered:
+        votes = [coordinator.roster.live[worker].answer for worker in sorted(coordinator._team - reasons.keys())]
+        if verdict := machine.judge(coordinator.state.step + 1, [vote.tally for vote in votes], 1.0):
+            coordinator.ledger.decide(m.Decision(order.turn, verdict, 0))
+    real(coordinator, reasons)
+
+
+def _obey_old(real: Any, member: Member, order: m.Order) -> Any:
+    if isinstance(order, m.Halt) and order.turn.generation < member.turn.generation:
+        member.turn = m.Turn(0, 0)
+    return real(member, order)
+
+
+def _tell_before_writing(real: Any, writer: Writer, turn: m.Turn, shard: m.Shard, data: bytes) -> Any:
+    writer.tell(m.Writing(turn, (shard,) if shard.tensors else ()))
+    return real(writer, turn, shard, data)
+
+
+def _fall_back(real: Any, store: Any) -> Any:
+    try:
+        return real(store)
+    except Damaged:
+        older = catalogue.saved_steps(store)[:-1]
+        return catalogue.read_manifest(store, older[-1]) if older else None
+
+
+def _clean_all_orphans(real: Any, store: Any) -> None:
+    newest = catalogue.folder(catalogue.saved_steps(store)[-1])
+    for path in (path for path in store.list("saves") if path > newest + "0"):
+        store.delete(path)
+    real(store)
+
+
+def _skip_one(real: Any, quotas: Any, pipelines: int) -> list[int]:
+    places = real(quotas, pipelines)
+    return places[:-1] if len(set(quotas)) > 1 else places
+
+
+def _trust_first(real: Any, parts: Any, holdings: Any, known: Any = None) -> recovery.Agreement:
+    claims = {part: d for _, holding in sorted(holdings.items()) for part, d in holding.digests.items()}
+    steps = {holding.step for holding in holdings.values()}
+    if len(steps) == 1 and claims.keys() == set(parts):
+        return recovery.Agreement(m.Holding(steps.pop(), claims), ())
+    return real(parts, holdings, known)
+
+
+def _wall_clock(real: Any, clock: Stopwatch, reading: float) -> float:
+    clock._longest_stride = float("inf")
+    return real(clock, reading)
+
+
+def _forget_steps(real: Any, ledger: Ledger, inventory: m.Inventory) -> None:
+    real(ledger, msgspec.structs.replace(inventory, news=m.News(saved=inventory.news.saved)))
+
+
+def _no_resend(real: Any, coordinator: Coordinator, workers: Any, message: m.ToWorker) -> None:
+    if not (isinstance(message, m.Work) and isinstance(workers, list)):
+        real(coordinator, workers, message)
+
+
+def _nothing(*_: object) -> dict[str, str]:
+    return {}
+
+
+BUGS = {
+    "apply before the decision": Bug(Member, "_apply", _apply_undecided, "commit"),
+    "decide without a lost worker's vote": Bug(Coordinator, "_evict", _decide_early, "commit"),
+    "an old generation accepted": Bug(Member, "obey", _obey_old, "fencing"),
+    "manifest before a shard": Bug(Writer, "write", _tell_before_writing, "saves"),
+    "a silent fall back to an older save": Bug(catalogue, "newest_save", _fall_back, "saves"),
+    "shards of a save under way cleaned up": Bug(catalogue, "clean", _clean_all_orphans, "saves"),
+    "a skipped micro-batch": Bug(layout, "deal", _skip_one, "replicas"),
+    "no self-check of corrupt state": Bug(Trainer, "check", _nothing, "replicas"),
+    "no self-check between vote and update": Bug(Trainer, "check_before_update", _nothing, "replicas"),
+    "replicas' hashes not compared": Bug(machine, "agree", _trust_first, "exact"),
+    "a paused coordinator blames its workers": Bug(Stopwatch, "advance", _wall_clock, "healthy"),
+    "the silent are never evicted": Bug(Roster, "stalled", _nothing, "deadline"),
+    "cuts between workers ignored": Bug(Roster, "cut_off", _nothing, "deadline"),
+    "a failover drops unrecorded steps": Bug(Ledger, "learn", _forget_steps, "history"),
+    "a lost order is not repeated": Bug(Coordinator, "_send", _no_resend, "liveness"),
+}

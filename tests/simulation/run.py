@@ -1,0 +1,79 @@
+"""One simulated run, from its seed to its verdict."""
+
+import traceback
+from collections import Counter
+from dataclasses import dataclass
+
+from tests.simulation.checks import Checks
+from tests.simulation.coordinator import Leader
+from tests.simulation.etcd import Etcd
+from tests.simulation.faults import Faults
+from tests.simulation.host import Host
+from tests.simulation.network import Network
+from tests.simulation.scenario import scenario_for
+from tests.simulation.seating import Seating
+from tests.simulation.store import Storage
+from tests.simulation.worker import Worker
+from tests.simulation.world import Violation, World
+from unbroken.wire import messages as m
+
+
+@dataclass(frozen=True)
+class Result:
+    seed: int
+    workers: int
+    check: str
+    """The one that failed. Empty if none did."""
+    detail: str
+    events: int
+    seconds: float
+    paths: Counter[str]
+    transcript: list[str]
+
+    def __str__(self) -> str:
+        return f"{self.detail or 'no violation'}\nTo see it: python -m tests.simulation --seed {self.seed}"
+
+
+class Run:
+    def __init__(self, seed: int, verbose: bool) -> None:
+        self.world = world = World(seed, verbose)
+        self.scenario = scenario_for(seed, world.random)
+        self.facts = self.scenario.shape.facts(self.scenario.steps)
+        self.network = Network(world)
+        self.storage, self.etcd = Storage(world, self.network), Etcd(world, self.network)
+        self.hosts: list[Host] = []
+        self.workers: dict[str, Worker] = {}
+        self.leaders: dict[str, Leader] = {}
+        self.seatings: dict[int, Seating] = {}
+        self.checks = Checks(self)
+        self.faults = Faults(self)
+        world.say("", str(self.scenario))
+        for workers in self.scenario.hosts:
+            self.add_host(workers)
+
+    def add_host(self, workers: int) -> None:
+        self.hosts.append(Host(self, f"h{len(self.hosts)}", workers))
+
+    def seating(self, order: m.Assign) -> Seating:
+        if order.turn.generation not in self.seatings:
+            self.seatings[order.turn.generation] = Seating(self.facts, order)
+        return self.seatings[order.turn.generation]
+
+    def play(self) -> None:
+        world, checks, faults = self.world, self.checks, self.faults
+        while not checks.ending:
+            world.advance()
+            if world.now > faults.finish_by:
+                raise Violation("liveness", "the faults stopped long ago, and the run has not finished")
+
+
+def simulate(seed: int, verbose: bool = False) -> Result:
+    run, check, detail = Run(seed, verbose), "", ""
+    try:
+        run.play()
+    except Violation as violation:
+        check, detail = violation.check, str(violation)
+    except Exception:
+        check, detail = "crash", traceback.format_exc()
+    world = run.world
+    return Result(seed, sum(run.scenario.hosts), check, detail, world.events, world.now, +world.paths, world.transcript)

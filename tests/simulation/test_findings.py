@@ -1,0 +1,74 @@
+"""What the simulation found, as transcripts. Unlike a seed, they outlive a change to the simulation."""
+
+from tests.simulation.symbols import Shape, reference
+from unbroken import events
+from unbroken.coordinator.effects import Effect, Emit, FindSave
+from unbroken.coordinator.machine import Charter, Coordinator
+from unbroken.plan.planner import Candidate, Planner
+from unbroken.plan.wishes import Wishes
+from unbroken.saves.manifest import Manifest
+from unbroken.wire import messages as m
+from unbroken.wire.settings import Cadence
+
+_SHAPE, _WISHES, _MEMORY = Shape(2, False, 4), Wishes(stages=2), 1 << 30
+
+
+def _state(step: int, *parts: str) -> m.Holding:
+    return m.Holding(step, {part: reference(_SHAPE)[step].digests[part] for part in parts})
+
+
+def _save(step: int) -> Manifest:
+    return Manifest(step, _state(step, "0", "1").digests, (), {})
+
+
+class Desk:
+    """A newly elected coordinator of two stages, and workers that say what the test tells them to."""
+
+    def __init__(self) -> None:
+        generation, process = m.first_generation(2, 0), events.Process("host", 1)
+        self.machine = Coordinator(Charter(_SHAPE.facts(9), _WISHES, Cadence(2), 5, _MEMORY, generation, process))
+        self.effects: list[Effect] = []
+        self._serial = 0
+        self.machine.found(None)
+        self.machine.effects()
+
+    def say(self, worker: str, answer: m.Inventory | m.Vote | m.Done, holding: m.Holding) -> None:
+        self._serial += 1
+        peer, turn = m.Peer(worker, "host", 1, worker, _MEMORY), self.machine.order.turn
+        self.machine.hear(m.Report(peer, self._serial, turn, answer, holding, None, None, (), (), "", False))
+        self.effects += self.machine.effects()
+
+    def arrive(self, worker: str, holding: m.Holding, team: str = "") -> None:
+        earlier = [Candidate(name, _MEMORY) for name in team]
+        layout = Planner(_SHAPE.facts(9), _WISHES).plan(earlier) if team else None
+        self.say(worker, m.Inventory(None, None, m.News(), layout), holding)
+
+    def events(self) -> list[type]:
+        return [type(effect.event) for effect in self.effects if isinstance(effect, Emit)]
+
+
+def test_a_save_that_is_sealed_during_a_restore_takes_the_older_one_s_place() -> None:
+    desk = Desk()
+    desk.arrive("a", m.Holding())
+    desk.arrive("b", m.Holding())
+    desk.machine.found(_save(4))
+    assert isinstance(desk.machine.order, m.Assign)
+    desk.machine.sealed(_save(6), 6)
+    desk.say("a", m.Done(), _state(4, "0"))
+    desk.say("b", m.Done(), _state(4, "1"))
+    assert events.Restored not in desk.events()
+    desk.arrive("a", _state(4, "0"))
+    desk.arrive("b", _state(4, "1"))
+    desk.machine.found(_save(6))
+    assert desk.machine.order.step == 6
+
+
+def test_a_coordinator_that_met_a_newcomer_first_still_waits_for_the_holders() -> None:
+    desk = Desk()
+    desk.arrive("new", m.Holding())
+    assert desk.events() == [events.Paused]
+    desk.arrive("a", _state(3, "0"), team="ab")
+    assert not any(isinstance(effect, FindSave) for effect in desk.effects)
+    desk.arrive("b", _state(3, "1"), team="ab")
+    assert isinstance(desk.machine.order, m.Assign)
+    assert desk.machine.order.step == 3

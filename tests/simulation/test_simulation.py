@@ -1,0 +1,47 @@
+"""A fixed sample of `make simulate`, and the proof that its checks can fail."""
+
+import os
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from tests.simulation.planted import BUGS
+from tests.simulation.run import simulate
+from tests.simulation.scenario import KINDS, workers_for
+
+_PATHS = (
+    *("restored", "paused", "step reported again", "two coordinators at once", "damaged save refused"),
+    *("rolled forward by a halt", "rolled forward by another coordinator", "order of an old generation refused"),
+    *("evicted: silent", "evicted: stuck", "evicted: cut off", "evicted: corrupt", "evicted: hashes differ"),
+    *("resigned on waking", "resigned for a worker's generation", "write failed after happening"),
+    *(f"fault: {kind}" for kind in KINDS),
+)
+
+
+def test_the_promises_hold_in_a_sample_whose_faults_bite() -> None:
+    paths = Counter[str]()
+    for seed in range(1000):
+        result = simulate(seed)
+        assert not result.check, str(result)
+        paths += result.paths
+    assert [path for path in _PATHS if not paths[path]] == []
+
+
+def test_a_seed_gives_one_transcript_whatever_the_order_of_sets() -> None:
+    script = "from tests.simulation.run import simulate\nfor s in range(40): print(simulate(s, True).transcript)"
+
+    def transcripts(hash_seed: str) -> bytes:
+        environment, root = os.environ | {"PYTHONHASHSEED": hash_seed}, Path(__file__).parents[2]
+        return subprocess.check_output([sys.executable, "-c", script], env=environment, cwd=root)
+
+    same = transcripts("1") == transcripts("2")  # They are too long for pytest to show the difference.
+    assert same
+
+
+@pytest.mark.parametrize("name", BUGS)
+def test_a_planted_bug_is_caught(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    BUGS[name].plant(monkeypatch.setattr)
+    assert BUGS[name].caught_by in (simulate(seed).check for seed in range(3000) if workers_for(seed) < 12)

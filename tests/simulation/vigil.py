@@ -1,0 +1,48 @@
+"""The fourth promise, for one coordinator: it evicts the silent in time, and only them.
+
+Time here is the true time for which the coordinator ran, whatever its own clock says.
+"""
+
+from typing import TYPE_CHECKING
+
+from tests.simulation.world import DEADLINE, Violation
+from unbroken.events import Evicted
+from unbroken.wire import messages as m
+
+if TYPE_CHECKING:
+    from tests.simulation.coordinator import Leader
+
+
+class Vigil:
+    def __init__(self, leader: "Leader") -> None:
+        self.lost_time = 0.0
+        """What backward jumps of its clock may have hidden from it."""
+        self._leader = leader
+        self._heard: dict[str, tuple[int, float, float]] = {}
+        self._complaints: dict[tuple[str, str, int], float] = {}
+
+    def heard(self, report: m.Report) -> None:
+        known = self._heard.get(report.peer.id)
+        if known is None or report.serial > known[0]:
+            self._heard[report.peer.id] = (report.serial, self._leader.awake, self.lost_time)
+
+    def tick(self) -> None:
+        machine, now = self._leader.machine, self._leader.awake
+        if machine.ended:
+            return
+        complaints, live, generation = [], machine.roster.live, machine.order.turn.generation
+        for worker, report in live.items():
+            _, heard, lost_time = self._heard[worker]
+            silence = now - heard - (self.lost_time - lost_time)
+            if silence > DEADLINE or (report.stuck and silence > DEADLINE / 15):
+                raise Violation("deadline", f"{worker} is still in, stuck or silent for {silence:.2f} s")
+            if report.unheard and report.turn > (generation, 0) and isinstance(machine.order, m.Work):
+                complaints += [(worker, peer, generation) for peer in report.unheard]
+        self._complaints = {key: self._complaints.get(key, now - self.lost_time) for key in complaints}
+        for (worker, peer, _), since in self._complaints.items():
+            if now - self.lost_time - since > 2 * DEADLINE and self._leader.run.checks.in_layout(self._leader, peer):
+                raise Violation("deadline", f"{worker} has long said that it cannot hear {peer}, and both are in")
+
+    def evicted(self, event: Evicted) -> None:
+        if event.reason.startswith("silent") and self._leader.awake - self._heard[event.worker][1] < DEADLINE / 3:
+            raise Violation("healthy", f"{event.worker} was evicted as silent, but had only just reported")

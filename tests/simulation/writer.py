@@ -1,0 +1,71 @@
+"""worker/writer.py and saves/shards.py on symbolic state. Manifests and checksums are the real ones."""
+
+from collections.abc import Callable, Mapping
+
+import msgspec
+
+from tests.simulation.seating import Seating
+from tests.simulation.store import Storage
+from tests.simulation.symbols import State, tensor_name
+from tests.simulation.world import Activity, Process, Thread
+from unbroken.errors import Damaged
+from unbroken.exact.digests import digest
+from unbroken.saves.catalogue import read_manifest, read_shard, saved_steps
+from unbroken.saves.contract import Store, StoreError
+from unbroken.saves.manifest import folder
+from unbroken.wire import messages as m
+
+_RETRY_SECONDS = 0.5
+
+
+class Writer:
+    def __init__(self, process: Process, storage: Storage, tell: Callable[[m.Writing], None]) -> None:
+        self.tell = tell
+        self._process, self._storage = process, storage
+        self._next: tuple[m.Turn, m.Shard, bytes] | None = None
+        self._thread = Thread(process, self._run())
+
+    def save(self, turn: m.Turn, step: int, states: Mapping[str, State], seating: Seating) -> None:
+        tensors: dict[str, dict[str, str]] = {}
+        for place, (part, holders) in enumerate(seating.holders.items()):
+            for index in (0, 1):
+                if holders[(2 * place + index) % len(holders)] == self._process.name:
+                    tensors.setdefault(part, {})[tensor_name(part, index)] = str(states[part][index])
+        data = msgspec.json.encode(tensors)
+        path = f"{folder(step)}/{turn.generation}-{turn.number}-{self._process.name}-0.safetensors"
+        self._next = (turn, m.Shard(path, len(data), digest(data), tensors), data)
+        self._thread.wake()
+
+    def write(self, turn: m.Turn, shard: m.Shard, data: bytes) -> Activity[None]:
+        while not self._next:
+            yield self._storage.delay()
+            try:
+                if shard.tensors:
+                    self._storage.request(self._process, "put", shard.path, data)
+                return self.tell(m.Writing(turn, (shard,) if shard.tensors else ()))
+            except StoreError as error:
+                self.tell(m.Writing(turn, trouble=str(error)))
+                yield _RETRY_SECONDS
+        return None
+
+    def _run(self) -> Activity[None]:
+        while True:
+            copy, self._next = self._next, None
+            if copy:
+                yield from self.write(*copy)
+            else:
+                yield None
+
+
+def read_parts(step: int, parts: list[str], store: Store) -> dict[str, State]:
+    tensors: dict[str, str] = {}
+    try:
+        for shard in read_manifest(store, step).shards:
+            if not shard.tensors.keys().isdisjoint(parts):
+                for named in msgspec.json.decode(read_shard(store, shard)).values():
+                    tensors |= named
+    except Damaged:
+        if max(saved_steps(store), default=0) > step:
+            raise StoreError(f"The save of step {step} was replaced while it was read.") from None
+        raise
+    return {part: (int(tensors[tensor_name(part, 0)]), int(tensors[tensor_name(part, 1)])) for part in parts}
