@@ -63,7 +63,8 @@ def flags_of(seed: int) -> tuple[str, list[str]]:
     """Twelve seeds in a row cover every combination of job, exchange and mix."""
     job, exchange = list(JOBS)[seed % 3], ("zeromq", "torch")[seed % 2]
     flags = [f"--seed={seed}", f"--exchange={exchange}", f"--stages={(2, 2, 3, 1, 2)[seed % 5]}"]
-    return job, flags + ["--harsh"] * (seed // 2 % 2)
+    # Faults that pile up find wrong states. Faults that wait for the run to recover find hangs.
+    return job, flags + ["--harsh"] * (seed // 2 % 2) + ["--hold-after=0.3"] * (seed // 4 % 2)
 
 
 def run(seed: int, scratch: Path) -> Outcome:
@@ -76,8 +77,8 @@ def run(seed: int, scratch: Path) -> Outcome:
         last = output.read().strip().rpartition(b"\n")[2]
     report = msgspec.json.decode(last, type=Report) if last.startswith(b'{"event":"verdict"') else None
     problems = list(problems_in(report, growths, directory)) if report else [f"no verdict: {last.decode()}"]
-    if not problems:
-        shutil.rmtree(directory)
+    for folder in () if problems else ("evidence", "history", "saves"):
+        shutil.rmtree(directory / folder)
     return Outcome(" ".join([job, *flags]), report, growths, problems, shlex.join(["unbroken", *words, "--dir=DIR"]))
 
 
@@ -177,7 +178,9 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, default=12, help="at least (default: 12)")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--parallel", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3), help="runs at once")
-    parser.add_argument("--scratch", type=Path, default=ROOT / "build", help="failed runs are kept under it")
+    parser.add_argument(
+        "--scratch", type=Path, default=ROOT / "build", help="logs, and all of a failed run, are kept under it"
+    )
     parser.add_argument("--out", type=Path, help="also write the results to this file")
     flags = parser.parse_args()
     scratch, began = flags.scratch.absolute() / time.strftime("storm-%Y%m%d-%H%M%S"), time.monotonic()

@@ -7,7 +7,7 @@ from unbroken import events
 from unbroken.chaos.log import Strike
 from unbroken.coordinator.election import lease_seconds
 
-_GRACE = 0.25
+_GRACE = 0.1
 """Seconds. On a machine that is shared by all hosts, the coordinator may not be scheduled at once."""
 _ETCD_SWEEP = 0.5
 """Seconds between etcd's looks for expired leases."""

@@ -47,7 +47,8 @@ class Ordeal:
         self._first_step = math.inf
         self._moved = self._disturbed = time.monotonic()
 
-    def run(self, faults: Iterable[Fault]) -> None:
+    def run(self, faults: Iterable[Fault], hold_after: float) -> None:
+        """Faults wait while the run has been stalled for `hold_after`, lest they shake it free and so hide a hang."""
         pending = iter(faults)
         fault, held_back = next(pending, None), 0.0
         while not self._finished and not self.record.troubles:
@@ -57,8 +58,7 @@ class Ordeal:
             if not self._striker.calm:
                 self._disturbed = now
             self._striker.end_due()
-            if now - self._moved > self._stalled_after() and fault and fault.kind != "join":
-                # The next fault might shake a hung run free, and so hide the hang.
+            if now - self._moved > hold_after + 4 * self._step_seconds and fault and fault.kind != "join":
                 held_back += now - before if self._step else 0
             elif fault and self._layout and now - self._first_step - held_back >= fault.at and not self._finished:
                 if strike := self._striker.strike(fault, self._layout):
@@ -69,11 +69,8 @@ class Ordeal:
         if self._finished:
             self._see_hosts_out()
 
-    def _stalled_after(self) -> float:
-        return 8 * self._deadline + 4 * self._step_seconds
-
     def _hung_after(self) -> float:
-        return 30 + 2 * self._stalled_after() if self._step else _START_UP
+        return 30 + 16 * self._deadline + 8 * self._step_seconds if self._step else _START_UP
 
     def _describe_hang(self) -> str:
         hang = f"The run hung after step {self._step}: no step in {self._hung_after():.0f} s without a new fault."

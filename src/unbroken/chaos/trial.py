@@ -46,6 +46,7 @@ class Trial:
     hosts: int
     seed: int
     gap: float
+    hold_after: float
     harsh: bool
     written: str | None
     max_faults: int | None
@@ -86,7 +87,7 @@ def _train(trial: Trial, written: Sequence[Fault] | None, cuts: bool, show: Show
         held.callback(_keep, store, ordeal.record, errors.fileno())
         for host in range(trial.hosts):
             fleet.start(host)
-        ordeal.run(islice(faults, trial.max_faults))
+        ordeal.run(islice(faults, trial.max_faults), trial.hold_after)
     return ordeal.record
 
 

@@ -30,6 +30,12 @@ def register(add: Callable[[str, str], ArgumentParser]) -> None:
     flag = parser.add_argument_group("faults").add_argument
     flag("--seed", type=int, default=0, help="of the storm (default: 0)")
     flag("--gap", type=shared.duration, metavar="SECONDS", help="between faults, on average (default: 3 deadlines)")
+    flag(
+        "--hold-after",
+        type=shared.duration,
+        metavar="SECONDS",
+        help="of a stall, further faults wait for the next step, so that they hide no hang (default: 8 deadlines)",
+    )
     flag("--harsh", action="store_true", help="add leaves, cuts between two hosts, and the loss of a stage or of power")
     flag("--faults", metavar="FILE", help=_FAULTS)
     flag("--max-faults", type=shared.at_least(0), metavar="N", help="then let the run finish (default: no limit)")
@@ -52,6 +58,7 @@ def _chaos(flags: Namespace) -> int:
         hosts=flags.workers // flags.per_host,
         seed=flags.seed,
         gap=flags.gap or 3 * flags.deadline,
+        hold_after=flags.hold_after or 8 * flags.deadline,
         harsh=flags.harsh,
         written=flags.faults,
         max_faults=flags.max_faults,
