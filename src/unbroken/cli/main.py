@@ -16,6 +16,8 @@ class _Parser(ArgumentParser):
 
 
 def main() -> NoReturn:
+    # Else importing NumPy takes tens of megabytes for each core, which a limit on memory counts.
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
     parser = _Parser(prog="unbroken", description="Trains a PyTorch model through faults, with every bit intact.")
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
     for module in (training, reading, chaos):

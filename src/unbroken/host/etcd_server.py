@@ -89,10 +89,13 @@ class EtcdServer:
             "--election-timeout=50",
             "--unsafe-no-fsync",
             "--auto-compaction-retention=1h",
+            # By default it maps 10 GB, which fails under a limit on address space. It holds a few keys.
+            f"--quota-backend-bytes={64 << 20}",
         ]
         return subprocess.Popen(
             command,
-            env={},  # etcd would obey ETCD_* and proxy variables
+            # Not ours, since etcd would obey ETCD_* and proxy variables. These two keep its address space small.
+            env={"GOMAXPROCS": "2", "MALLOC_ARENA_MAX": "1"},
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,

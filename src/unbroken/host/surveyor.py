@@ -1,6 +1,7 @@
 """Surveys a job with each layer in a short-lived process of its own, so that no process holds two."""
 
 import os
+import resource
 import signal
 import sys
 import traceback
@@ -26,12 +27,18 @@ from unbroken.wire import frames
 
 _RUNTIME = 40 << 20
 """What a worker's sockets, threads and kernels add to the memory of a process that has loaded the job."""
+_RESERVED = 96 << 20
+"""The same with the threads' stacks, which are mapped but hardly touched."""
+_ALLOCATION_FAILED = ("can't allocate memory", "std::bad_alloc")
+"""PyTorch raises these as RuntimeError."""
 
 
 class _Probed(msgspec.Struct, frozen=True):
     probe: Probe
     forms: frames.Forms
     data: list[bytes]
+    libraries: int
+    """Bytes of mapped files, mostly PyTorch's code, that running the layer brought into memory."""
 
 
 class _Failure(msgspec.Struct, frozen=True):
@@ -39,37 +46,41 @@ class _Failure(msgspec.Struct, frozen=True):
     status: int
 
 
-def survey(file: JobFile, patience: float) -> Survey:
-    """`patience` is how long one layer may take."""
+def survey(file: JobFile, patience: float, memory: int) -> Survey:
+    """`patience` is how long one layer may take, and `memory` is what one worker may use."""
     model = empty_model(open_job(file, threads=False))
-    footprint = psutil.Process().memory_info().rss + _RUNTIME
+    loaded = psutil.Process().memory_info()
+    resident, reserved, libraries = loaded.rss - loaded.shared + _RUNTIME, _reserved(memory), loaded.shared
 
     def apart(what: str, produce: Callable[[], Iterator[object]], seconds: float = patience) -> Iterator[bytes]:
         return _apart(what, produce, file.arithmetic.threads, seconds)
 
     def probed(index: int, before: _Probed | None) -> Iterator[_Probed]:
+        _limit_growth(2 * memory + _RESERVED)  # A layer that is far too big must not take the host down.
         inputs = frames.unpack(before.forms, before.data, model.device) if before else ()
         probe, outputs = probe_layer(model, index, inputs)
         forms, data = frames.pack(outputs)
-        yield _Probed(probe, forms, [bytes(frame) for frame in data])
+        yield _Probed(probe, forms, [bytes(frame) for frame in data], psutil.Process().memory_info().shared)
 
     probes, last = [], None
     for index in range(len(model.job.layers)):
         (answer,) = apart(f"layer {index}", lambda: probed(index, last))  # noqa: B023
         last = msgspec.msgpack.decode(answer, type=_Probed)
         probes.append(last.probe)
+        libraries = max(libraries, last.libraries)
     (kernels,) = apart("PyTorch", lambda: iter([probe_kernels()]))
     examples: dict[int, str] = {}
     with suppress(JobFailed):  # An example that hangs or crashes is left for its step to report.
         for answer in apart("the data set", lambda: sample_examples(model), 8 * SAMPLING_SECONDS):
             examples.update([msgspec.msgpack.decode(answer, type=tuple[int, str])])
+    footprint = max(resident + libraries, reserved)
     return assemble(model, file, probes, msgspec.msgpack.decode(kernels), examples, footprint)
 
 
-def open_surveyed(file: JobFile, surveyed: Survey, patience: float) -> Job:
+def open_surveyed(file: JobFile, surveyed: Survey, patience: float, memory: int) -> Job:
     """Loads the job for a worker, which may start weeks after its host. By then the files may have been edited."""
     if any(source_digest(path) != digest for path, digest in surveyed.sources.items()):
-        now = survey(file, patience)
+        now = survey(file, patience, memory)
         if differences := [
             *job_differences(surveyed.job, now.job),
             *bits_differences(surveyed.bits, now.bits),
@@ -79,6 +90,24 @@ def open_surveyed(file: JobFile, surveyed: Survey, patience: float) -> Job:
     if data_order(job) != surveyed.facts.order:
         raise Refused("A worker cannot start, because the data set is no longer as long as it was.")
     return job
+
+
+def _reserved(memory: int) -> int:
+    """How much of `memory` the system's limits leave no room for. They also count what is mapped and untouched."""
+    used = psutil.Process().memory_info()
+    limits = (
+        (resource.getrlimit(resource.RLIMIT_DATA)[0], used.data),
+        (resource.getrlimit(resource.RLIMIT_AS)[0], used.vms),
+    )
+    rooms = [limit - mapped - _RESERVED for limit, mapped in limits if limit != resource.RLIM_INFINITY]
+    return memory - min([memory, *rooms])
+
+
+def _limit_growth(size: int) -> None:
+    soft, hard = resource.getrlimit(resource.RLIMIT_DATA)
+    limit = psutil.Process().memory_info().data + size
+    if soft == resource.RLIM_INFINITY or limit < soft:
+        resource.setrlimit(resource.RLIMIT_DATA, (limit, hard))
 
 
 def _apart(what: str, produce: Callable[[], Iterator[object]], threads: int, patience: float) -> Iterator[bytes]:
@@ -112,10 +141,14 @@ def _produce(what: str, produce: Callable[[], Iterator[object]], pipe: Connectio
             for item in produce():
                 pipe.send_bytes(b"=" + msgspec.msgpack.encode(item))
             ending = b""
-        except MemoryError:
-            ending = _failure(Refused(f"There is not enough memory for {what} alone."))
-        except UnbrokenError as error:
-            ending = _failure(error)
+        except Exception as error:
+            if isinstance(error, MemoryError) or any(text in str(error) for text in _ALLOCATION_FAILED):
+                remedy = "Raise --memory, split the layer, or lower micro_batch."
+                ending = _failure(Refused(f"A worker has too little memory even for {what} alone. {remedy}"))
+            elif isinstance(error, UnbrokenError):
+                ending = _failure(error)
+            else:
+                raise
         sys.stdout.flush()
         pipe.send_bytes(ending)
     except BaseException:

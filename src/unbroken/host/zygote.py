@@ -78,13 +78,13 @@ def _play(role: Role, host: socket.socket, descriptors: list[int]) -> None:
     match role:
         case Surveyor(settings):
             try:
-                result = Surveyed(survey(settings.job, _patience(settings)))
+                result = Surveyed(survey(settings.job, _patience(settings), settings.memory))
             except UnbrokenError as error:
                 result = Surveyed(None, str(error), error.status)
             with open(descriptors[0], "wb") as answer:
                 answer.write(msgspec.msgpack.encode(result))
         case Worker():
-            job = open_surveyed(role.settings.job, role.survey, _patience(role.settings))
+            job = open_surveyed(role.settings.job, role.survey, _patience(role.settings), role.settings.memory)
             work(job, role.survey.facts, role.settings, role.membership, role.name, host, descriptors[0])
         case Candidate():
             stand(role.candidacy, host)

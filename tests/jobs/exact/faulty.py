@@ -117,7 +117,7 @@ def job(fault: str = "", steps: int = 4) -> Job:
         "built outside": last(lambda: outside),
         "no module": last(lambda: torch.tanh),
         "builder raises": last(lambda: nn.Linear(3)),
-        "huge": last(lambda: nn.Sequential(nn.Linear(3, 1 << 30), nn.Linear(1 << 30, 3))),
+        "huge": last(lambda: nn.Sequential(nn.Linear(3, 1 << 28), nn.Linear(1 << 28, 3))),
         "large": last(lambda: nn.Sequential(nn.Linear(3, 1 << 21), nn.Linear(1 << 21, 3))),
         "closure": {"optimizer": lambda named: torch.optim.LBFGS([p for _, p in named])},
         "global optimizer": {"optimizer": Normalised},
