@@ -1,0 +1,72 @@
+"""A tensor that crossed a socket is the tensor that a layer on the same worker would have got."""
+
+import msgspec
+import pytest
+import torch
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from torch import Tensor
+
+from unbroken.exact.tensors import Tensors, dense
+from unbroken.wire.frames import Form, Forms, Malformed, pack, unpack
+
+CPU = torch.device("cpu")
+TYPES = "bool uint8 int16 int64 float16 bfloat16 float32 float64 complex64 complex128"
+
+
+@st.composite
+def views(draw: st.DrawFn) -> Tensor:
+    shape = draw(st.lists(st.integers(0, 4), max_size=4))
+    tensor = torch.arange(torch.Size(shape).numel()).reshape(shape)
+    tensor = tensor.to(getattr(torch, draw(st.sampled_from(TYPES.split()))))
+    tensor = tensor.permute(draw(st.permutations(range(len(shape)))))
+    tensor = tensor[tuple(slice(draw(st.integers(0, 1)), None, draw(st.integers(1, 2))) for _ in shape)]
+    if draw(st.booleans()):
+        tensor = tensor.expand(2, *tensor.shape)
+    if tensor.is_complex():
+        tensor = draw(st.sampled_from([tensor, tensor * 1j, (tensor * 1j).conj(), (tensor * 1j).conj().imag]))
+    return tensor.requires_grad_(tensor.is_floating_point() and draw(st.booleans()))
+
+
+def cross(tensors: Tensors) -> Tensors:
+    forms, frames = pack(tensors)
+    return unpack(msgspec.msgpack.decode(msgspec.msgpack.encode(forms), type=Forms), list(map(bytes, frames)), CPU)
+
+
+@settings(deadline=None, max_examples=300)
+@given(st.lists(st.none() | views(), max_size=3))
+def test_values_types_and_strides_survive(tensors: list[Tensor | None]) -> None:
+    for sent, got in zip(tensors, cross(tuple(tensors)), strict=True):
+        if sent is None or got is None:
+            assert sent is got
+            continue
+        assert torch.equal(sent, got) and (sent.dtype, sent.requires_grad) == (got.dtype, got.requires_grad)
+        assert dense(got).clone().stride() == dense(sent).clone().stride()
+
+
+def test_a_large_tensor_goes_in_several_frames() -> None:
+    image = torch.randn(3, 5, 400, 401).contiguous(memory_format=torch.channels_last)
+    (got,) = cross((image,))
+    assert len(pack((image,))[1]) == 3
+    assert torch.equal(got, image) and got.stride() == image.stride()
+
+
+@pytest.mark.parametrize(
+    ("form", "sizes"),
+    [
+        (Form("float32", (2,), (1,), False), [4]),
+        (Form("float32", (2,), (1,), False), [8, 1]),
+        (Form("float32", (2**40,), (1,), False), [8]),
+        (Form("float32", (2,), (2**40,), False), [8]),
+        (Form("float32", (2,), (0,), False), [8]),
+        (Form("float32", (-1, -2), (1, 1), False), [8]),
+        (Form("float32", (2,), (), False), [8]),
+        (Form("float32", (0, 2**63), (1, 1), False), []),
+        (Form("load", (2,), (1,), False), [8]),
+        (Form("qint8", (2,), (1,), False), [2]),
+        (Form("int32", (2,), (1,), True), [8]),
+    ],
+)
+def test_frames_that_belie_their_form_are_rejected(form: Form, sizes: list[int]) -> None:
+    with pytest.raises(Malformed):
+        unpack((form,), list(map(bytes, sizes)), CPU)
