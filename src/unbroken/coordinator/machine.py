@@ -318,10 +318,10 @@ class Coordinator:
         self._gathering = False
         if agreement.dissenters:
             return self._expel(agreement.dissenters)
-        if self._failure:
-            return self._end(events.Failed(self._wall, self._failure.message, self._failure.status))
         if state:
             self._agreed(state)
+        if self._failure:
+            return self._end(events.Failed(self._wall, self._failure.message, self._failure.status))
         if self.saving.save and self.saving.save.digests is None:
             self.saving.abandon()
         return self._lay_out(state)
