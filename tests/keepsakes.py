@@ -1,0 +1,65 @@
+"""What the tests of saves share: runs of jobs/keepsake.py, which go on until they are stopped, and a last check."""
+
+import os
+import secrets
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from tests.harness import JOBS, Command, bits_of, sets, unbroken
+from tests.servers import S3Server
+from unbroken.observe.verify import verify
+from unbroken.saves.catalogue import read_manifest, saved_steps
+from unbroken.saves.store import open_store
+
+JOB = JOBS / "keepsake.py"
+UNHURRIED = {"KEEPSAKE_SECONDS": "0.003"}
+
+
+def start(directory: object, *flags: object, command: str = "run", job: Path = JOB, **arguments: object) -> Command:
+    env = UNHURRIED | {"UNBROKEN_TOKEN": "the secret of a test"}
+    return Command(command, job, "--dir", directory, "--json", *flags, *sets(**arguments), env=env)
+
+
+def run(directory: object, *flags: object, status: int = 0, **arguments: object) -> Command:
+    with start(directory, *flags, **arguments) as command:  # type: ignore[arg-type]
+        return command.wait(status)
+
+
+def last(command: Command, kind: str) -> int:
+    return int(max((event["step"] for event in command.all(kind)), default=0))
+
+
+def step_on(command: Command, steps: int = 3) -> None:
+    """Waits until that many more steps are done."""
+    goal = last(command, "step") + steps
+    command.wait_for("step", lambda event: event["step"] >= goal, since=len(command.events))
+
+
+def assert_exact(directory: object, tmp_path: Path, *commands: Command, **arguments: object) -> None:
+    """The newest save, the history and all that these commands printed are the reference's, bit for bit."""
+    store, twin = open_store(str(directory)), tmp_path / f"reference-{secrets.token_hex(4)}"
+    steps = saved_steps(store)[-1]
+    reference = unbroken("reference", JOB, "--dir", twin, "--json", *sets(**arguments, steps=steps))
+    assert read_manifest(store, steps).parts == read_manifest(open_store(str(twin)), steps).parts
+    printed = bits_of([event for command in commands for event in command.events])
+    assert {step: bits for step, bits in printed.items() if step <= steps}.items() <= reference.bits().items()
+    verdict = verify(str(directory), str(twin))
+    assert verdict.ok and verdict.compared == steps, str(verdict)
+
+
+@pytest.fixture
+def s3(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[S3Server]:
+    with S3Server(tmp_path / "s3") as server:
+        for name in [name for name in os.environ if name.startswith("AWS_")]:
+            monkeypatch.delenv(name)
+        for name, value in server.env.items():
+            monkeypatch.setenv(name, value)
+        yield server
+
+
+@pytest.fixture(params=["directory", "s3"])
+def place(request: pytest.FixtureRequest, tmp_path: Path) -> str:
+    """A --dir of each kind."""
+    return request.getfixturevalue("s3").location("a/run") if request.param == "s3" else str(tmp_path / "run")
