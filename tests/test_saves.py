@@ -94,7 +94,8 @@ def test_damage_is_named_and_only_from_save_goes_back(place: str, victim: str, t
     first = run(place, "--workers", 2, "--save-every", 3, steps=12)
     older = saved_steps(store)[-2]
     path = read_manifest(store, 12).shards[-1].path if victim == "shard" else manifest_path(12)
-    for harm, steps in zip(HARMS, (15, 12, 15), strict=True):  # With 12, the run has finished already.
+    cases = list(zip(HARMS, (15, 12, 15), strict=True))  # With 12 steps, the run has finished already.
+    for harm, steps in cases[2:] if "://" in place else cases:  # Only absence looks different on S3.
         with harmed(store, path, harm):
             refused = run(place, "--workers", 2, status=1, steps=steps)
             assert path in refused.errors and "--from-save" in refused.errors and "Traceback" not in refused.errors
@@ -220,6 +221,8 @@ def test_another_job_is_refused_on_resume_and_on_join_and_told_what_differs(tmp_
     assert "the length of the data set is 50 in the run and 51 here" in refusal(size=51)
     assert "the optimizer of layer" in refusal(rate=0.02)
     assert "steps can only rise" in refusal(steps=1)
+    with harmed(open_store(str(directory)), "run.json", "missing"):
+        assert "run.json is missing" in run(directory, status=1, seed=1, steps=last(first, "saved")).errors
     moved = Path(shutil.copy(JOB, tmp_path / "moved.py"))
     second = run(directory, job=moved, steps=last(first, "saved") + 2)
     assert_exact(directory, tmp_path, first, second)

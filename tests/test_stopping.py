@@ -96,6 +96,7 @@ def test_the_only_holder_of_a_stage_and_the_coordinators_host_hand_over(join: Jo
     layout = laid_out(hosts[0], 4)
     assert psutil.Process(layout["coordinator"]["pid"]).ppid() == hosts[0].process.pid
     laid_out(hosts[1], 4)
+    assert "A run is using" in run(tmp_path / "run", status=2).errors
     hosts[0].process.terminate()
     hosts[0].wait(TERMINATED)
     step_on(hosts[1])
@@ -120,3 +121,17 @@ def test_the_only_holder_of_a_stage_and_the_coordinators_host_hand_over(join: Jo
     rest[0].wait(TERMINATED)
     assert_saved_first(tmp_path, *hosts)
     assert_exact(tmp_path / "run", tmp_path, *hosts)
+
+
+def test_run_saves_first_although_a_host_that_joined_it_could_take_over(tmp_path: Path) -> None:
+    """Its etcd goes with it, so the other host could elect no coordinator, and never save."""
+    with start(tmp_path / "run", "--save-every", "1h") as host:
+        with start(tmp_path / "run", "--etcd", host.wait_for("started")["etcd"], command="join") as guest:
+            laid_out(guest, 2)
+            host.signal_all(signal.SIGINT)
+            host.wait(128 + signal.SIGINT)
+            assert last(host, "saved") == last(host, "step") and host.all("paused") == []
+            guest.process.terminate()
+            guest.wait(TERMINATED)
+    assert_saved_first(tmp_path, host, guest)
+    assert_exact(tmp_path / "run", tmp_path, host, guest)
