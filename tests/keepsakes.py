@@ -1,14 +1,9 @@
 """What the tests of saves share: runs of jobs/keepsake.py, which go on until they are stopped, and a last check."""
 
-import os
 import secrets
-from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
-
 from tests.harness import JOBS, Command, bits_of, sets, unbroken
-from tests.servers import S3Server
 from unbroken.observe.verify import verify
 from unbroken.saves.catalogue import read_manifest, saved_steps
 from unbroken.saves.store import open_store
@@ -47,19 +42,3 @@ def assert_exact(directory: object, tmp_path: Path, *commands: Command, **argume
     assert {step: bits for step, bits in printed.items() if step <= steps}.items() <= reference.bits().items()
     verdict = verify(str(directory), str(twin))
     assert verdict.ok and verdict.compared == steps, str(verdict)
-
-
-@pytest.fixture
-def s3(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[S3Server]:
-    with S3Server(tmp_path / "s3") as server:
-        for name in [name for name in os.environ if name.startswith("AWS_")]:
-            monkeypatch.delenv(name)
-        for name, value in server.env.items():
-            monkeypatch.setenv(name, value)
-        yield server
-
-
-@pytest.fixture(params=["directory", "s3"])
-def place(request: pytest.FixtureRequest, tmp_path: Path) -> str:
-    """A --dir of each kind."""
-    return request.getfixturevalue("s3").location("a/run") if request.param == "s3" else str(tmp_path / "run")

@@ -12,13 +12,29 @@ from pathlib import Path
 import pytest
 
 from tests.harness import Command, unbroken
-from tests.keepsakes import JOB, assert_exact, last, place, run, s3, start, step_on  # noqa: F401
+from tests.keepsakes import JOB, assert_exact, last, run, start, step_on
 from tests.servers import S3Server, eventually
 from unbroken.observe.status import status
 from unbroken.observe.verify import Promise, verify
 from unbroken.saves.catalogue import KEPT, read_manifest, saved_steps
 from unbroken.saves.manifest import manifest_path
 from unbroken.saves.store import Store, open_store
+
+
+@pytest.fixture
+def s3(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[S3Server]:
+    with S3Server(tmp_path / "s3") as server:
+        for name in [name for name in os.environ if name.startswith("AWS_")]:
+            monkeypatch.delenv(name)
+        for name, value in server.env.items():
+            monkeypatch.setenv(name, value)
+        yield server
+
+
+@pytest.fixture(params=["directory", "s3"])
+def place(request: pytest.FixtureRequest, tmp_path: Path) -> str:
+    """A --dir of each kind."""
+    return request.getfixturevalue("s3").location("a/run") if request.param == "s3" else str(tmp_path / "run")
 
 
 def strays(store: Store) -> set[str]:

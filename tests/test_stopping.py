@@ -126,7 +126,8 @@ def test_the_only_holder_of_a_stage_and_the_coordinators_host_hand_over(join: Jo
 def test_run_saves_first_although_a_host_that_joined_it_could_take_over(tmp_path: Path) -> None:
     """Its etcd goes with it, so the other host could elect no coordinator, and never save."""
     with start(tmp_path / "run", "--save-every", "1h") as host:
-        with start(tmp_path / "run", "--etcd", host.wait_for("started")["etcd"], command="join") as guest:
+        etcd = host.wait_for("started")["etcd"]
+        with start(tmp_path / "run", "--etcd", etcd, command="join") as guest:
             laid_out(guest, 2)
             host.signal_all(signal.SIGINT)
             host.wait(128 + signal.SIGINT)

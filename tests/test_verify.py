@@ -169,7 +169,12 @@ def export_loads_strictly(honest: Path, out: Path) -> None:
     unbroken("export", honest / "reference", out)
     assert [path.name for path in out.iterdir()] == ["model.safetensors"] and loaded() == pieces
     store = open_store(str(honest / "run"))
-    saved = {n: h for s in read_manifest(store, saved_steps(store)[-1]).shards for t in s.tensors.values() for n, h in t.items()}
+    saved = {
+        n: h
+        for s in read_manifest(store, saved_steps(store)[-1]).shards
+        for t in s.tensors.values()
+        for n, h in t.items()
+    }
     assert pieces["4.weight"] == saved["0.weight"] and pieces["2.again.offset"] == saved["2.mix.offset"]
 
 

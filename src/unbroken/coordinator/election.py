@@ -29,6 +29,8 @@ class Candidacy(msgspec.Struct, frozen=True):
     started: Started | None
     """Set while the host has yet to see the run under way."""
     settle: float
+    owns_etcd: bool = False
+    """Then no coordinator can be elected once this host has gone."""
 
 
 class Claim(msgspec.Struct, frozen=True):

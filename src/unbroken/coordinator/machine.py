@@ -71,6 +71,8 @@ class Coordinator:
         self.paused: events.Paused | None = None
         self.laid_out: events.LaidOut | None = None
         self.ended: events.Finished | events.Failed | None = None
+        self.closing = False
+        """Set by the shell if no coordinator can follow this one. The run then saves, and computes no more."""
         self.state = m.Holding()
         """The latest step whose hashes the replicas agree on."""
         self.order: m.Order = m.Halt(m.Turn(charter.generation + 1, 0), m.News(), (), ())
@@ -181,6 +183,10 @@ class Coordinator:
                 self._end(events.Finished(self._wall, newest, manifest.hash))
         self.ledger.saved = max(self.ledger.saved, newest)
         self._advance()
+
+    def owes_save(self) -> bool:
+        resting = isinstance(self.order, m.Work) and not self.order.compute and self._progress() <= self.ledger.saved
+        return self.closing and bool(self.saving.save or (self._team and not self.paused and not resting))
 
     def warn(self, kind: str, message: str) -> None:
         if self._clock.now >= self._warned.get(kind, 0):
@@ -445,7 +451,7 @@ class Coordinator:
         elif self.ledger.saved >= self.charter.facts.steps:
             self._needs_save = True
             self._look_up_save()
-        else:
+        elif not self.closing or self.roster.leaving:
             self._halt()
 
     def _check_replicas(self) -> None:
@@ -487,7 +493,8 @@ class Coordinator:
         return bool(newcomers or self.roster.leaving or behind) and not self._stopping()
 
     def _stopping(self) -> bool:
-        return bool(self.roster.leaving) and not self._usable(self.roster.live.keys() - self.roster.leaving)
+        leaving = self.roster.leaving
+        return self.closing or (bool(leaving) and not self._usable(self.roster.live.keys() - leaving))
 
     def _usable(self, workers: Iterable[str]) -> list[Candidate]:
         return self._planner.usable([Candidate(w, self.roster.live[w].peer.memory) for w in sorted(workers)])

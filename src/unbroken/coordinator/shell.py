@@ -131,6 +131,7 @@ class _Shell:
             if self._host.fileno() in ready:
                 poller.unregister(self._host.fileno())
                 self._leave_at = now + (0 if self._machine.ended else _LINGER)
+                self._machine.closing = self._candidacy.owns_etcd
             self._take_input(ready, now)
             if now >= status_due:
                 status_due, self._clerk.status = now + _STATUS_SECONDS, self._status()
@@ -219,7 +220,7 @@ class _Shell:
             return False
         if self._machine.ended:
             return self._audience.up_to_date or now > self._leave_at + self._machine.charter.deadline / 2
-        return now > self._leave_at and not self._machine.roster.leaving
+        return now > self._leave_at and not self._machine.roster.leaving and not self._machine.owes_save()
 
     def _status(self, stopped: bool = False) -> Status:
         return describe(self._machine, time.time(), self._address, self._candidacy.settings.etcd, stopped)

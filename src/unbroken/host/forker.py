@@ -34,6 +34,11 @@ class Worker(msgspec.Struct, frozen=True, tag=True):
     membership: Membership
     survey: Survey
     name: str
+    """Ends in the number of earlier starts in its slot."""
+
+    @property
+    def restarted(self) -> bool:
+        return not self.name.endswith("-0")
 
 
 class Candidate(msgspec.Struct, frozen=True, tag=True):

@@ -23,6 +23,7 @@ from unbroken.host.linux import adopt_orphans, allow_many_descriptors
 from unbroken.host.relay import Relay
 from unbroken.plan.planner import Planner
 from unbroken.saves.catalogue import check_save_exists, saved_steps
+from unbroken.saves.logs import highest_term
 from unbroken.saves.record import enrol
 from unbroken.saves.store import open_store
 from unbroken.wire.clock import Stopwatch
@@ -88,7 +89,8 @@ def host(settings: Settings, token: str, show: Callable[[events.Event], None], k
         relay.put(started)
         _warn_of_risks(settings, etcd, relay, local)
         agreed = f"{settings.deadline} {settings.exchange}"
-        candidacy = Candidacy(settings, membership, survey.facts, agreed, 0, 0, started, 0 if local else _SETTLE)
+        term, settle = patiently(lambda: highest_term(store)), 0 if local else _SETTLE
+        candidacy = Candidacy(settings, membership, survey.facts, agreed, 0, term, started, settle, owns_etcd=local)
         liaison = Liaison(network, election, forker, candidacy, relay.warn)
         crew = Crew(settings, forker, partial(Worker, settings, membership, survey))
         signals.patient = True
@@ -195,8 +197,8 @@ class _Host:
             self._send_watch(now, incidents)
 
     def _take(self, event: events.Event) -> None:
-        if self._ended:
-            return
+        if self._ended or (self._signals.received and isinstance(event, events.Paused)):
+            return  # A host that is leaving waits for nobody.
         self._relay.put(event)
         if isinstance(event, events.LaidOut):
             self._liaison.under_way()

@@ -7,6 +7,7 @@ import sys
 import traceback
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from itertools import islice
 from multiprocessing.connection import Connection, Pipe
 
 import msgspec
@@ -31,6 +32,8 @@ _RESERVED = 96 << 20
 """The same with the threads' stacks, which are mapped but hardly touched."""
 _ALLOCATION_FAILED = ("can't allocate memory", "std::bad_alloc")
 """PyTorch raises these as RuntimeError."""
+_RESAMPLED = 8
+"""A restarted worker loads one in so many of the survey's examples again."""
 
 
 class _Probed(msgspec.Struct, frozen=True):
@@ -77,7 +80,7 @@ def survey(file: JobFile, patience: float, memory: int) -> Survey:
     return assemble(model, file, probes, msgspec.msgpack.decode(kernels), examples, footprint)
 
 
-def open_surveyed(file: JobFile, surveyed: Survey, patience: float, memory: int) -> Job:
+def open_surveyed(file: JobFile, surveyed: Survey, patience: float, memory: int, restarted: bool) -> Job:
     """Loads the job for a worker, which may start weeks after its host. By then the files may have been edited."""
     if any(source_digest(path) != digest for path, digest in surveyed.sources.items()):
         now = survey(file, patience, memory)
@@ -89,6 +92,10 @@ def open_surveyed(file: JobFile, surveyed: Survey, patience: float, memory: int)
     job = open_job(file)
     if data_order(job) != surveyed.facts.order:
         raise Refused("A worker cannot start, because the data set is no longer as long as it was.")
+    known = surveyed.bits.examples
+    for index, hashed in islice(sample_examples(empty_model(job)), -(-len(known) // _RESAMPLED) if restarted else 0):
+        if known.get(index, hashed) != hashed:
+            raise Refused(f"A worker cannot start, because example {index} of the data set has changed. Put it back.")
     return job
 
 

@@ -84,7 +84,8 @@ def _play(role: Role, host: socket.socket, descriptors: list[int]) -> None:
             with open(descriptors[0], "wb") as answer:
                 answer.write(msgspec.msgpack.encode(result))
         case Worker():
-            job = open_surveyed(role.settings.job, role.survey, _patience(role.settings), role.settings.memory)
+            settings = role.settings
+            job = open_surveyed(settings.job, role.survey, _patience(settings), settings.memory, role.restarted)
             work(job, role.survey.facts, role.settings, role.membership, role.name, host, descriptors[0])
         case Candidate():
             stand(role.candidacy, host)

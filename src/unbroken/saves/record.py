@@ -8,6 +8,7 @@ import msgspec
 from unbroken.errors import Damaged, Refused
 from unbroken.events import LaidOut
 from unbroken.exact.identity import BitsIdentity, JobIdentity, Survey, bits_differences, job_differences
+from unbroken.saves.catalogue import saved_steps
 from unbroken.saves.store import Store
 
 T = TypeVar("T")
@@ -89,6 +90,8 @@ def write_status(store: Store, status: Status) -> None:
 def _first(store: Store, path: str, ours: T) -> T:
     """What the first host to come wrote."""
     while (found := _read(store, path, type(ours))) is None:
+        if saved_steps(store) and store.get(path, _LARGEST) is None:
+            raise Damaged(f"The run's record is damaged: {path} is missing. Put it back, or use a new --dir.")
         store.create(path, _encode(ours))
     return found
 

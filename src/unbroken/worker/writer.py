@@ -64,10 +64,11 @@ class Writer:
         self._thread.join(patience)
 
     def _run(self) -> None:
-        while not self._closing:
+        closing = False
+        while not closing:
             with self._changed:
                 self._changed.wait_for(lambda: self._next or self._closing, _EVIDENCE_SECONDS)
-                copy, self._next = self._next, None
+                copy, self._next, closing = self._next, None, self._closing
             if copy is not None:
                 with copy.files:
                     self._write(copy)
