@@ -6,9 +6,8 @@ from tests.harness import JOBS
 from tests.plain import Curve
 from unbroken.exact import reference
 from unbroken.exact.model import Model
-from unbroken.exact.probe import Probe, probe_layer
+from unbroken.exact.probe import Probe, Samples, probe_layer
 from unbroken.exact.survey import empty_model
-from unbroken.exact.tensors import Tensors
 from unbroken.job import Job, load_job
 
 
@@ -22,7 +21,7 @@ def load(name: str, **arguments: object) -> Job:
 
 def probe(job: Job) -> list[Probe]:
     probes = []
-    outputs: Tensors = ()
+    outputs: Samples = ((), ())
     for index in range(len(job.layers)):
         one, outputs = probe_layer(empty_model(job), index, outputs)
         probes.append(one)

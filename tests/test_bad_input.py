@@ -27,6 +27,8 @@ REFUSALS = {
     "max_norm": r"layer 0 \(Lookup\) cannot be made exact: with max_norm",
     "counts": r"layer 1 \(Middle\) cannot be made exact: run twice",
     "own random": r"layer 1 \(Middle\) cannot be made exact: run twice",
+    "running maximum": r"layer 1 \(Middle\) cannot be made exact: run twice",
+    "first input": r"layer 1 \(Middle\) cannot be made exact: run twice",
     "own seed": r"layer 1 \(Middle\) cannot be made exact: built twice",
     "returns dict": r"layer 1 \(Middle\) returned dict",
     "lazy": "layer 2 .* no value yet",

@@ -104,6 +104,7 @@ def test_awkward_text_agrees_with_a_plain_loop(reference: Reference, tmp_path: P
         ("images", {"types": "bfloat16 float64 complex128"}, Shape(2, 1, "1f1b", "torch"), Shape(8, 5, "gpipe")),
         ("text", {"chance": True}, Shape(2, 1), Shape(5, 3)),
         ("edges", {"edge": "an optimizer that remembers"}, Shape(3, 3), Shape(2, 1)),
+        ("edges", {"edge": "an optimizer of optimizers"}, Shape(2, 1), Shape(2, 2)),
     ],
     ids=lambda value: str(value) if isinstance(value, str | Shape) else "",
 )
@@ -130,6 +131,13 @@ def test_state_survives_a_save_and_another_layout(
 )
 def test_edges(edge: str, shape: Shape, reference: Reference, tmp_path: Path) -> None:
     assert run(path("edges"), tmp_path, shape, edge=edge).bits() == reference(path("edges"), edge=edge)
+
+
+def test_gradients_of_several_segments_and_two_threads(tmp_path: Path) -> None:
+    job = [path("large"), *sets(log=str(tmp_path / "built"), layers=2, width=1201), "--threads", 2, "--json"]
+    expected = unbroken("reference", *job, "--dir", tmp_path / "reference").bits()
+    done = unbroken("run", *job, "--dir", tmp_path / "run", "--workers", 3, "--max-stages", 1, "--deadline", 60)
+    assert done.bits() == expected and pools(done.all("layout")[-1]) == {(0, 1): 3}
 
 
 def test_each_epoch_uses_each_example_once(tmp_path: Path) -> None:

@@ -24,6 +24,9 @@ EDGES = [
     "a sparse table read densely",
     "an optimizer that remembers",
     "an optimizer that picks",
+    "a sparse table of one's own",
+    "eight bits between layers",
+    "an optimizer of optimizers",
 ]
 
 

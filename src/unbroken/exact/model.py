@@ -4,7 +4,7 @@ from collections.abc import Callable, Collection
 
 import torch
 from torch import Tensor, nn
-from torch.optim import Optimizer
+from torch.optim import Optimizer, SparseAdam
 
 from unbroken.errors import Refused
 from unbroken.exact.calls import Calls
@@ -122,13 +122,11 @@ class Model:
         buffers: Callable[[], State],
         uses: int,
     ) -> Part:
-        trainables = [
-            Trainable(full_name, p, rows=len(p) + 1 if p in sparse else 0)
-            for full_name, p in parameters.items()
-            if p.requires_grad
-        ]
-        named = [(trainable.name, trainable.parameter) for trainable in trainables]
-        optimizer = self.make_optimizer(name, named) if named else None
+        named = [(full_name, p) for full_name, p in parameters.items() if p.requires_grad]
+        optimizer = self.make_optimizer(name, list(named)) if named else None
+        if isinstance(optimizer, SparseAdam):  # The layer may look rows up without an nn.Embedding.
+            sparse = {p for _, p in named if p.ndim}
+        trainables = [Trainable(full_name, p, rows=len(p) + 1 if p in sparse else 0) for full_name, p in named]
         return Part(name, parameters, buffers, trainables, optimizer, uses)
 
 

@@ -55,11 +55,7 @@ class Part:
         """The live tensors, not copies."""
         extra: State = {}
         notes: dict[str, Any] = {"grids": [trainable.grid for trainable in self.trainables]}
-        if self.optimizer is not None:
-            kept = {t.name: self.optimizer.state.get(t.parameter) or None for t in self.trainables}
-            groups = list(map(_settings, self.optimizer.param_groups))
-            notes["state"] = [_flatten(value, f"{EXTRA}{name}", extra) for name, value in kept.items()]
-            notes["groups"] = _flatten(groups, f"{self._notes}.groups", extra)
+        notes["optimizers"] = [self._record(one, "#" * n, extra) for n, one in enumerate(_within(self.optimizer))]
         extra[self._notes] = torch.frombuffer(bytearray(json.dumps(notes).encode()), dtype=torch.uint8)
         return self._weights() | extra
 
@@ -72,24 +68,43 @@ class Part:
         notes = json.loads(bytes(memory_of(state[self._notes])))
         for trainable, value in zip(self.trainables, notes["grids"], strict=True):
             trainable.grid = value
-        if self.optimizer is None:
-            return
-        # Optimizer.load_state_dict would cast the state to the parameter's type, which loses bits.
-        device = self.trainables[0].parameter.device
-        self.optimizer.state.clear()
-        for trainable, value in zip(self.trainables, notes["state"], strict=True):
-            if value is not None:
-                self.optimizer.state[trainable.parameter] = _unflatten(value, state, device)
-        groups = _unflatten(notes["groups"], state, device)
-        for group, values in zip(self.optimizer.param_groups, groups, strict=True):
-            group.update(values)
+        for optimizer, record in zip(_within(self.optimizer), notes["optimizers"], strict=True):
+            self._restore(optimizer, record, state)
 
     def digests(self) -> Digests:
         hashes = {name: tensor_digest(tensor) for name, tensor in self.state().items()}
         return Digests(weights=combine({name: hashes[name] for name in self.parameters}), state=combine(hashes))
 
+    def _record(self, optimizer: Optimizer, suffix: str, tensors: State) -> dict[str, Any]:
+        kept = {f"{EXTRA}{t.name}{suffix}": optimizer.state.get(t.parameter) or None for t in self.trainables}
+        groups = list(map(_settings, optimizer.param_groups))
+        return {
+            "state": [_flatten(value, name, tensors) for name, value in kept.items()],
+            "groups": _flatten(groups, f"{self._notes}{suffix}.groups", tensors),
+        }
+
+    def _restore(self, optimizer: Optimizer, record: dict[str, Any], tensors: State) -> None:
+        # Optimizer.load_state_dict would cast the state to the parameter's type, which loses bits.
+        device = self.trainables[0].parameter.device
+        optimizer.state.clear()
+        for trainable, value in zip(self.trainables, record["state"], strict=True):
+            if value is not None:
+                optimizer.state[trainable.parameter] = _unflatten(value, tensors, device)
+        for group, values in zip(optimizer.param_groups, _unflatten(record["groups"], tensors, device), strict=True):
+            group.update(values)
+
     def _weights(self) -> State:
         return {name: _storable(tensor) for name, tensor in (*self.parameters.items(), *self.buffers().items())}
+
+
+def _within(optimizer: Optimizer | None) -> list[Optimizer]:
+    """An optimizer and those that it holds, as when Muon takes a layer's matrices and AdamW the rest."""
+    found = [] if optimizer is None else [optimizer]
+    for outer in found:
+        for value in vars(outer).values():
+            held = value if isinstance(value, list | tuple) else [value]
+            found += [inner for inner in held if isinstance(inner, Optimizer) and inner not in found]
+    return found
 
 
 def _storable(tensor: Tensor) -> Tensor:

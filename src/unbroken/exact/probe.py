@@ -13,6 +13,7 @@ from torch.nn.modules.batchnorm import _NormBase
 
 from unbroken.errors import JobFailed, Refused
 from unbroken.exact import grid
+from unbroken.exact.batches import data_order
 from unbroken.exact.calls import seed_everything
 from unbroken.exact.digests import combine
 from unbroken.exact.facts import Cost, LayerFacts
@@ -26,6 +27,9 @@ from unbroken.exact.verdict import Verdict
 
 _LONG_PASS = 0.05
 """Seconds beyond which two passes are enough to time a layer."""
+
+Samples = tuple[Tensors, Tensors]
+"""What passes between two layers for the first two micro-batches of step 1."""
 
 
 class Probe(msgspec.Struct, frozen=True):
@@ -47,9 +51,10 @@ class _Pass:
     backward: float
 
 
-def probe_layer(model: Model, index: int, inputs: Tensors) -> tuple[Probe, Tensors]:
-    """Takes an empty model, and the layer's inputs in step 1. Also returns its outputs."""
-    _build_twice(model, index)
+def probe_layer(model: Model, index: int, samples: Samples) -> tuple[Probe, Samples]:
+    """Takes an empty model, and the layer's inputs. Also returns its outputs."""
+    inputs, other_inputs = samples
+    other_outputs, other_digest = _build_twice(model, index, other_inputs)
     name, parts = model.name(index), list(model.parts.values())
     optimizer = describe_optimizer(parts)
     for part in parts:
@@ -58,10 +63,12 @@ def probe_layer(model: Model, index: int, inputs: Tensors) -> tuple[Probe, Tenso
     initial = _hashes(model)
     passes = [_one_pass(Step(model, [bucket], 1), model, bucket, index, inputs)]
     _refuse_changes(model, index, initial)
+    # A running maximum, or a scale taken from the first input, shows only between different inputs.
+    remembers = _other_forward(model, index, other_inputs)[1] != other_digest
     for _ in range(1 if passes[0].forward + passes[0].backward > _LONG_PASS else 3):
         step = Step(model, [bucket], 1)
         passes.append(_one_pass(step, model, bucket, index, inputs))
-    if len({one.digest for one in passes}) > 1:
+    if remembers or len({one.digest for one in passes}) > 1:
         raise Refused(
             f"{name} cannot be made exact: run twice on the same input, it gave different results. It, or the "
             "data set or loss next to it, keeps state between calls or has random numbers of its own. Draw "
@@ -87,19 +94,25 @@ def probe_layer(model: Model, index: int, inputs: Tensors) -> tuple[Probe, Tenso
         ties={part.name: _cost(part) for part in parts if part.name != str(index)},
         aliases=_aliases(model, index),
     )
-    return probe, outputs
+    return probe, (outputs, other_outputs)
 
 
-def _build_twice(model: Model, index: int) -> None:
+def _build(model: Model, index: int) -> None:
     try:
-        model.build(index, at_start=True)
-        hashes = _hashes(model)
-        earlier = [weakref.ref(p) for p in model.layers[index].parameters() if p.requires_grad]
-        model.keep(())
-        gc.collect(1)
         model.build(index, at_start=True)
     except JobFailed as error:
         raise Refused(str(error)) from None
+
+
+def _build_twice(model: Model, index: int, other_inputs: Tensors) -> tuple[Tensors, str]:
+    """Leaves the second in the model, and returns what the first made of the other micro-batch."""
+    _build(model, index)
+    hashes = _hashes(model)
+    result = _other_forward(model, index, other_inputs)
+    earlier = [weakref.ref(p) for p in model.layers[index].parameters() if p.requires_grad]
+    model.keep(())
+    gc.collect(1)
+    _build(model, index)
     if any(old() is new for old in earlier for new in model.layers[index].parameters()):
         raise Refused(
             f"The builder of {model.name(index)} returns parameters that exist outside it. It must make new "
@@ -110,6 +123,25 @@ def _build_twice(model: Model, index: int) -> None:
             f"{model.name(index)} cannot be made exact: built twice, it had different weights. Draw them from "
             "the global generators of torch, numpy or random, which are seeded for every layer."
         )
+    return result
+
+
+def _other_forward(model: Model, index: int, inputs: Tensors) -> tuple[Tensors, str]:
+    """The outputs for the second micro-batch of step 1, and their hash."""
+    if data_order(model.job).micro_batches == 1:
+        return (), ""
+    step = Step(model, [], 1)
+    outputs = _copies(step.forward(range(index, index + 1), 1, inputs))
+    return outputs, _digest(outputs, step)
+
+
+def _copies(outputs: Tensors) -> Tensors:
+    return tuple(None if t is None else dense(t).clone().requires_grad_(t.requires_grad) for t in outputs)
+
+
+def _digest(results: Tensors, step: Step) -> str:
+    hashes = {str(i): tensor_digest(t) for i, t in enumerate(results) if t is not None}
+    return combine(hashes | {"loss": repr(step.losses)})
 
 
 def _refuse_changes(model: Model, index: int, initial: dict[str, str]) -> None:
@@ -135,17 +167,20 @@ def _one_pass(step: Step, model: Model, bucket: Bucket, index: int, inputs: Tens
     layers, start = range(index, index + 1), time.perf_counter()
     outputs, storages = _watched_forward(step, layers, inputs)
     forward = time.perf_counter() - start
-    kept = tuple(None if t is None else dense(t).clone().requires_grad_(t.requires_grad) for t in outputs)
+    kept = _copies(outputs)
     seed_everything(index, model.device)
-    gradients = tuple(torch.rand_like(t) - 0.5 if t is not None and t.requires_grad else None for t in outputs)
+    gradients = tuple(_noise(t) if t is not None and t.requires_grad else None for t in outputs)
     start = time.perf_counter()
     results = (*kept, *step.backward(layers, 0, gradients), bucket.cells)
     backward = time.perf_counter() - start
     for parameter in model.layers[index].parameters():
         storages.pop(parameter.untyped_storage().data_ptr(), None)
-    hashes = {str(i): tensor_digest(t) for i, t in enumerate(results) if t is not None}
     activations = sum(storages.values()) + sum(t.nbytes for t in kept if t is not None)
-    return _Pass(kept, combine(hashes | {"loss": repr(step.losses)}), activations, forward, backward)
+    return _Pass(kept, _digest(results, step), activations, forward, backward)
+
+
+def _noise(like: Tensor) -> Tensor:
+    return (torch.rand_like(like, dtype=torch.float32) - 0.5).to(like.dtype)  # Not every type has a generator.
 
 
 def _watched_forward(step: Step, layers: range, inputs: Tensors) -> tuple[Tensors, dict[int, int]]:

@@ -36,4 +36,4 @@ def memory_of(tensor: Tensor) -> Any:
 
 def tensor_digest(tensor: Tensor) -> str:
     """Of the elements in row-major order, which is how a save holds them."""
-    return digest(memory_of(tensor.detach().contiguous()))
+    return digest(memory_of(dense(tensor).contiguous()))

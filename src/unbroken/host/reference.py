@@ -12,10 +12,9 @@ from unbroken.exact.digests import model_hash
 from unbroken.exact.identity import Survey
 from unbroken.exact.kernels import probe_kernels
 from unbroken.exact.model import Model
-from unbroken.exact.probe import probe_layer
+from unbroken.exact.probe import Samples, probe_layer
 from unbroken.exact.reference import train
 from unbroken.exact.survey import assemble, empty_model, sample_examples
-from unbroken.exact.tensors import Tensors
 from unbroken.host.admission import claim_directory
 from unbroken.job import Job
 from unbroken.saves import catalogue
@@ -69,7 +68,7 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
 
 def _survey(job: Job, file: JobFile) -> Survey:
     probes = []
-    outputs: Tensors = ()
+    outputs: Samples = ((), ())
     for index in range(len(job.layers)):
         probe, outputs = probe_layer(empty_model(job), index, outputs)
         probes.append(probe)

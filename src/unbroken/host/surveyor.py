@@ -38,8 +38,7 @@ _RESAMPLED = 8
 
 class _Probed(msgspec.Struct, frozen=True):
     probe: Probe
-    forms: frames.Forms
-    data: list[bytes]
+    samples: list[tuple[frames.Forms, list[bytes]]]
     libraries: int
     """Bytes of mapped files, mostly PyTorch's code, that running the layer brought into memory."""
 
@@ -60,10 +59,10 @@ def survey(file: JobFile, patience: float, memory: int) -> Survey:
 
     def probed(index: int, before: _Probed | None) -> Iterator[_Probed]:
         _limit_growth(2 * memory + _RESERVED)  # A layer that is far too big must not take the host down.
-        inputs = frames.unpack(before.forms, before.data, model.device) if before else ()
-        probe, outputs = probe_layer(model, index, inputs)
-        forms, data = frames.pack(outputs)
-        yield _Probed(probe, forms, [bytes(frame) for frame in data], psutil.Process().memory_info().shared)
+        first, second = [frames.unpack(*sample, model.device) for sample in before.samples] if before else ((), ())
+        probe, outputs = probe_layer(model, index, (first, second))
+        samples = [(forms, [bytes(frame) for frame in data]) for forms, data in map(frames.pack, outputs)]
+        yield _Probed(probe, samples, psutil.Process().memory_info().shared)
 
     probes, last = [], None
     for index in range(len(model.job.layers)):

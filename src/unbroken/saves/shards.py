@@ -8,6 +8,7 @@ import torch
 
 from unbroken.exact.digests import digest
 from unbroken.exact.parts import State
+from unbroken.exact.tensors import dense
 from unbroken.saves.catalogue import read_shard
 from unbroken.saves.manifest import Manifest, damaged
 from unbroken.saves.store import Store
@@ -48,7 +49,7 @@ def serialise(states: Mapping[str, State]) -> Iterator[tuple[bytes, Contents]]:
                 storages.clear()
             # safetensors refuses tensors that share memory, such as one mask that is a buffer of every block.
             storage = tensor.untyped_storage().data_ptr()
-            tensors[name], contents[name] = (tensor.clone() if storage in storages else tensor).contiguous(), part
+            tensors[name], contents[name] = dense(tensor.clone() if storage in storages else tensor).contiguous(), part
             storages.add(storage)
             size += tensor.nbytes
     if tensors:

@@ -25,6 +25,25 @@ class ReadsItsTable(nn.Embedding):
         return super().forward(words) @ self.weight.T
 
 
+class LooksUp(nn.Module):
+    def __init__(self) -> None:
+        super().__init__()
+        self.table = nn.Parameter(torch.randn(4, 3))
+        self.register_buffer("phase", torch.full((3,), 1 + 2j).conj())
+
+    def forward(self, words: Tensor) -> Tensor:
+        return nn.functional.embedding(words, self.table, sparse=True) * self.phase.imag
+
+
+class Cast(nn.Module):
+    def __init__(self, dtype: torch.dtype) -> None:
+        super().__init__()
+        self.dtype = dtype
+
+    def forward(self, x: Tensor) -> Tensor:
+        return x.to(self.dtype)
+
+
 class Anchored(torch.optim.SGD):
     """Pulls each weight towards the value that it had when the optimizer was made."""
 
@@ -37,6 +56,19 @@ class Anchored(torch.optim.SGD):
         super().step()
         for parameter, state in self.state.items():
             parameter.data.lerp_(state["anchor"], 0.1)
+
+
+class MuonAndAdam(torch.optim.Optimizer):
+    def __init__(self, named: list[tuple[str, nn.Parameter]]) -> None:
+        super().__init__(named, {})
+        self.inner = [
+            torch.optim.Muon([p for _, p in named if p.ndim == 2]),
+            torch.optim.AdamW([p for _, p in named if p.ndim != 2]),
+        ]
+
+    def step(self) -> None:
+        for optimizer in self.inner:
+            optimizer.step()
 
 
 def by_size(named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
@@ -65,7 +97,10 @@ def job(edge: str, steps: int = 20) -> Job:
         "nothing to train": {"layers": [nn.Tanh, lambda: linear().requires_grad_(False), nn.Identity]},
         "no gradient crosses": {"layers": [linear, Sign, lambda: nn.Embedding(2, 3)]},
         "a sparse table read densely": {"layers": [nn.Tanh, Sign, lambda: ReadsItsTable(3, 3, sparse=True)]},
+        "a sparse table of one's own": {"layers": [Sign, LooksUp], "optimizer": torch.optim.SparseAdam},
+        "eight bits between layers": {"layers": [linear, lambda: Cast(torch.float8_e5m2), lambda: Cast(torch.float32)]},
         "an optimizer that remembers": {"optimizer": Anchored, "tied": [[(2, "weight"), (0, "weight")]]},
+        "an optimizer of optimizers": {"optimizer": MuonAndAdam},
         "an optimizer that picks": {
             "layers": [lambda: nn.Linear(3, 9), lambda: nn.LayerNorm(9), lambda: nn.Linear(9, 3)],
             "optimizer": by_size,

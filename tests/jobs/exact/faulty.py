@@ -45,6 +45,7 @@ class Middle(nn.Module):
         self.fault, self.calls, self.private = fault, 0, numpy.random.default_rng()
         self.gain = nn.Parameter(torch.ones(2) * (self.private.random() if fault == "own seed" else 1))
         self.norm = nn.BatchNorm1d(3) if fault == "rare statistics" else nn.Identity()
+        self.scale = 0.0
         self.register_buffer("seen", torch.zeros(()))
 
     def forward(self, x: Tensor) -> Any:
@@ -64,6 +65,9 @@ class Middle(nn.Module):
                 gain = gain * torch.nan if fault == "nan" else gain + (gain - gain.detach()).sqrt()
         if fault in ("counts", "own random"):
             gain = gain * (self.calls if fault == "counts" else self.private.random())
+        if fault in ("running maximum", "first input"):
+            self.scale = max(self.scale, x.max().item()) if fault == "running maximum" else self.scale or x.max().item()
+            gain = gain / self.scale
         x = torch.cat([x[:, :1], x[:, 1:] * gain], 1)
         return {"x": x} if fault == "returns dict" else x
 

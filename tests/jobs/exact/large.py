@@ -25,7 +25,7 @@ def job(log: str, layers: int, width: int, steps: int = 2) -> Job:
         dataset=TensorDataset(torch.randn(8, width), torch.randn(8, width)),
         loss=lambda output, target: ((output - target).square().sum(), target.numel()),
         optimizer=lambda named: torch.optim.Adam(named, amsgrad=True, fused=True),
-        global_batch=2,
+        global_batch=6,
         micro_batch=2,
         steps=steps,
     )
