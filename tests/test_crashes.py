@@ -4,6 +4,7 @@ import os
 import signal
 from pathlib import Path
 
+import psutil
 import pytest
 
 from tests.harness import Command, Event
@@ -141,3 +142,31 @@ def test_a_worker_is_restarted_only_as_often_as_allowed(tmp_path: Path) -> None:
         run.wait_for("step", lambda event: event["step"] > step + 20)
         trial.finish(run)
         assert [pids(e) for e in run.events[since:] if e["event"] == "layout"] == [{survivor}]
+
+
+@pytest.mark.parametrize("victim", ["worker", "coordinator"])
+def test_deaths_before_the_first_step_and_in_the_last_save(tmp_path: Path, victim: str) -> None:
+    with Trial(tmp_path, *TWO_STAGES, "--save-every", "1h") as trial:
+        trap = trial.arm("joining", "kill" if victim == "worker" else "freeze")
+        run = trial.run(4)
+        early = trap.fired().pid
+        if victim == "coordinator":
+            for child in psutil.Process(run.process.pid).children():
+                if child.name() == "ub-candidate":
+                    child.kill()
+            os.kill(early, signal.SIGCONT)
+        layout = settled(run, 4)
+        trial.arm("saving", "kill", boss(layout) if victim == "coordinator" else 0)
+        trial.finish(run)
+
+
+def test_a_run_of_one_worker_survives_its_death(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--save-every", 2, deadline=60) as trial:
+        run = trial.run(1)
+        saved = run.wait_for("saved")["step"]
+        death = trial.arm("applying", "kill").fired()
+        restored = run.wait_for("restored")
+        print(f"restored after {restored['time'] - death.time:.3f} s")
+        assert restored["step"] >= saved
+        assert restored["time"] - death.time < 30, "it waited for a worker that it knew to be dead"
+        trial.finish(run)

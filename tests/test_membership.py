@@ -153,3 +153,15 @@ def test_two_runs_share_one_etcd(tmp_path: Path) -> None:
         one.finish(troubled)
         other.finish(calm)
         assert len(calm.all("layout")) == 1
+
+
+@pytest.mark.parametrize("coordinating", [False, True])
+def test_a_host_that_wakes_after_the_end_finishes_too(tmp_path: Path, coordinating: bool) -> None:
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, Trial(tmp_path, "--max-stages", 1) as trial:
+        hosts = [trial.join(etcd.endpoints, 1) for _ in range(2)]
+        before, _ = (settled(host, 2) for host in hosts)
+        awake, sleeper = sorted(hosts, key=lambda host: owns(host, boss(before)) == coordinating)
+        sleeper.signal_all(signal.SIGSTOP)
+        trial.finish(awake)
+        sleeper.signal_all(signal.SIGCONT)
+        trial.finish(sleeper)

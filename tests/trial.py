@@ -127,7 +127,6 @@ class Trial:
 
     def finish(self, *hosts: Command) -> None:
         """Lets the run end, and checks that its faults struck and changed no bit."""
-        assert all(trap.firings() for trap in self._armed)
         (self._traps / "hurry").touch()
         expected = reference(self._seed)
         for host in hosts:
@@ -135,6 +134,7 @@ class Trial:
             assert host.bits().items() <= expected.items()
             assert host.all("finished")[-1]["hash"] == expected[max(expected)][-1]
             assert "Traceback" not in host.errors
+        assert all(trap.firings() for trap in self._armed)
         assert bits_of(unbroken("history", self.directory).events) == expected
         verdict = unbroken("verify", self.directory, status=None)
         assert verdict.process.returncode == 0, verdict.output

@@ -42,6 +42,7 @@ _WARNINGS = 6
 
 _FINDING_SECONDS = 0.7
 """A live host finds a new coordinator within this time of the others, whatever the deadline."""
+_CLOSED = "its connection closed"
 
 
 @dataclass(frozen=True)
@@ -143,7 +144,7 @@ class Coordinator:
 
     def closed(self, workers: Iterable[str]) -> None:
         """These workers' connections have closed."""
-        self._evict({worker: "its connection closed" for worker in workers if worker in self.roster.live})
+        self._evict({worker: _CLOSED for worker in workers if worker in self.roster.live})
         self._advance()
 
     def expect(self, workers: int) -> None:
@@ -336,9 +337,11 @@ class Coordinator:
         """Whether to wait before the first layout, or the first after a pause."""
         quiet = (self._clock.now - self._arrival) / self.charter.deadline
         if self._layout is not None:
-            if whole and len(self._team) >= self._expected and quiet * self.charter.deadline > _FINDING_SECONDS:
-                return False
-            return not self._team.issuperset(self._layout.workers) and quiet < (_STRAGGLERS if whole else 0.5)
+            absent, reasons = set(self._layout.workers) - self._team, self.roster.missing()
+            dead = all(reasons.get(worker) == _CLOSED for worker in absent)
+            if (whole or dead) and len(self._team) >= self._expected:
+                return bool(absent) and quiet < min(_STRAGGLERS, _FINDING_SECONDS / self.charter.deadline)
+            return bool(absent) and quiet < (_STRAGGLERS if whole else 0.5)
         if len(self._team) < self._expected and not self.roster.leaving:
             return quiet < (1 if self._team else 6)
         return quiet * self.charter.deadline < (self.charter.settle if self._team else self.charter.deadline / 2)
