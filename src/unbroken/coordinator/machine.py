@@ -35,6 +35,7 @@ from unbroken.wire.settings import Cadence
 
 # As shares of the deadline.
 _CHECKS = 0.01
+_LATE_TICK = 0.06
 _STRAGGLERS = 0.25
 """How long a new coordinator waits for the last few workers, when the rest hold the whole state."""
 _WARNINGS = 6
@@ -113,7 +114,10 @@ class Coordinator:
 
     def tick(self, reading: float, wall: float) -> None:
         """Call it before other inputs, and at least twenty times a deadline."""
-        now = self.roster.now = self._clock.advance(reading)
+        before, now = self.roster.now, self._clock.advance(reading)
+        if now - before > _LATE_TICK * self.charter.deadline:
+            self._arrival += now - before  # Nobody could arrive while we were frozen.
+        self.roster.now = now
         self._wall = wall
         if self.ended or now - self._checked < _CHECKS * self.charter.deadline:
             return
