@@ -1,7 +1,10 @@
 """What the simulation found, as transcripts. Unlike a seed, they outlive a change to the simulation."""
 
+import pytest
+
 from tests.simulation.symbols import Shape, reference
 from unbroken import events
+from unbroken.coordinator import machine
 from unbroken.coordinator.effects import Effect, Emit, FindSave
 from unbroken.coordinator.machine import Charter, Coordinator
 from unbroken.plan.planner import Candidate, Planner
@@ -72,3 +75,10 @@ def test_a_coordinator_that_met_a_newcomer_first_still_waits_for_the_holders() -
     desk.arrive("b", _state(3, "1"), team="ab")
     assert isinstance(desk.machine.order, m.Assign)
     assert desk.machine.order.step == 3
+
+
+def test_a_heartbeat_during_a_pause_does_not_go_through_all_workers(monkeypatch: pytest.MonkeyPatch) -> None:
+    desk = Desk()
+    desk.arrive("a", m.Holding())
+    monkeypatch.setattr(machine, "agree", lambda *_, **__: pytest.fail("every worker's holding was looked at"))
+    desk.arrive("a", m.Holding())

@@ -141,8 +141,12 @@ class Coordinator:
         elif self.roster.hear(report, needed=self.paused is not None):
             if not known:
                 self._arrival = self._clock.now
+            # A halt that all have answered waits for time or the store. A look at every worker on every
+            # heartbeat would be more than a core can do for a thousand, so that is left to `tick`.
+            idle = known and isinstance(self.order, m.Halt) and not self._unanswered
             self._follow_up(worker, report)
-            self._advance()
+            if not idle:
+                self._advance()
         elif not known:
             self._send([worker], m.Dismiss() if report.leaving else m.Probe(self.roster.to_probe(worker)))
 
