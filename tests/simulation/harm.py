@@ -28,6 +28,14 @@ class Harm:
             self._cures.pop()()
 
     def lasting(self) -> None:
+        """One fault that is never mended, and that leaves enough workers for the run to finish."""
+        hosts = [host for host in self._run.hosts if host.alive and host.stopping_since is None]
+        for leader in self._leaders() if self._world.chance(0.4) else ():
+            others = [host for host in hosts if host is not leader.home]
+            if sum(host.size for host in others) >= self._run.scenario.wishes.stages:
+                one, rest = frozenset([leader.host]), frozenset(host.name for host in others)
+                self._run.network.cuts += self._draw.choice(([Cut(one, rest)], [Cut(rest, one)]))
+                return
         for worker in self._workers():
             if self._world.chance(0.5) or not worker.peers:
                 worker.freeze()

@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from tests.simulation.run import Run
 
 _TICK = DEADLINE / 10
+_LOOK = 0.3 * DEADLINE
 _STOP_TIMEOUT = 60.0
 
 
@@ -108,7 +109,7 @@ class Host(Process):
                 self._followed = line
                 for worker in self.workers:
                     self.world.after(0, worker, worker.follow, line)
-        elif line is None or self._refuses(line) or self.awake - self._heard > 0.3 * DEADLINE:
+        elif line is not self._followed or not line or self._refuses(line) or self.awake - self._heard > _LOOK:
             with suppress(EtcdAway):
                 self._consider(self._ballot.look())
             if not self._seeking:

@@ -36,7 +36,7 @@ class Scenario:
     kinds: tuple[str, ...]
     faults: int
     lasting: bool
-    """Whether one worker is left frozen or cut off from a peer when the other faults stop."""
+    """Whether a worker stays frozen or cut off, or the coordinator's host cut off, when the other faults stop."""
 
 
 def workers_for(seed: int) -> int:
