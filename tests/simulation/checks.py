@@ -17,7 +17,16 @@ if TYPE_CHECKING:
     from tests.simulation.coordinator import Leader
     from tests.simulation.run import Run
 
-_REASONS = ("silent", "stuck", "cut off", "connection closed", "did not report", "hashes differ", "corrupt")
+_REASONS = (
+    "silent",
+    "stuck",
+    "no order reaches",
+    "cut off",
+    "connection closed",
+    "did not report",
+    "hashes differ",
+    "corrupt",
+)
 _WARNINGS = ("delayed", "computed again", "has taken", "do not hold the agreed state")
 
 

@@ -119,6 +119,7 @@ BUGS = {
     "replicas' hashes not compared": Bug(machine, "agree", _trust_first, "exact"),
     "a paused coordinator blames its workers": Bug(Stopwatch, "advance", _wall_clock, "healthy"),
     "the silent are never evicted": Bug(Roster, "stalled", _nothing, "deadline"),
+    "a worker that hears nothing is waited for": Bug(Roster, "lags", _nothing, "deadline"),
     "cuts between workers ignored": Bug(Roster, "cut_off", _nothing, "deadline"),
     "a failover drops unrecorded steps": Bug(Ledger, "learn", _forget_steps, "history"),
     "a lost order is not repeated": Bug(Coordinator, "_send", _no_resend, "liveness"),

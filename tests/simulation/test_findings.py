@@ -35,9 +35,9 @@ class Desk:
         self.machine.found(None)
         self.machine.effects()
 
-    def say(self, worker: str, answer: m.Inventory | m.Vote | m.Done, holding: m.Holding) -> None:
+    def say(self, worker: str, answer: m.Inventory | m.Vote | m.Done, holding: m.Holding, deaf: bool = False) -> None:
         self._serial += 1
-        peer, turn = m.Peer(worker, "host", 1, worker, _MEMORY), self.machine.order.turn
+        peer, turn = m.Peer(worker, "host", 1, worker, _MEMORY), m.Turn(0, 0) if deaf else self.machine.order.turn
         self.machine.hear(m.Report(peer, self._serial, turn, answer, holding, None, None, (), (), "", False))
         self.effects += self.machine.effects()
 
@@ -82,3 +82,12 @@ def test_a_heartbeat_during_a_pause_does_not_go_through_all_workers(monkeypatch:
     desk.arrive("a", m.Holding())
     monkeypatch.setattr(machine, "agree", lambda *_, **__: pytest.fail("every worker's holding was looked at"))
     desk.arrive("a", m.Holding())
+
+
+def test_a_worker_that_reports_but_hears_nothing_is_evicted_within_the_deadline() -> None:
+    desk = Desk()
+    for beat in range(10):
+        desk.machine.tick(beat / 2, 0)
+        desk.say("deaf", m.Done(), m.Holding(), deaf=True)
+        desk.arrive("well", m.Holding())
+    assert [e.event.worker for e in desk.effects if isinstance(e, Emit) and type(e.event) is events.Evicted] == ["deaf"]

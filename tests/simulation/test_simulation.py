@@ -16,7 +16,12 @@ _PATHS = (
     *("restored", "paused", "step reported again", "two coordinators at once", "damaged save refused"),
     *("rolled forward by a halt", "rolled forward by another coordinator", "order of an old generation refused"),
     *("evicted: silent", "evicted: stuck", "evicted: cut off", "evicted: corrupt", "evicted: hashes differ"),
-    *("resigned on waking", "resigned for a worker's generation", "write failed after happening"),
+    *(
+        "evicted: no order reaches",
+        "resigned on waking",
+        "resigned for a worker's generation",
+        "write failed after happening",
+    ),
     *(f"fault: {kind}" for kind in KINDS),
 )
 

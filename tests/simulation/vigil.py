@@ -19,6 +19,7 @@ class Vigil:
         """What backward jumps of its clock may have hidden from it."""
         self._leader = leader
         self._heard: dict[str, tuple[int, float, float]] = {}
+        self._lagging: dict[tuple[str, m.Turn], float] = {}
         self._complaints: dict[tuple[str, str, int], float] = {}
 
     def heard(self, report: m.Report) -> None:
@@ -30,6 +31,7 @@ class Vigil:
         machine, now = self._leader.machine, self._leader.awake
         if machine.ended:
             return
+        self._check_deaf()
         complaints, live, generation = [], machine.roster.live, machine.order.turn.generation
         for worker, report in live.items():
             _, heard, lost_time = self._heard[worker]
@@ -42,6 +44,15 @@ class Vigil:
         for (worker, peer, _), since in self._complaints.items():
             if now - self.lost_time - since > 2 * DEADLINE and self._leader.run.checks.in_layout(self._leader, peer):
                 raise Violation("deadline", f"{worker} has long said that it cannot hear {peer}, and both are in")
+
+    def _check_deaf(self) -> None:
+        machine, now = self._leader.machine, self._leader.awake - self.lost_time
+        turns = [(worker, machine.roster.live[worker].turn) for worker in sorted(machine._unanswered)]
+        self._lagging = {key: self._lagging.get(key, now) for key in turns if key[1] != machine.order.turn}
+        for (worker, _), since in self._lagging.items():
+            # A bad network can make it seem silent instead, and then the wait starts from its last report.
+            if now - since > 3 * DEADLINE:
+                raise Violation("deadline", f"{worker} has long taken no order, and is still waited for")
 
     def evicted(self, event: Evicted) -> None:
         if event.reason.startswith("silent") and self._leader.awake - self._heard[event.worker][1] < DEADLINE / 3:

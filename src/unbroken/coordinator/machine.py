@@ -217,6 +217,7 @@ class Coordinator:
         if worker not in self._team:
             return
         if report.turn != self.order.turn:
+            self.roster.lags(worker)
             self._send([worker], self.order)
         repeated = isinstance(self.order, m.Halt) and worker not in self._unanswered
         if report.problem and self._follows(report, since=0) and not repeated:

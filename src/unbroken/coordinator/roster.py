@@ -1,5 +1,6 @@
 """Who is alive, who has to go, and who may come back. It knows nothing about steps."""
 
+import math
 from collections import Counter
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
@@ -9,6 +10,8 @@ from unbroken.wire.messages import Report
 # As shares of the deadline.
 _SILENCE, _LEAST_SILENCE = 0.9, 0.75
 """Workers report ten times a deadline, so this keeps an eviction within it."""
+_DEAF = 0.7
+"""How long a worker may go on reporting without taking the order that each of its reports is answered with."""
 _QUIET = 0.4
 """A worker that we have not heard for so long either is not cut off from one peer, but gone."""
 _HEARING = 0.2
@@ -30,6 +33,7 @@ class _Entry:
     reason: str = ""
     """Why it is out. Empty while it is in."""
     must_reach: frozenset[str] = frozenset()
+    lagging_since: float = math.inf
 
 
 class Roster:
@@ -51,6 +55,8 @@ class Roster:
             entry = self._entries[worker] = _Entry(report, self.now)
         elif report.serial <= entry.report.serial:
             return False
+        if entry.reason or report.turn != entry.report.turn:
+            entry.lagging_since = math.inf
         entry.report, entry.heard = report, self.now
         if entry.reason and not self._may_return(entry, needed):
             return False
@@ -59,6 +65,11 @@ class Roster:
         if report.leaving:
             self.leaving.add(worker)
         return True
+
+    def lags(self, worker: str) -> None:
+        """Its latest report shows that it has not taken its order."""
+        entry = self._entries[worker]
+        entry.lagging_since = min(entry.lagging_since, self.now)
 
     def evict(self, worker: str, reason: str) -> None:
         entry = self._entries[worker]
@@ -84,7 +95,7 @@ class Roster:
         return sum(entry.reason.startswith("silent") for entry in self._entries.values()) > len(self.live)
 
     def stalled(self) -> dict[str, str]:
-        """Workers to evict for silence or a hung call, with the reasons."""
+        """Workers to evict for silence, a hung call or deafness, with the reasons."""
         found = {}
         for worker, entry in list(self._entries.items()):
             silence = (self.now - entry.heard) / self._deadline
@@ -95,6 +106,8 @@ class Roster:
                 found[worker] = f"silent for {self.now - entry.heard:.1f} s"
             elif entry.report.stuck:
                 found[worker] = f"stuck in {entry.report.stuck}"
+            elif entry.heard - entry.lagging_since > _DEAF * self._deadline:
+                found[worker] = "cut off from the coordinator: its reports arrive, but no order reaches it"
         return found
 
     def cut_off(self, team: Collection[str], spare: Callable[[str], int]) -> dict[str, str]:
