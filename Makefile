@@ -6,7 +6,7 @@ BENCH ?= desk
 # A test starts up to a dozen processes, so a test for every core would starve them.
 JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: bench bench-setup setup demo storm simulate test lint format
+.PHONY: bench bench-setup report setup demo storm simulate test lint format
 
 setup: $(READY)
 
@@ -21,6 +21,9 @@ demo: $(READY)
 
 bench: bench-setup
 	$(BIN)/python benchmarks/desk.py $(BENCH)
+
+report: bench-setup
+	PYTHONPATH=build/peers $(BIN)/python benchmarks/report.py
 
 bench-setup: $(READY) $(PEERS)
 

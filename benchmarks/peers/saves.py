@@ -1,12 +1,14 @@
 """The peers' saves, written in the background by torch.distributed.checkpoint (DCP)."""
 
 import shutil
+from collections.abc import Mapping
 from concurrent.futures import Future
 from datetime import timedelta
 from pathlib import Path
 
 import torch
-from torch import distributed
+from safetensors.torch import load, save
+from torch import Tensor, distributed
 from torch.distributed import checkpoint
 
 from peers.brief import Brief
@@ -28,9 +30,9 @@ class Saves:
         if (step := int(newest)) and stage:
             reader = checkpoint.FileSystemReader(self._root / str(step))
             entries = reader.read_metadata().state_dict_metadata.items()
-            state = {key: torch.empty(e.size, dtype=e.properties.dtype) for key, e in entries if stage.owns(key)}
-            checkpoint.load(state, storage_reader=reader, no_dist=True)
-            stage.restore(state)
+            packed = {key: torch.empty(entry.size, dtype=torch.uint8) for key, entry in entries if stage.owns(key)}
+            checkpoint.load(packed, storage_reader=reader, no_dist=True)
+            stage.restore(_unpack(packed))
         distributed.barrier()
         return step
 
@@ -40,8 +42,8 @@ class Saves:
         self.wait()
         for old in sorted(self._whole())[:-2] if distributed.get_rank() == 0 else ():
             shutil.rmtree(self._root / str(old), ignore_errors=True)
-        path = self._root / str(step)
-        self._pending = checkpoint.async_save(stage.state(), checkpoint_id=path, process_group=self._group)
+        path, packed = self._root / str(step), _pack(stage.state())
+        self._pending = checkpoint.async_save(packed, checkpoint_id=path, process_group=self._group)
 
     def wait(self) -> None:
         if self._pending:
@@ -49,3 +51,15 @@ class Saves:
 
     def _whole(self) -> list[int]:
         return [int(path.parent.name) for path in self._root.glob("*/.metadata")]
+
+
+def _pack(state: Mapping[str, Tensor]) -> dict[str, Tensor]:
+    """One tensor for each layer. For the GPT's 788 small ones, DCP took three times as long as for one large one."""
+    layers: dict[str, dict[str, Tensor]] = {}
+    for key, value in state.items():
+        layers.setdefault(key.partition(".")[0], {})[key] = value.contiguous()
+    return {layer: torch.frombuffer(save(tensors), dtype=torch.uint8) for layer, tensors in layers.items()}
+
+
+def _unpack(packed: Mapping[str, Tensor]) -> dict[str, Tensor]:
+    return {key: value for layer in packed.values() for key, value in load(layer.numpy().tobytes()).items()}

@@ -1,0 +1,117 @@
+"""`make report`: the tables and the plot, made from the raw results and from nothing else.
+
+It prints a table for each title, and puts it wherever a README has `<!-- results: TITLE -->` and `<!-- end -->`.
+"""
+
+import json
+import re
+from collections.abc import Iterator, Mapping, Sequence
+from statistics import median
+from typing import Any
+
+from matplotlib import rc_context
+from matplotlib.figure import Figure
+from peers.commands import PEERS
+from results import FOLDER
+from settings import ROOT
+
+Record = dict[str, Any]
+
+_READMES = (ROOT / "README.md", ROOT / "benchmarks" / "README.md")
+_COLUMNS = {
+    "share": ("share of the ideal", "{:.1%}"),
+    "slowed_share": ("once slowed", "{:.1%}"),
+    "goodput": ("tokens/s", "{:,.0f}"),
+    "median_step": ("median step, s", "{:.2f}"),
+    "p99_step": ("p99 step, s", "{:.2f}"),
+    "first_step": ("to step 1, s", "{:.1f}"),
+    "peak_mib": ("a worker's peak, MiB", "{:,.0f}"),
+}
+
+
+def newest_records() -> dict[str, Record]:
+    """For each title, the newest commit's results. Files of one commit and one processor add up."""
+    found = (json.loads(path.read_text()) for path in FOLDER.glob("*.json"))
+    comparisons = (record for record in found if isinstance(record, dict) and "ideal_micro_batch" in record)
+    newest: dict[str, Record] = {}
+    for record in sorted(comparisons, key=lambda record: record["date"], reverse=True):
+        kept = newest.setdefault(record["title"], record)
+        if kept is not record and all(kept[key] == record[key] for key in ("commit", "processor")):
+            _merge(kept, record)
+    return dict(sorted(newest.items()))
+
+
+def _merge(kept: Record, older: Record) -> None:
+    kept["ideal"] += older["ideal"]
+    kept["failures"] += older["failures"]
+    for name, columns in older["runs"].items():
+        ours = kept["runs"].setdefault(name, {"as": columns["as"]})
+        for key in columns.keys() - {"as"} if ours["as"] == columns["as"] else ():
+            ours[key] = ours.get(key, []) + columns[key]
+
+
+def tables(record: Record) -> str:
+    runs = {f"{name} ({columns['as']})": columns for name, columns in record["runs"].items()}
+    keys = [key for key in _COLUMNS if any(key in columns for columns in runs.values())]
+    rows = [
+        [name, len(columns.get("share", [])), *(_spread(columns.get(key, []), _COLUMNS[key][1]) for key in keys)]
+        for name, columns in runs.items()
+    ]
+    note = f"Medians, with the range. The ideal was {_spread(record['ideal'], '{:,.0f}')} tokens/s. "
+    note += f"Commit {record['commit']}, on {record['processor']}."
+    note += f" Runs that failed and are left out: {record['failures']}." * bool(record["failures"])
+    return "\n\n".join([_table(["", "runs", *(_COLUMNS[key][0] for key in keys)], rows), *_losses(runs), note])
+
+
+def _losses(runs: Mapping[str, Record]) -> Iterator[str]:
+    kinds = sorted({kind for columns in runs.values() for run in columns.get("lost", []) for kind in run})
+    rows = []
+    for name, columns in runs.items():
+        pooled = [[loss for run in columns.get("lost", []) for loss in run.get(kind, [])] for kind in kinds]
+        rows.append([name, *(f"{median(s):.1f}, {max(s):.1f} ({len(s)})" if s else "" for s in pooled)])
+    if kinds:
+        yield _table(["seconds lost: median, worst (faults)", *kinds], rows)
+
+
+def _table(head: Sequence[str], rows: Sequence[Sequence[object]]) -> str:
+    return "\n".join(f"| {' | '.join(map(str, row))} |" for row in [head, ["---"] * len(head), *rows])
+
+
+def _spread(values: Sequence[float], form: str) -> str:
+    if not values:
+        return ""
+    middle, low, high = (form.format(pick(values)) for pick in (median, min, max))
+    return middle if low == high else f"{middle} ({low} to {high})"
+
+
+def plot(records: Mapping[str, Record]) -> Figure:
+    heights = [len(record["runs"]) + 1 for record in records.values()]
+    figure = Figure(figsize=(7, 0.3 * sum(heights) + 0.7), layout="constrained")
+    panels = figure.subplots(len(records), 1, sharex=True, squeeze=False, height_ratios=heights)[:, 0]
+    for axes, (title, record) in zip(panels, records.items(), strict=True):
+        for name, columns in record["runs"].items():
+            if shares := [100 * share for share in columns.get("share", [])]:
+                middle, colour = median(shares), "#a8b0b8" if name in PEERS else "#1f6feb"
+                axes.barh(name, middle, xerr=[[middle - min(shares)], [max(shares) - middle]], color=colour)
+                axes.text(max(shares) + 1, name, f"{middle:.0f}%", va="center")
+        axes.set_title(title, loc="left")
+        axes.invert_yaxis()
+        axes.spines[["top", "right"]].set_visible(False)
+    panels[-1].set(xlim=(0, 100), xlabel="goodput, % of the ideal (median and range)")
+    return figure
+
+
+def main() -> None:
+    if not (records := newest_records()):
+        raise SystemExit(f"There are no results in {FOLDER}. Run `make bench` first.")
+    for title, record in records.items():
+        print(f"## {title}\n\n{(text := tables(record))}\n")
+        slot = re.compile(rf"(?<=<!-- results: {re.escape(title)} -->\n).*?(?=<!-- end -->)", re.DOTALL)
+        for readme in _READMES:
+            readme.write_text(f"{text}\n".join(slot.split(readme.read_text())))
+    with rc_context({"svg.hashsalt": "", "svg.fonttype": "none"}):  # The same results give the same file.
+        plot(records).savefig(FOLDER / "goodput.svg", metadata={"Date": None})
+
+
+if __name__ == "__main__":
+    main()
