@@ -4,7 +4,9 @@ The training thread sends and waits. The network thread receives and pings. A co
 letters without a word, so each is numbered, and pings say how many there should have been.
 """
 
+import math
 import threading
+import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
@@ -25,6 +27,7 @@ _LETTER_BYTES = 4 << 20
 """Longer letters go in pieces, so that a slow transfer is not taken for silence."""
 # As shares of the deadline.
 _UNHEARD = 0.6
+_OVERDUE = 0.15
 _IDLE = 4
 
 
@@ -67,6 +70,8 @@ class Mail:
         self._codec = Codec[_Ping | _Piece](_Ping | _Piece)
         self._lock = threading.Condition()
         self._now = 0.0
+        self._pinged = self._spoke = math.inf
+        """When the network thread began its latest heartbeat, and the latest that it has finished."""
         self._letters: dict[Key, Callable[[torch.device], Letter]] = {}
         self._pieces: dict[str, list[Any]] = {}
         self._sent: Counter[str] = Counter()
@@ -94,6 +99,11 @@ class Mail:
     def check(self, generation: int) -> None:
         if generation != self.generation:
             raise Abandoned
+
+    def give_way(self) -> None:
+        """Lets an overdue heartbeat out. Calls that hold the GIL leave the network thread too little between them."""
+        while time.monotonic() - self._spoke > _OVERDUE * self._deadline:
+            time.sleep(0.001)
 
     def send(self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
         """Never blocks. The tensors must stay as they are until the peer has them."""
@@ -136,7 +146,7 @@ class Mail:
                 self._lock.notify_all()
 
     def receive(self, now: float) -> None:
-        self._now = now
+        self._now, self._spoke = now, self._pinged
         while self.inbox.get(zmq.EVENTS) == zmq.POLLIN:
             first, *data = self.inbox.recv_multipart(copy=False)
             if head := self._codec.decode(first.buffer):
@@ -147,6 +157,7 @@ class Mail:
         self._probed = peers
 
     def ping(self) -> None:
+        self._pinged = time.monotonic()
         with self._lock:
             targets = {peer: self._addresses[peer] for peer in self._watched} | dict(self._probed)
             for peer, address in targets.items():

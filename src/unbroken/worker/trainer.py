@@ -197,6 +197,8 @@ class Trainer:
         self._model.keep(())
 
     def _announce(self, call: str) -> None:
+        if call:
+            self._mail.give_way()
         if call and isinstance(self._task, Load | Compute):
             self._mail.check(self._task.turn.generation)
         self._board.write(self._task.turn.generation, call)
