@@ -1,0 +1,60 @@
+# Rendezvous
+
+## The problem
+
+Every host runs the same line, at any time. They must settle on one coordinator, and on another when it fails.
+Whatever helps them do so must not become a second way for the run to stop.
+
+## What we do
+
+**etcd holds one claim for each run:** the coordinator's generation and address, under a lease. It is signed with the
+run's token, so whoever can write to etcd cannot lead hosts elsewhere. A candidate takes it by compare-and-swap.
+Workers are not in etcd. With a lease for each, a pause of etcd's leader would look like the death of them all.
+
+**Hosts look only when they have lost the coordinator:** its connection closed, or it was silent for 0.3 deadlines.
+So a healthy run of any size sends etcd only its coordinator's renewals, and does not notice when etcd is away.
+
+**No watches, so no gRPC.** A lost host polls every 20-60 ms at first, and up to six times slower later. That leaves
+five plain calls, which etcd's JSON gateway serves to Python's own HTTP client. A gRPC client would add a compiled
+dependency that cannot be carried across a fork, and streams to make anew after each of etcd's failovers.
+
+| on loopback, median of 200 | one member | three members |
+|---|---|---|
+| read the claim | 1.6 ms | 2.2 ms |
+| get a lease and take the claim | 5.3 ms | 9.3 ms |
+
+**Nobody waits out the lease of a dead coordinator.** If its machine refuses the connection, a host stands at once.
+
+**The claim is for speed, not for safety.** The state after step N depends only on N, so two coordinators can waste time
+but cannot disagree. One that cannot reach etcd therefore carries on. A new term is above all that were seen in etcd,
+in the store and among the workers, so etcd may come back empty.
+
+## Measurements
+
+From the fault to the next coordinator's first layout, with `--deadline 4` and a tiny job, on 18 cores at a load average
+of about 60. `pytest -rA tests/test_{crashes,stalls,cuts,membership}.py` prints them.
+
+| the coordinator is | times | seconds |
+|---|---|---|
+| killed during a step or a save | 10 | 0.14-0.49 |
+| killed during recovery from a worker's death | 5 | 0.11-1.07 |
+| killed with its host | 1 | 0.86 |
+| frozen | 3 | 2.26-2.63 |
+| cut off from the other hosts, but not from etcd | 2 | 4.62-4.91 |
+
+etcd grants no lease below about 2 s. With a deadline under 4 s, the workers of a frozen coordinator's host can
+therefore outstay it.
+
+## What the tests found
+
+- **Elections got slower with every death:** 0.14 s for the first, and 16.0 s for the eleventh in a row. The back-off was
+  meant for two hosts that keep taking the office from each other. It grew whenever a coordinator had been heard only
+  briefly, which is true of one that dies, and not of one that is challenged. Now only challenges back off (be6dec1).
+- **A coordinator that was cut off from all but etcd kept its office.** It evicted everyone else and trained with its
+  own host's workers, while the majority idled. Its claim now says when it is paused or most workers are silent, and a
+  host that cannot reach it may then take over (b9659c2). One that is elected while cut off has seen nobody go silent,
+  and still keeps the office.
+- **A successor waited a quarter of the deadline for the workers of the dead host:** 1.16 s in all here, and more with
+  a longer deadline. It now waits 0.7 s after the last arrival, unless a host says that it has more workers (0d91739).
+  That fix was wrong at first. The simulation froze the successor for 0.42 s of that wait, and it evicted a healthy
+  host (seed 894). Its own freezes no longer count (080a1fb).
