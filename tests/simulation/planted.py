@@ -97,11 +97,6 @@ def _forget_steps(real: Any, ledger: Ledger, inventory: m.Inventory) -> None:
     real(ledger, msgspec.structs.replace(inventory, news=m.News(saved=inventory.news.saved)))
 
 
-def _no_resend(real: Any, coordinator: Coordinator, workers: Any, message: m.ToWorker) -> None:
-    if not (isinstance(message, m.Work) and isinstance(workers, list)):
-        real(coordinator, workers, message)
-
-
 def _nothing(*_: object) -> dict[str, str]:
     return {}
 
@@ -122,5 +117,5 @@ BUGS = {
     "a worker that hears nothing is waited for": Bug(Roster, "lags", _nothing, "deadline"),
     "cuts between workers ignored": Bug(Roster, "cut_off", _nothing, "deadline"),
     "a failover drops unrecorded steps": Bug(Ledger, "learn", _forget_steps, "history"),
-    "a lost order is not repeated": Bug(Coordinator, "_send", _no_resend, "liveness"),
+    "the evicted never return": Bug(Roster, "_may_return", _nothing, "liveness"),
 }
