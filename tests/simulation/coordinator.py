@@ -26,6 +26,7 @@ if TYPE_CHECKING:
 
 _TICK = DEADLINE / 20
 _LINGER = 0.3
+STOP_TIMEOUT = 60.0
 
 
 @cache
@@ -54,7 +55,7 @@ class Leader(Process):
         self._last = self.world.now
         self._woke = -DEADLINE
         self._ticks = 0
-        self._leave_at: float | None = None
+        self._leave_at = float("inf")
 
     def start(self) -> None:
         self.world.note(self.name, "election", f"on {self.host}, term {m.term_of(self.machine.charter.generation)}")
@@ -85,6 +86,8 @@ class Leader(Process):
 
     def retire(self) -> None:
         self._leave_at = self.world.now + _LINGER
+        self.machine.closing = self.world.chance(0.3)  # As under `run`, whose etcd ends with it.
+        self.world.after(STOP_TIMEOUT, None, self.kill)
 
     def _closed(self, worker: str) -> None:
         if self.world.now - self._woke < DEADLINE and (term := self.tenure.rival()):
@@ -104,7 +107,7 @@ class Leader(Process):
         self.tenure.weak = self.machine.paused is not None or self.machine.roster.outnumbered()
         if self._ticks % 2 == 0 and (term := self.tenure.rival()):
             return self._resign(term, "resigned for a claim in etcd")
-        if self._leave_at is not None and self.world.now > self._leave_at and not self.machine.roster.leaving:
+        if self.world.now > self._leave_at and not self.machine.roster.leaving and not self.machine.owes_save():
             return self.clerk.close()
         return self.world.after(_TICK, self, self._tick)
 

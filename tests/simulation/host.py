@@ -4,7 +4,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
-from tests.simulation.coordinator import Leader
+from tests.simulation.coordinator import STOP_TIMEOUT, Leader
 from tests.simulation.etcd import Ballot
 from tests.simulation.store import Client
 from tests.simulation.worker import Worker
@@ -20,7 +20,6 @@ if TYPE_CHECKING:
 
 _TICK = DEADLINE / 10
 _LOOK = 0.3 * DEADLINE
-_STOP_TIMEOUT = 60.0
 
 
 @dataclass
@@ -74,7 +73,7 @@ class Host(Process):
         self.listen()
         if self.stopping_since is not None:
             waited, silence = self.awake - self.stopping_since, self.awake - self._heard
-            if not self.workers or silence > 2 * DEADLINE or waited > _STOP_TIMEOUT:
+            if not self.workers or silence > 2 * DEADLINE or waited > STOP_TIMEOUT:
                 return self._retire()
         return self.world.after(_TICK, self, self._tick)
 

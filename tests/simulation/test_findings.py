@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.simulation.store import Files
 from tests.simulation.symbols import Shape, reference
 from unbroken import events
 from unbroken.coordinator import machine
@@ -9,7 +10,8 @@ from unbroken.coordinator.effects import Effect, Emit, FindSave
 from unbroken.coordinator.machine import Charter, Coordinator
 from unbroken.plan.planner import Candidate, Planner
 from unbroken.plan.wishes import Wishes
-from unbroken.saves.manifest import Manifest
+from unbroken.saves import catalogue
+from unbroken.saves.manifest import Manifest, manifest_path
 from unbroken.wire import messages as m
 from unbroken.wire.settings import Cadence
 
@@ -91,3 +93,15 @@ def test_a_worker_that_reports_but_hears_nothing_is_evicted_within_the_deadline(
         desk.say("deaf", m.Done(), m.Holding(), deaf=True)
         desk.arrive("well", m.Holding())
     assert [e.event.worker for e in desk.effects if isinstance(e, Emit) and type(e.event) is events.Evicted] == ["deaf"]
+
+
+def test_a_seal_that_loses_to_a_manifest_which_is_then_cleared_away_is_no_damage() -> None:
+    class Swept(Files):
+        def create(self, path: str, data: bytes) -> bool:
+            created = super().create(path, data)
+            self.delete(path)
+            return created
+
+    store = Swept()
+    store.data = {manifest_path(2): b"", manifest_path(8): b""}
+    assert catalogue.seal(store, _save(2)) == 8

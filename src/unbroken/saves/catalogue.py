@@ -66,7 +66,12 @@ def newest_save(store: Store) -> Manifest | None:
 def seal(store: Store, manifest: Manifest) -> int:
     """Makes a save of durable shards count. Returns the newest saved step, which a rival may have written."""
     if not store.create(manifest_path(manifest.step), manifest.encode()):
-        earlier = read_manifest(store, manifest.step)
+        try:
+            earlier = read_manifest(store, manifest.step)
+        except Damaged:
+            if (newest := max(saved_steps(store), default=0)) > manifest.step:
+                return newest  # A rival that is far ahead has just cleared it away.
+            raise
         if earlier.parts != manifest.parts:
             raise Damaged(f"{manifest_path(manifest.step)} exists already, and holds another state.")
     # Looked at after writing: a rival with a newer save may have taken our shards for orphans.
