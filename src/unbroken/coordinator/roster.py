@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from unbroken.wire.messages import Report
 
 # As shares of the deadline.
-_SILENCE, _LEAST_SILENCE = 0.9, 0.75
+_SILENCE, _BEAT = 0.8, 0.1
 """Workers report ten times a deadline, so this keeps an eviction within it."""
 _DEAF = 0.7
 """How long a worker may go on reporting without taking the order that each of its reports is answered with."""
@@ -20,9 +20,6 @@ _FIRST_WAIT = 0.04
 _LONGEST_WAIT = 12
 _MEMORY = 60
 """How long an eviction counts against a worker."""
-
-_TCP_SECONDS = 0.5
-"""TCP goes on sending for this long without acknowledgements, so a worker that is cut off one way falls silent late."""
 
 
 @dataclass
@@ -43,7 +40,6 @@ class Roster:
         """The latest report of each worker that is in."""
         self.leaving: set[str] = set()
         self._deadline = deadline
-        self._patience = max(_SILENCE - _TCP_SECONDS / deadline, _LEAST_SILENCE)
         self._entries: dict[str, _Entry] = {}
         self._cuts: dict[tuple[str, str], float] = {}
 
@@ -57,7 +53,9 @@ class Roster:
             return False
         if entry.reason or report.turn != entry.report.turn:
             entry.lagging_since = math.inf
-        entry.report, entry.heard = report, self.now
+        # TCP delivers reports for a while after a one-way cut, so they count only while the worker hears us too.
+        stale = 0.0 if entry.reason else max(report.deaf - _BEAT * self._deadline, 0.0)
+        entry.report, entry.heard = report, max(entry.heard, self.now - stale)
         if entry.reason and not self._may_return(entry, needed):
             return False
         entry.reason, entry.must_reach = "", frozenset()
@@ -102,7 +100,7 @@ class Roster:
             if entry.reason:
                 if silence > _MEMORY:
                     del self._entries[worker]
-            elif silence > self._patience:
+            elif silence > _SILENCE:
                 found[worker] = f"silent for {self.now - entry.heard:.1f} s"
             elif entry.report.stuck:
                 found[worker] = f"stuck in {entry.report.stuck}"

@@ -31,6 +31,8 @@ from unbroken.wire.sockets import Codec, Keys, Network, Socket, drain, encode
 
 _TICKS = 100
 """In a deadline."""
+_ECHO = 0.05
+"""Share of the deadline. A worker that has heard nothing for so long gets an answer to its report."""
 _STATUS_SECONDS = 1.0
 _ROLL_CALLS = (0.001, 0.01, 0.05, 0.25)
 """Seconds after a connection has closed at which we look for whose it was. ZeroMQ does not say."""
@@ -154,6 +156,8 @@ class _Shell:
                 case m.Report() as report:
                     self._routes[report.peer.id] = route
                     self._machine.hear(report)
+                    if report.deaf > _ECHO * self._machine.charter.deadline:
+                        self._send(route, m.Ping())
                 case m.Watch() as watch:
                     self._take_watch(route, watch)
 

@@ -195,6 +195,8 @@ class Report(_Message, frozen=True):
     stuck: str
     """The call that has overrun the deadline, if one has."""
     leaving: bool
+    deaf: float = 0.0
+    """Seconds since it last heard from the coordinator."""
 
 
 class Incident(msgspec.Struct, frozen=True):

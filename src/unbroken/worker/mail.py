@@ -91,6 +91,8 @@ class Mail:
             self.check(generation)
             watched = set(peers) - {self.me}
             for peer in watched:
+                if addresses[peer] in self._sockets and not self._sent[peer] and not self._lately(peer, _UNHEARD / 2):
+                    self._hang_up(addresses[peer])  # After a cut, TCP's back-off would keep it dead for a while yet.
                 heard = self._heard.get(peer, self._now) if peer in self._watched else self._now
                 self._heard[peer] = max(heard, self._now - _UNHEARD / 2 * self._deadline)
                 self._socket(addresses[peer])

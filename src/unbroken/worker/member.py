@@ -109,7 +109,9 @@ class Member:
         if known is None or writing.turn > known.turn or (writing.turn == known.turn and known.shards is None):
             self._writing = writing
 
-    def report(self, unheard: tuple[str, ...] = (), reached: tuple[str, ...] = (), stuck: str = "") -> m.Report:
+    def report(
+        self, unheard: tuple[str, ...] = (), reached: tuple[str, ...] = (), stuck: str = "", deaf: float = 0.0
+    ) -> m.Report:
         self._serial += 1
         return m.Report(
             self._peer,
@@ -123,6 +125,7 @@ class Member:
             reached,
             stuck,
             self.leaving,
+            deaf,
         )
 
     def _tasks(self, order: m.Order) -> list[Task]:

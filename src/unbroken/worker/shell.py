@@ -80,6 +80,7 @@ class _Shell:
             board,
         )
         self._line: Line[m.ToWorker] | None = None
+        self._heard = 0.0
         self._poller = zmq.Poller()
         for source in (mail.inbox, self.inbox.bell, self._signalled, host.fileno()):
             self._poller.register(source, zmq.POLLIN)
@@ -97,7 +98,7 @@ class _Shell:
             ready = dict(self._poller.poll(math.ceil(1000 * self._deadline / _TICKS)))
             now = clock.advance(time.monotonic())
             self._mail.receive(now)
-            changed = self._take_local(ready) | self._take_orders()
+            changed = self._take_local(ready) | self._take_orders(now)
             stuck = self._board.read().name if self._board.overrun(now, self._deadline) else ""
             was, health = health, (self._mail.unheard(), self._mail.reached(), stuck, self._mail.lost_from)
             if self._mail.lost_from:
@@ -107,7 +108,7 @@ class _Shell:
                 beat, changed = now + self._deadline / _BEATS, True
                 self._mail.ping()
             if self._line and (changed or health != was):
-                self._line.send(self.member.report(*health[:3]))
+                self._line.send(self.member.report(*health[:3], deaf=now - self._heard))
 
     def _take_local(self, ready: dict[object, int]) -> bool:
         if self.inbox.bell in ready:
@@ -118,9 +119,10 @@ class _Shell:
             self._follow(self._host.recv(1024).decode() or self._exit())
         return any(isinstance(source, int) for source in ready)
 
-    def _take_orders(self) -> bool:
+    def _take_orders(self, now: float) -> bool:
         answered = False
         for message in self._line.receive() if self._line else ():
+            self._heard = now
             match message:
                 case m.Dismiss():
                     self._exit()
