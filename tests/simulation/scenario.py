@@ -19,8 +19,8 @@ KINDS = (
     *("cut_pair", "cut_host", "cut_coordinator", "partition", "bad_network", "reset_connection", "lose_letter"),
     *("power_loss", "damage_save"),
 )
-_WITNESSED = (*CORRUPTING, "slow_store", "flaky_store", "lose_letter", "jump_clock")
-"""A wrong update can be found only while a replica lives to contradict it."""
+_WITNESSED = ("miscompute", "missum", "slow_store", "flaky_store", "lose_letter", "jump_clock")
+"""A wrong update can be found only by a replica that contradicts it, so none of these takes a state away."""
 
 
 @dataclass(frozen=True)

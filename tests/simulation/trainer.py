@@ -129,9 +129,9 @@ class Trainer:
         """Not in a layer that was only just built: that has no hash yet to be compared with."""
         if self.states and self.holding != m.Holding():
             draw = self._world.random
-            part, bit = draw.choice(sorted(self.states)), 1 << draw.randrange(48)
+            part, bits = draw.choice(sorted(self.states)), draw.getrandbits(48) | 1
             weights, moment = self.states[part]
-            self.states[part] = draw.choice([(weights ^ bit, moment), (weights, moment ^ bit)])
+            self.states[part] = draw.choice([(weights ^ bits, moment), (weights, moment ^ bits)])
 
     def _load(self, order: m.Assign) -> Activity[None]:
         generation, seating = order.turn.generation, self._run.seating(order)
