@@ -1,0 +1,68 @@
+# Saves, and how to know that they are whole
+
+## The problem
+
+A save has many writers, any of which can die, and perhaps two coordinators. It must count wholly or not at all, load
+on any layout, and never hold training up for the store. Damage must be told from a save that was never finished.
+
+## Choices
+
+Only the first was measured. The others were settled by the case that breaks the alternative.
+
+**Who writes, and what training waits for.** Training waits for a copy, since the next update changes the tensors in
+place. `python benchmarks/saves.py`, for a stage of 256 MiB, on a Xeon virtual machine that was busy with other work
+(load about 60; milliseconds, median of 5, with the range):
+
+| replicas sharing the save | copy, CPU time (training waits) | hash and write to disk, wall time (it does not) |
+|---|---|---|
+| 1 | 327 (323 to 343) | 774 (634 to 2214) |
+| 2 | 173 (167 to 191) | 364 (315 to 443) |
+| 4 | 111 (106 to 119) | 155 (134 to 221) |
+| 8 | 46 (43 to 53) | 73 (62 to 88) |
+
+So each replica writes a share. The price is that any writer's death abandons the save, which starts again at the next
+step. After the copy a worker hashes its whole stage once more (33 ms), so that corrupt memory feeds no save.
+
+The copy is made straight into safetensors' bytes. A plain `clone` of the stage takes 144 ms against 327, so cloning
+first and serialising in the background would halve the stall. It is not done: at one save a minute the stall is 0.5%
+with no replicas, and finished bytes can wait on the local disk when memory is short.
+
+**What makes a save count.** Renaming a finished folder does not exist on S3. A `latest` file can be put back by a stale
+coordinator. So it is a manifest, created only if absent, after the shards. That alone has a hole: a lost manifest looks
+like an unfinished save, and the run would quietly load an older one. An empty receipt in another folder closes it.
+
+**What `verify` believes.** Reading the history alone would check the coordinator against itself. So each worker logs
+its hashes before and after every update, the examples that it loaded and its losses. It flushes them every five
+seconds and with each save; a write for each step would put the store in the path of training. Missing evidence is
+therefore counted, not condemned. Two rules had to be looser than they first look:
+
+- A worker that was evicted as corrupt may have logged one wrong hash. Its last record in a generation is left out.
+- A coordinator cannot know of a save that its rival makes while it loads. Between coordinators that overlap in time,
+  only saves reported two minutes earlier bind. Otherwise every save does.
+
+`tests/test_verify.py` tampers with an honest record in 24 ways, among them a changed weight with every checksum
+mended, and each is caught under the right promise. On a save of 1,304 MiB, `verify` took 1.2 s of CPU and 54 MiB of
+memory. `export` of its 435 MiB of weights peaked at 428 MiB, against 305 MiB for a tiny model.
+
+## Bugs found
+
+| bug | how it showed | fix |
+|---|---|---|
+| A buffer with two names crashed every worker at every save, for ever: safetensors refuses shared memory. | The test job uses one module twice. | Such a tensor is copied first. |
+| Ctrl-C on a `run` that another host had joined saved nothing. It handed over to that host, and took away the etcd that the host needed to elect a coordinator. | Found by reading; the test then stopped at step 82 with no save. | The coordinator of a `run` saves before it goes. |
+| A worker that restarted after the data file was edited trained on the new data. Only Python files and the data set's length were checked. | A test edits the file and kills a worker. | A restarted worker loads an eighth of the sampled examples again. |
+| Without `run.json`, any job could enrol beside the old saves. | Reading. | It is named as damage. |
+| A resume on a slow store could take a lower term than the last run's, and so file its history before the older one. | Reading; not reproduced. | The host reads the term before it stands. |
+| A worker told to exit during a flush dropped its last evidence. | Reading; not reproduced. | One more flush. |
+
+## Stopping
+
+The worry was a staggered stop: each host hands over to one that is about to leave, and the coordinator goes first. A
+one-off script stopped a cluster of three hosts 76 times, with 1 to 3 stages and 0 to 0.6 s between hosts. In 58 rounds
+the signal was SIGTERM or SIGINT, in 12 of them just after the coordinator was killed: every one saved its last step.
+In the other 18 it was SIGKILL. `verify` passed before and after every round, and all three runs equalled the reference.
+
+## Left open
+
+Old saves go only after a new one is sealed, so a store with room for three saves and not four never saves again. It
+warns. Deleting an older save to make room would trade a warning for a lost fallback.
