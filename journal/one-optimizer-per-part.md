@@ -46,5 +46,5 @@ A process also gives all its memory back, and can be given a limit: it may grow 
 | Scaling the other parameters' gradients finds a global optimizer. | A part with one parameter has no others. | Each miniature gets a twin. |
 | An optimizer that fails on miniatures is broken. | It may pick parameters by size. | Such a failure proves nothing, and the real update decides. |
 | One update allocates all optimizer state. | A rarely used parameter gets none, so its layer was planned too small. | The survey gives every parameter a gradient. |
-| A worker starts from the memory of a process that has loaded the job. | With 700 MiB each, workers peaked at 764 MiB. Running the layers brings in more of PyTorch's code. | That is measured too, and they peaked at 692 MiB. |
+| A worker starts from the memory of a process that has loaded the job. | With 700 MiB each, workers peaked at 764 MiB. Running the layers brings in more of PyTorch's code. | That is measured too. They still reached 711 MiB in one run, so the plan leaves 32 MiB more for the heap. |
 | A layer can be built, and then compared with `--memory`. | With a layer of 30 GB, the survey was still running after 45 s. | The limit above: one of 7.5 GB is refused at once. |

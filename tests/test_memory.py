@@ -22,7 +22,7 @@ def test_a_model_twice_the_limit_of_each_process(tmp_path: Path) -> None:
     """No flag names the limit or the stages."""
     limit, layers = 700 * MIB, 39
     assert layers * STATE >= 2 * limit
-    with large(tmp_path, f"--data={limit}", "--workers", 10, layers=layers) as run:
+    with large(tmp_path, f"--data={limit}", "--workers", 13, layers=layers) as run:
         workers = run.wait_for("layout")["workers"]
         for worker in workers:
             assert re.search(rf"Max data size +{limit} +{limit}", Path(f"/proc/{worker['pid']}/limits").read_text())
@@ -41,7 +41,7 @@ def test_a_model_twice_the_limit_of_each_process(tmp_path: Path) -> None:
 def test_memory_decides_the_stages_and_is_kept_to(tmp_path: Path) -> None:
     """Saves included. The limit on address space is for etcd, which by default maps 10 GB."""
     flags = ("--workers", 3, "--memory", "700MiB", "--save-every", 1)
-    with large(tmp_path, f"--as={1500 * MIB}", *flags, layers=11, steps=1000) as run:
+    with large(tmp_path, f"--as={1500 * MIB}", *flags, layers=9, steps=1000) as run:
         workers = run.wait_for("layout")["workers"]
         run.wait_for("saved", lambda event: event["step"] >= 2)
         assert len({worker["stage"] for worker in workers}) == 3

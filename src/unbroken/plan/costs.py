@@ -11,8 +11,8 @@ Table = NDArray[numpy.float64]
 
 _ACTIVATION_SLACK = 1.25
 """For fragmentation, and for micro-batches larger than the one that was measured."""
-_BUFFERS = 48 << 20
-"""The most that messages in flight and a shard being written take."""
+_BUFFERS = 80 << 20
+"""The most that messages in flight, a shard being written and holes in the heap take."""
 
 
 class Costs:

@@ -50,8 +50,9 @@ class Writer:
         """Copies the tensors before it returns. What does not fit in `room` bytes waits on the local disk."""
         copy = _Copy(turn, step)
         for data, contents in serialise(states):
-            room -= len(data)
+            room -= 2 * len(data)  # Twice, to allow for the holes that lingering shards leave in the heap.
             copy.unwritten.append((data if room >= 0 else _spill(data, copy.files), contents))
+            del data  # Before the next is made.
         with self._changed:
             self._next = copy
             self._changed.notify()
