@@ -34,7 +34,7 @@ the function. Later it runs again from its start, and gets the recorded answers 
 **Faults.** There are 31 kinds. Most runs draw only a few, so that the same ones meet again and again. A fault
 usually waits for a coordinator's Nth effect or message and not for a time, which puts it in the middle of a broadcast
 or next to a seal. After two to nine faults all is mended, and the run must finish within 60 deadlines. In about one
-run of eight a worker stays frozen, or a cut stays, and it must finish all the same.
+run of ten a worker stays frozen, or a cut stays, and it must finish all the same.
 
 ## The checks, and the proof that they can fail
 
@@ -60,7 +60,8 @@ catches it within 3,000 seeds.
 - A cut that is always mended hides a hang. The deaf worker showed only once some cuts were left for good, and then
   in 48 of 8,000 runs.
 - Some early violations were the simulation's own. Hosts that looked for a coordinator only ten times a deadline
-  made healthy workers late. A bit that flipped in a layer before its first hash, or in the only witness of a wrong
+  made healthy workers late, and so did a coordinator that woke without renewing its lease at once.
+  A bit that flipped in a layer before its first hash, or in the only witness of a wrong
   update, cannot be found by any rule, and those two are no longer injected.
 - "A lost order is not repeated" was a planted bug until the deaf were evicted. Since then runs finish in spite of it.
 

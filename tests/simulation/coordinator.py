@@ -13,7 +13,7 @@ from tests.simulation.worker import MEMORY, Worker
 from tests.simulation.world import DEADLINE, Process
 from unbroken import events
 from unbroken.coordinator.effects import Effect, Emit, FindSave, Resign, Seal, Send
-from unbroken.coordinator.election import Claim
+from unbroken.coordinator.election import Claim, lease_seconds
 from unbroken.coordinator.machine import Charter, Coordinator
 from unbroken.coordinator.tenure import Tenure
 from unbroken.plan.planner import Planner
@@ -52,7 +52,7 @@ class Leader(Process):
         self.vigil = Vigil(self)
         self.clerk = Clerk(self)
         self._hosts: dict[str, tuple[Host, int, float]] = {}
-        self._last = self.world.now
+        self._last = self._renew_at = self.world.now
         self._woke = -DEADLINE
         self._ticks = 0
         self._leave_at = float("inf")
@@ -80,14 +80,21 @@ class Leader(Process):
 
     def kill(self, quietly: bool = False) -> None:
         if self.alive and not quietly:
-            for host, _, _ in self._hosts.values():
-                self.world.after(self.world.about(0.01), host, host.listen)
+            self._stir_hosts()
         super().kill()
+
+    def thaw(self) -> None:
+        super().thaw()
+        self._stir_hosts()  # Their heartbeats have piled up, and are answered now.
 
     def retire(self) -> None:
         self._leave_at = self.world.now + _LINGER
         self.machine.closing = self.world.chance(0.3)  # As under `run`, whose etcd ends with it.
         self.world.after(STOP_TIMEOUT, None, self.kill)
+
+    def _stir_hosts(self) -> None:
+        for host, _, _ in self._hosts.values():
+            self.world.after(self.world.about(0.01), host, host.listen)
 
     def _closed(self, worker: str) -> None:
         if self.world.now - self._woke < DEADLINE and (term := self.tenure.rival()):
@@ -105,8 +112,10 @@ class Leader(Process):
             return None
         self.vigil.tick()
         self.tenure.weak = self.machine.paused is not None or self.machine.roster.outnumbered()
-        if self._ticks % 2 == 0 and (term := self.tenure.rival()):
-            return self._resign(term, "resigned for a claim in etcd")
+        if self.world.now >= self._renew_at:
+            self._renew_at = self.world.now + lease_seconds(DEADLINE) / 6
+            if term := self.tenure.rival():
+                return self._resign(term, "resigned for a claim in etcd")
         if self.world.now > self._leave_at and not self.machine.roster.leaving and not self.machine.owes_save():
             return self.clerk.close()
         return self.world.after(_TICK, self, self._tick)
