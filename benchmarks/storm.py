@@ -161,7 +161,10 @@ def storm(flags: argparse.Namespace, scratch: Path) -> Iterator[Outcome]:
     running: set[Future[Outcome]] = set()
     with ThreadPoolExecutor(flags.parallel) as pool:
         while True:
-            while len(running) < flags.parallel and (faults < flags.faults or started < flags.seeds):
+            usual = faults / max(started - len(running), 1)
+            while len(running) < flags.parallel and (
+                faults + usual * len(running) < flags.faults or started < flags.seeds
+            ):
                 running.add(pool.submit(run, next(seeds), scratch))
                 started += 1
             if not running:

@@ -38,6 +38,8 @@ class Claim(msgspec.Struct, frozen=True):
     address: str
     weak: bool = False
     """It is paused, or has lost touch with most workers. A host that cannot reach it may replace it."""
+    doubted: bool = False
+    """Set by a host that hears nothing from it. A coordinator that lives, and reaches etcd, clears it."""
 
 
 @dataclass(frozen=True)
@@ -76,6 +78,10 @@ class Election:
         while not (entries := self.etcd.under(self._prefix)):
             self.etcd.swap(self._prefix + "reserved", 0, ours, self.etcd.grant(seconds))
         return any(entry.key == self._key or entry.value == ours for entry in entries)
+
+    def doubt(self, claim: Claim, revision: int, deadline: float) -> None:
+        """Finds a frozen or cut-off coordinator sooner than a lease can, and writes nothing while all is well."""
+        self.take(msgspec.structs.replace(claim, doubted=True), revision, self.etcd.grant(lease_seconds(deadline)))
 
     def _signature(self, body: bytes) -> bytes:
         return self._keys.sign(b"claim " + body).hex().encode()

@@ -17,6 +17,7 @@ class Tenure:
         self.weak = False
         self._election, self._claim = election, claim
         self._seconds = lease_seconds(deadline)
+        self._pause = deadline / 10
         self._lease = 0
 
     def win(self, revision: int) -> bool:
@@ -31,7 +32,7 @@ class Tenure:
 
         def watch() -> None:
             while not (rival := self.rival()):
-                time.sleep(self._seconds / 6)
+                time.sleep(self._pause)
             lost(rival)
 
         threading.Thread(target=watch, name="tenure", daemon=True).start()

@@ -22,6 +22,8 @@ from unbroken.wire.sockets import Line, Network
 # As shares of the deadline.
 _LOOK = 0.3
 """Silence after which we ask etcd who coordinates."""
+_DOUBT, _UNANSWERED = 0.4, 0.3
+"""Silence after which we doubt the coordinator's claim, and how long it then has to clear the doubt."""
 _OWN_FROZEN = 0.6
 _CALM = 12
 """When we have challenged no living coordinator for so long, the back-off starts anew."""
@@ -53,6 +55,8 @@ class Liaison:
         self._line: Line[m.ToHost] | None = None
         self._own: Claim | None = None
         self._now = self._heard = self._stand_at = self._challenge_at = self._back_off = 0.0
+        self._doubt = 0, 0.0
+        """The revision of a doubted claim, and when we first saw it."""
         self._lost = threading.Event()
         self._lost.set()
         self._inbox = Inbox()
@@ -114,7 +118,7 @@ class Liaison:
             try:
                 office = self._election.look()
                 dead = office.claim is not None and refuses_connections(office.claim.address)
-                self._inbox.post(partial(self._consider, office, dead))
+                self._inbox.post(partial(self._consider, office, dead or self._stays_in_doubt(office)))
                 away_since, warned = None, False
             except EtcdAway as error:
                 away_since = away_since or time.monotonic()
@@ -122,6 +126,18 @@ class Liaison:
                     warned = True
                     self._warn(f"This host has no coordinator, and cannot elect one. {error}")
             time.sleep(random.uniform(0.02, 0.06) * (1 + min(self.silence, 5)))
+
+    def _stays_in_doubt(self, office: Office) -> bool:
+        claim, line = office.claim, self._line
+        if claim is None or line is None or claim.address != line.address or self.silence < _DOUBT * self._deadline:
+            return False
+        if claim.weak:  # It will be challenged, which needs the entry to stay as it is.
+            return False
+        if not claim.doubted:
+            self._election.doubt(claim, office.revision, self._deadline)
+        elif office.revision != self._doubt[0]:
+            self._doubt = office.revision, self._now
+        return office.revision == self._doubt[0] and self._now - self._doubt[1] > _UNANSWERED * self._deadline
 
     def _consider(self, office: Office, dead: bool) -> None:
         if not self._lost.is_set():
