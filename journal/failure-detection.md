@@ -13,7 +13,7 @@ There is one sign for each kind of fault. D is the deadline.
 | fault | sign | limit |
 |---|---|---|
 | crash | its connection closes | at once |
-| freeze, cut from the coordinator | no report; they come ten times in D | 0.9 D less 0.5 s, but at least 0.75 D |
+| freeze, cut from the coordinator | no report; they come ten times in D | 0.8 D; reports stop counting when the worker no longer hears the coordinator |
 | hung call | its network thread reads the current call from a page of shared memory | 0.97 D |
 | cut between workers | each pings the peers that it depends on, and reports those gone quiet | 0.6 D, then 0.2 D to gather complaints |
 | lost message | letters are numbered, and pings carry the count | the next letter or ping |
@@ -64,8 +64,8 @@ The core had run once, with no fault. No kill, freeze or cut ever changed a bit.
 ## Wrong guesses
 
 **A one-way cut silences TCP at once, since it needs acknowledgements.** It sends until its first retransmission
-timeout, and reports kept arriving for up to 0.8 s after the cut. The limit on silence was 0.9 D, and is now half a
-second less. An answer to every report would have kept the limit, at twice the coordinator's messages. We did not try it.
+timeout, and reports kept arriving for up to 0.8 s after the cut. The limit on silence was 0.9 D. Half a second less
+did not suit short deadlines, so a worker now says when it last heard the coordinator; see [chaos](chaos.md).
 
 **The network thread gets its turn between two calls that hold the GIL.** On an idle machine it does. But it needs the
 GIL anew after each ZeroMQ call, and on two busy cores the next layer took it first. Now the training thread waits

@@ -42,8 +42,8 @@ of about 60. `pytest -rA tests/test_{crashes,stalls,cuts,membership}.py` prints 
 | frozen | 3 | 2.26-2.63 |
 | cut off from the other hosts, but not from etcd | 2 | 4.62-4.91 |
 
-etcd grants no lease below about 2 s. With a deadline under 4 s, the workers of a frozen coordinator's host can
-therefore outstay it.
+etcd grants no lease below about 2 s, which is too long for a short deadline. Since these measurements, a host that
+hears nothing marks the claim as doubted, and stands if the mark is not cleared; see [chaos](chaos.md).
 
 ## What the tests found
 

@@ -16,9 +16,12 @@ import psutil
 import pytest
 
 from tests.servers import EtcdCluster, eventually
+from unbroken.coordinator.election import Claim, Election
+from unbroken.coordinator.tenure import Tenure
 from unbroken.errors import Refused
 from unbroken.host.etcd_server import EtcdServer, etcd_binary
 from unbroken.wire.etcd import Etcd, EtcdAway
+from unbroken.wire.sockets import Keys
 
 
 def connect(endpoint: str) -> Etcd:
@@ -217,3 +220,14 @@ def test_a_killed_owner_leaves_nothing(tmp_path: Path, killed: str) -> None:
         assert os.listdir(tmp_path)
         subprocess.run(command, env=env, input=b"\n", check=True)
     eventually(lambda: not os.listdir(tmp_path), "the data to go")
+
+
+def test_a_living_coordinator_clears_a_doubt_and_so_foils_a_candidate(etcd: Etcd) -> None:
+    election, claim = Election(etcd, "run", Keys("token", "run")), Claim(1, "somewhere:1")
+    tenure = Tenure(election, claim, deadline=600)
+    assert tenure.win(0)
+    election.doubt(claim, election.look().revision, deadline=600)
+    doubted = election.look()
+    assert doubted.claim == Claim(1, "somewhere:1", doubted=True)
+    assert tenure.rival() == 0 and election.look().claim == claim
+    assert not Tenure(election, Claim(2, "elsewhere:1"), deadline=600).win(doubted.revision)
