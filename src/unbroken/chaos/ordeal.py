@@ -97,9 +97,11 @@ class Ordeal:
                 self.record.troubles.append(f"Host {host} ended unasked, with status {status}.")
 
     def _take(self, host: int, event: events.Event) -> None:
-        if self._striker.is_cut_off(host) and isinstance(event, events.LaidOut | events.Evicted | events.Paused):
+        line, cut = msgspec.json.encode(event), self._striker.isolation(host)
+        if cut and isinstance(event, events.LaidOut | events.Evicted | events.Paused):
+            if cut.coordinator and event.time > cut.time:
+                self._seen.add(line)  # It freed nobody, even if the others hear of it once the cut has healed.
             return
-        line = msgspec.json.encode(event)
         if line in self._seen or (isinstance(event, events.Started) and self._started):
             return
         self._seen.add(line)

@@ -32,8 +32,9 @@ class Striker:
         """Whether nothing is left to undo."""
         return all(end == math.inf for end in self._ends.values())
 
-    def is_cut_off(self, host: int) -> bool:
-        return any(s.kind == "cut" and s.disables and host in s.hosts for s in self._lasting())
+    def isolation(self, host: int) -> Strike | None:
+        """The cut that keeps this host from all others."""
+        return next((s for s in self._lasting() if s.kind == "cut" and s.disables and host in s.hosts), None)
 
     def strike(self, fault: Fault, layout: LaidOut) -> Strike | None:
         """None if there was nobody to strike."""
