@@ -62,6 +62,7 @@ clean-up may have taken its shards for orphans.
 | `saved` 6, and then `restored` 4 | The coordinator's own seal ended while its workers loaded the save before it | Halt again if a later save is known when loading ends | `test_findings.py` |
 | Hosts only left politely, yet steps were lost | A new coordinator met a newcomer first, paused, and so stopped waiting. The first holder to come then made a pipeline, and the run went back to a save | Wait again on first learning of an earlier layout | `test_findings.py` |
 | Healthy workers reported as evicted | A frozen coordinator woke just before its rival won, and took the workers' leaving for deaths | For a deadline after any freeze, ask etcd before believing a closed connection | the `healthy` check |
+| The same, once in 100,000 runs | The rival froze too and its claim lapsed, so etcd showed none | Resign then also if our own claim had lapsed | `test_findings.py` |
 | The run hung for ever | A worker's reports arrived, but no order reached it. It was neither silent nor stuck | Evict a worker that reports for 0.7 deadlines without taking its order | `test_findings.py`, and a planted bug |
 | A healthy run failed with "the save is damaged" | A seal found the manifest there already, and a rival far ahead cleared it away before it could be read. Twice in the first 30,000 runs | If a newer save exists, that is no damage | `test_findings.py` |
 | 1,000 workers would swamp a halted coordinator | While a halt waited for the store or for stragglers, each heartbeat went through all workers: 1 to 2 ms under the profiler, and 2,000 come in a second | Leave that to the tick | `test_findings.py` |

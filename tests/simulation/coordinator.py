@@ -97,7 +97,7 @@ class Leader(Process):
             self.world.after(self.world.about(0.01), host, host.listen)
 
     def _closed(self, worker: str) -> None:
-        if self.world.now - self._woke < DEADLINE and (term := self.tenure.rival()):
+        if self.world.now - self._woke < DEADLINE and (term := self.tenure.doubt()):
             return self._resign(term, "resigned on waking")
         return self.machine.closed([worker])
 
@@ -127,6 +127,8 @@ class Leader(Process):
         if now - self._last > DEADLINE / 2 and (term := self.tenure.rival()):
             return self._resign(term, "resigned on waking")
         self._woke, self._last = now if now - self._last > DEADLINE / 10 else self._woke, now
+        if now - self._woke > DEADLINE:
+            self.tenure.lapsed = False
         self.machine.tick(now + self.skew, now)
         call(*arguments)
         for effect in self.machine.effects():

@@ -2,12 +2,17 @@
 
 import pytest
 
+from tests.simulation.etcd import Ballot, Etcd
+from tests.simulation.network import Network
 from tests.simulation.store import Files
 from tests.simulation.symbols import Shape, reference
+from tests.simulation.world import World
 from unbroken import events
 from unbroken.coordinator import machine
 from unbroken.coordinator.effects import Effect, Emit, FindSave
+from unbroken.coordinator.election import Claim
 from unbroken.coordinator.machine import Charter, Coordinator
+from unbroken.coordinator.tenure import Tenure
 from unbroken.plan.planner import Candidate, Planner
 from unbroken.plan.wishes import Wishes
 from unbroken.saves import catalogue
@@ -105,3 +110,13 @@ def test_a_seal_that_loses_to_a_manifest_which_is_then_cleared_away_is_no_damage
     store = Swept()
     store.data = {manifest_path(2): b"", manifest_path(8): b""}
     assert catalogue.seal(store, _save(2)) == 8
+
+
+def test_a_coordinator_whose_claim_lapsed_doubts_its_office_although_no_rival_is_left() -> None:
+    world = World(0, verbose=False)
+    etcd = Etcd(world, Network(world))
+    tenure = Tenure(Ballot(etcd, etcd), Claim(m.first_generation(2, 0), "here"), 5)
+    assert tenure.win(0)
+    assert tenure.doubt() == 0
+    world.now += 10
+    assert (tenure.rival(), tenure.doubt()) == (0, 2)

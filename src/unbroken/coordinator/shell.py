@@ -129,6 +129,8 @@ class _Shell:
             if now - last > deadline / 2 and (term := self._tenure.rival()):
                 return self._resign(term)  # We were frozen, and the closed connections are not deaths.
             self._woke, last = now if now - last > deadline / 10 else self._woke, now
+            if now - self._woke > deadline:
+                self._tenure.lapsed = False
             self._machine.tick(now, time.time())
             if self._host.fileno() in ready:
                 poller.unregister(self._host.fileno())
@@ -182,7 +184,7 @@ class _Shell:
             for worker in gone:
                 del self._routes[worker]
             # A rival that stood while we were frozen may win only after we wake, and take our workers then.
-            if gone and now - self._woke < self._machine.charter.deadline and (term := self._tenure.rival()):
+            if gone and now - self._woke < self._machine.charter.deadline and (term := self._tenure.doubt()):
                 self._resign(term)
             else:
                 self._machine.closed(gone)

@@ -15,6 +15,8 @@ from unbroken.wire.messages import term_of
 class Tenure:
     def __init__(self, election: Election, claim: Claim, deadline: float) -> None:
         self.weak = False
+        self.lapsed = False
+        """The office has been out of our hands, so a rival may have come and gone. The shell clears this."""
         self._election, self._claim = election, claim
         self._seconds = lease_seconds(deadline)
         self._pause = deadline / 10
@@ -43,6 +45,7 @@ class Tenure:
             office = self._election.look()
             if office.claim and office.claim.generation > self._claim.generation:
                 return term_of(office.claim.generation)
+            self.lapsed |= office.claim is None or office.claim.generation != self._claim.generation
             ours = msgspec.structs.replace(self._claim, weak=self.weak)
             if not self._election.etcd.renew(self._lease):
                 self._lease = self._election.etcd.grant(self._seconds)
@@ -50,6 +53,10 @@ class Tenure:
                 return 0
             self._election.take(ours, office.revision, self._lease)
         return 0
+
+    def doubt(self) -> int:
+        """Like `rival`, but our own term if the office has lapsed, since nobody can say who had it meanwhile."""
+        return self.rival() or (term_of(self._claim.generation) if self.lapsed else 0)
 
     def give_up(self) -> None:
         with suppress(EtcdAway):
