@@ -90,7 +90,15 @@ def test_faults_that_overlap_are_not_charged_to_either() -> None:
 def test_a_late_eviction_is_found(evicted: float | None, late: bool) -> None:
     layout = events.LaidOut(1, 1, events.Process("b", 2), (events.Placement("w", "a", 1, (0,), 0),), "1f1b")
     heard = [layout, *([events.Evicted(evicted, "w", "silent")] if evicted else []), events.Finished(40, 9, "")]
-    (wait,) = waits(heard, [Strike(10, "freeze", (0,), until=25, workers=("w",))], deadline=5)
+    (wait,) = waits(heard, [Strike(10, "freeze", (0,), until=25, workers=("w",))], deadline=5, hosts=2)
+    assert wait.late == late
+
+
+@pytest.mark.parametrize(("hosts", "late"), [(2, False), (3, True)])
+def test_a_wait_ends_only_when_no_host_is_left_to_wait(hosts: int, late: bool) -> None:
+    layout = events.LaidOut(1, 1, events.Process("b", 2), (events.Placement("w", "a", 1, (0,), 0),), "1f1b")
+    strikes = [Strike(10, "freeze", (0,), until=25, workers=("w",)), Strike(11, "crash", (1,), until=30)]
+    (wait,) = waits([layout, events.Finished(40, 9, "")], strikes, deadline=5, hosts=hosts)
     assert wait.late == late
 
 

@@ -4,6 +4,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from unbroken import events
+from unbroken.chaos.analysis import Timeline
 from unbroken.chaos.log import Strike
 from unbroken.coordinator.election import lease_seconds
 
@@ -27,10 +28,11 @@ class Wait:
         return self.seconds > self.allowed
 
 
-def waits(heard: Sequence[events.Event], strikes: Sequence[Strike], deadline: float) -> Iterator[Wait]:
-    """A wait ends with the worker's eviction, a layout without it, a pause, or the end of the fault."""
+def waits(heard: Sequence[events.Event], strikes: Sequence[Strike], deadline: float, hosts: int) -> Iterator[Wait]:
+    """A wait ends with the worker's eviction, a layout without it, a pause, an outage, or the end of the fault."""
     ordered = sorted((e for e in heard if not isinstance(e, events.Stepped | events.Saved)), key=lambda e: e.time)
     last = max((event.time for event in heard), default=0.0)
+    outages = _outages(strikes, hosts)
     for strike in (s for s in strikes if s.disables and s.kind != "leave"):
         layouts = [e for e in ordered if isinstance(e, events.LaidOut) and e.time <= strike.time]
         if not layouts:
@@ -38,8 +40,15 @@ def waits(heard: Sequence[events.Event], strikes: Sequence[Strike], deadline: fl
         since = [event for event in ordered if event.time >= layouts[-1].time]
         for worker in strike.workers:
             end = min(next((e.time for e in since if _releases(e, worker)), last), strike.until or last)
+            end = min([end, *(start for start in outages if start >= strike.time)])
             if end > strike.time:
                 yield _wait(strike, worker, end, strikes, since, deadline)
+
+
+def _outages(strikes: Sequence[Strike], hosts: int) -> list[float]:
+    """When a fault left no host to do the waiting, or took etcd, without which no coordinator can be elected."""
+    timeline = Timeline((), strikes, hosts)
+    return [strike.time for strike in strikes if strike.kind == "power" or not timeline.capacity(strike.time)]
 
 
 def _wait(

@@ -115,7 +115,7 @@ def _reference(file: JobFile, directory: str) -> str:
 
 def _judge(trial: Trial, record: Record, against: str, left_out: str) -> Report:
     verdict = verify(trial.settings.directory, against)
-    waits = list(evictions.waits(record.heard, record.strikes, trial.settings.deadline))
+    waits = list(evictions.waits(record.heard, record.strikes, trial.settings.deadline, trial.hosts))
     steps = [event for event in record.heard if isinstance(event, events.Stepped)]
     broken = {promise: list(found) for promise, found in verdict.findings.items()}
     broken[Promise.MEMBERS] += [_late(wait) for wait in waits if wait.late]
