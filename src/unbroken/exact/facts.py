@@ -40,6 +40,8 @@ class LayerFacts(msgspec.Struct, frozen=True):
     forward: float
     backward: float
     """Seconds for a micro-batch."""
+    deferrable: float = 0.0
+    """Seconds of the backward pass that can be put off. 0 if it cannot be split, or not with the same bits."""
 
     @property
     def seconds(self) -> float:

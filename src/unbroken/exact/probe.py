@@ -49,6 +49,7 @@ class _Pass:
     activations: int
     forward: float
     backward: float
+    second_half: float
 
 
 def probe_layer(model: Model, index: int, samples: Samples) -> tuple[Probe, Samples]:
@@ -65,7 +66,8 @@ def probe_layer(model: Model, index: int, samples: Samples) -> tuple[Probe, Samp
     _refuse_changes(model, index, initial)
     # A running maximum, or a scale taken from the first input, shows only between different inputs.
     remembers = _other_forward(model, index, other_inputs)[1] != other_digest
-    for _ in range(1 if passes[0].forward + passes[0].backward > _LONG_PASS else 3):
+    split = _split_pass(model, bucket, index, inputs)
+    for _ in range(1 if passes[0].forward + passes[0].backward > _LONG_PASS else 2):
         step = Step(model, [bucket], 1)
         passes.append(_one_pass(step, model, bucket, index, inputs))
     if remembers or len({one.digest for one in passes}) > 1:
@@ -85,6 +87,7 @@ def probe_layer(model: Model, index: int, samples: Samples) -> tuple[Probe, Samp
         output=sum(t.nbytes for t in outputs if t is not None),
         forward=min(one.forward for one in passes),
         backward=min(one.backward for one in passes),
+        deferrable=_deferrable(split, passes),
     )
     probe = Probe(
         facts=facts,
@@ -163,7 +166,7 @@ def _refuse_changes(model: Model, index: int, initial: dict[str, str]) -> None:
         )
 
 
-def _one_pass(step: Step, model: Model, bucket: Bucket, index: int, inputs: Tensors) -> _Pass:
+def _one_pass(step: Step, model: Model, bucket: Bucket, index: int, inputs: Tensors, split: bool = False) -> _Pass:
     layers, start = range(index, index + 1), time.perf_counter()
     outputs, storages = _watched_forward(step, layers, inputs)
     forward = time.perf_counter() - start
@@ -171,12 +174,31 @@ def _one_pass(step: Step, model: Model, bucket: Bucket, index: int, inputs: Tens
     seed_everything(index, model.device)
     gradients = tuple(_noise(t) if t is not None and t.requires_grad else None for t in outputs)
     start = time.perf_counter()
-    results = (*kept, *step.backward(layers, 0, gradients), bucket.cells)
-    backward = time.perf_counter() - start
+    results = (*kept, *step.backward(layers, 0, gradients, layers if split else ()), bucket.cells)
+    middle = time.perf_counter()
+    step.second_half(layers, 0)
+    backward, second_half = time.perf_counter() - start, time.perf_counter() - middle
     for parameter in model.layers[index].parameters():
         storages.pop(parameter.untyped_storage().data_ptr(), None)
     activations = sum(storages.values()) + sum(t.nbytes for t in kept if t is not None)
-    return _Pass(kept, _digest(results, step), activations, forward, backward)
+    return _Pass(kept, _digest(results, step), activations, forward, backward, second_half)
+
+
+def _split_pass(model: Model, bucket: Bucket, index: int, inputs: Tensors) -> _Pass | None:
+    try:
+        return _one_pass(Step(model, [bucket], 1), model, bucket, index, inputs, split=True)
+    except JobFailed:
+        model.layers[index].zero_grad()
+        return None
+
+
+def _deferrable(split: _Pass | None, whole: list[_Pass]) -> float:
+    """A layer is split only if that gives the same bits, and clearly shortens the first half."""
+    if split is None or split.digest != whole[0].digest:
+        return 0.0
+    share = split.second_half / split.backward
+    worthwhile = share > 0.1 and split.backward < 2 * max(one.backward for one in whole)
+    return share * min(one.backward for one in whole) if worthwhile else 0.0
 
 
 def _noise(like: Tensor) -> Tensor:

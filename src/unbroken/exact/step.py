@@ -5,7 +5,9 @@ next to it.
 """
 
 import math
-from collections.abc import Sequence
+import time
+from collections.abc import Container, Sequence
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from typing import Any
 
@@ -17,7 +19,8 @@ from unbroken.errors import Refused
 from unbroken.exact import grid
 from unbroken.exact.batches import Batch, data_order, load_batch
 from unbroken.exact.model import Model, describe_part
-from unbroken.exact.summation import Bucket
+from unbroken.exact.split import Postponed, first_half
+from unbroken.exact.summation import Bucket, Slot
 from unbroken.exact.tensors import Tensors, dense
 from unbroken.exact.verdict import Tally, Trouble, Verdict
 
@@ -32,6 +35,7 @@ class Step:
     def __init__(self, model: Model, buckets: Sequence[Bucket], number: int, regrid: bool = False) -> None:
         """With `regrid`, the buckets still hold this step's last attempt, whose peaks choose the grids."""
         self.number = number
+        self.buckets = buckets
         self._model = model
         self._order = data_order(model.job)
         self._last = len(model.job.layers) - 1
@@ -40,6 +44,9 @@ class Step:
             index: [p for p in module.parameters() if p in self._slots] for index, module in model.layers.items()
         }
         self._graphs: dict[tuple[int, int], _Graph] = {}
+        self._postponed: dict[tuple[int, int], list[Postponed]] = {}
+        self.summing = 0.0
+        """Seconds spent on adding gradients to their sums."""
         self.losses: dict[int, tuple[float, float]] = {}
         self.examples: dict[int, tuple[int, ...]] = {}
         self._checksums: dict[tuple[int, int], Tensor] = {}
@@ -55,11 +62,25 @@ class Step:
             inputs = self._forward(index, micro_batch, inputs, batch)
         return () if layers[-1] == self._last else inputs
 
-    def backward(self, layers: range, micro_batch: int, gradients: Tensors = ()) -> Tensors:
-        """Adds the parameters' gradients to their sums, and returns the gradients of the inputs."""
+    def backward(self, layers: range, micro_batch: int, gradients: Tensors = (), split: Container[int] = ()) -> Tensors:
+        """Adds the parameters' gradients to their sums, and returns the gradients of the inputs.
+
+        The layers in `split` leave some of their work for `second_half`.
+        """
         for index in reversed(layers):
-            gradients = self._backward(index, micro_batch, gradients)
+            gradients = self._backward(index, micro_batch, gradients, index in split)
         return gradients
+
+    def second_half(self, layers: range, micro_batch: int) -> None:
+        for index in layers:
+            if postponed := self._postponed.pop((index, micro_batch), None):
+                with self._backward_call(index, micro_batch):
+                    for one in postponed:
+                        one.run()
+                self._add_gradients(index, micro_batch)
+
+    def slots_of(self, part: str) -> list[Slot]:
+        return [self._slots[trainable.parameter] for trainable in self._model.parts[part].trainables]
 
     def tally(self) -> Tally:
         """Call it once the buckets have been exchanged."""
@@ -67,11 +88,7 @@ class Step:
         finite = all(slot.peak != grid.NOT_FINITE for slot in slots)
         finite &= all(math.isfinite(loss) for loss, _ in self.losses.values())
         fits = all(grid.fits(slot.grid, slot.peak) for slot in slots)
-        norms = {
-            name: math.hypot(*(self._slots[t.parameter].norm() for t in part.trainables))
-            for name, part in self._model.parts.items()
-            if fits
-        }
+        norms = {part: math.hypot(*(slot.norm for slot in self.slots_of(part))) for part in self._model.parts}
         return Tally(self.losses, self.examples, norms, fits, finite, self._trouble(finite))
 
     def apply(self, verdict: Verdict) -> None:
@@ -114,8 +131,8 @@ class Step:
         self._graphs[index, micro_batch] = _Graph(leaves, outputs)
         return outputs
 
-    def _backward(self, index: int, micro_batch: int, gradients: Tensors) -> Tensors:
-        model, graph = self._model, self._graphs.pop((index, micro_batch))
+    def _backward(self, index: int, micro_batch: int, gradients: Tensors, split: bool) -> Tensors:
+        graph = self._graphs.pop((index, micro_batch))
         if index == self._last:
             gradients = tuple(torch.ones_like(loss) for loss in graph.outputs if loss is not None)
         roots = [
@@ -124,14 +141,26 @@ class Step:
             if output is not None and output.requires_grad and gradient is not None
         ]
         if roots:
-            name, key = f"the backward pass of {model.name(index)}", (index, self.number, micro_batch)
-            with model.calls(name, self._where(micro_batch), "backward", *key):
-                torch.autograd.backward([output for output, _ in roots], [gradient for _, gradient in roots])
+            outputs, seeds = [output for output, _ in roots], [gradient for _, gradient in roots]
+            with self._backward_call(index, micro_batch):
+                if split:
+                    self._postponed[index, micro_batch] = first_half(outputs, seeds, self._slots)
+                else:
+                    torch.autograd.backward(outputs, seeds)
+        self._add_gradients(index, micro_batch)
+        return tuple(None if leaf is None else leaf.grad for leaf in graph.inputs)
+
+    def _backward_call(self, index: int, micro_batch: int) -> AbstractContextManager[None]:
+        name = f"the backward pass of {self._model.name(index)}"
+        return self._model.calls(name, self._where(micro_batch), "backward", index, self.number, micro_batch)
+
+    def _add_gradients(self, index: int, micro_batch: int) -> None:
+        start = time.perf_counter()
         for parameter in self._parameters[index]:
             gradient, parameter.grad = parameter.grad, None
             if gradient is not None:
                 self._slots[parameter].add(gradient, index, micro_batch)
-        return tuple(None if leaf is None else leaf.grad for leaf in graph.inputs)
+        self.summing += time.perf_counter() - start
 
     def _where(self, micro_batch: int) -> str:
         return f"at step {self.number}, on micro-batch {micro_batch}"

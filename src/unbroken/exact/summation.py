@@ -13,29 +13,40 @@ _BLOCK = 1 << 18
 """Elements converted at a time, which keeps temporaries small. Norms are summed by block, so it affects bits."""
 
 
+try:
+    from unbroken.exact._fused import add as fused_add
+except ImportError:  # It was installed without a C compiler.
+    fused_add = None  # type: ignore[assignment]
+
+_WIDEST_SHIFT = 120
+"""2**this is within the range of float32."""
+
+
 class Slot:
     """One parameter's share of a bucket."""
 
-    def __init__(self, trainable: Trainable, cells: Tensor, contributions: int) -> None:
+    def __init__(self, trainable: Trainable, cells: Tensor, totals: Tensor, contributions: int) -> None:
         self.trainable = trainable
         self.grid = trainable.grid
         self.peak = grid.NO_GRADIENT
         """Over all holders, once the bucket has been exchanged."""
+        self.norm = 0.0
         self._contributions = contributions
-        values, self._rows = cells.split([cells.numel() - trainable.rows, trainable.rows])
-        self._blocks = values.split(_BLOCK)
-        self._size = values.numel()
+        self._size = cells.numel() - trainable.rows
+        self._values, self._rows = cells.split([self._size, trainable.rows])
+        self._all_totals = totals
+        self._total_values, self._total_rows = totals.split([self._size, trainable.rows])
         self._precision = torch.promote_types(trainable.parameter.dtype.to_real(), torch.float32)
-        self._extremes: list[Tensor] = []
-        self._origins: list[tuple[int, int]] = []
+        fusable = fused_add is not None and cells.is_cpu and self._precision == torch.float32
+        self._array = self._values.numpy() if fusable else None
+        self._magnitudes: list[tuple[Tensor | float, int, int]] = []
 
     def clear(self, regrid: bool) -> None:
         if not regrid:
             self.grid = self.trainable.grid
         elif not grid.fits(self.grid, self.peak):
             self.grid = self.peak
-        self._extremes.clear()
-        self._origins.clear()
+        self._magnitudes.clear()
 
     def add(self, gradient: Tensor, layer: int, micro_batch: int) -> None:
         if gradient.is_sparse:
@@ -48,23 +59,37 @@ class Slot:
         if gradient.is_complex():
             gradient = torch.view_as_real(gradient.resolve_conj())
         values = gradient.reshape(-1).to(self._precision)
-        # Left as tensors until the step ends, so that an accelerator is not made to wait for each.
-        self._extremes += torch.aminmax(values if self._size else values.new_zeros(1))
-        self._origins.append((layer, micro_batch))
         shift = grid.shift(self.grid, self._contributions)
-        for cells, block in zip(self._blocks, values.split(_BLOCK), strict=True):
-            cells.add_(_times_power_of_two(block, shift).round_().to(torch.int64))
+        if self._array is not None and abs(shift) <= _WIDEST_SHIFT:
+            magnitude: Tensor | float = fused_add(self._array, values.contiguous().numpy(force=True), 2.0**shift)
+        else:
+            # Left as a tensor until the step ends, so that an accelerator is not made to wait for it.
+            magnitude = torch.stack(torch.aminmax(values)).abs().max() if self._size else 0.0
+            for cells, block in zip(self._values.split(_BLOCK), values.split(_BLOCK), strict=True):
+                cells.add_(_times_power_of_two(block, shift).round_().to(torch.int64))
+        self._magnitudes.append((magnitude, layer, micro_batch))
 
     def local_peak(self) -> int:
-        return grid.peak_of(torch.stack(self._extremes).abs().max().item()) if self._extremes else grid.NO_GRADIENT
+        return max((grid.peak_of(float(value)) for value, _, _ in self._magnitudes), default=grid.NO_GRADIENT)
 
     def not_finite_at(self) -> list[tuple[int, int]]:
         """The layers and micro-batches whose contribution was not finite."""
-        return [self._origins[i // 2] for i, extreme in enumerate(self._extremes) if not extreme.isfinite()]
+        return [(layer, micro_batch) for value, layer, micro_batch in self._magnitudes if not math.isfinite(value)]
 
-    def norm(self) -> float:
-        squares = math.fsum(block.square_().sum().item() for block in self._totals())
-        return math.ldexp(math.sqrt(squares), -grid.shift(self.grid, self._contributions))
+    def settle(self, peak: int) -> None:
+        self.peak = peak
+        squares = (
+            math.fsum(block.square_().sum().item() for block in self._totals()) if grid.fits(self.grid, peak) else 0
+        )
+        self.norm = math.ldexp(math.sqrt(squares), -grid.shift(self.grid, self._contributions))
+
+    def copy_of_totals(self) -> Tensor:
+        return self._all_totals.to(torch.float32 if self._precision == torch.float32 else torch.int64, copy=True)
+
+    def adopt(self, totals: Tensor, grid: int, peak: int) -> None:
+        """Takes the result of an exchange that we had no part in."""
+        self._all_totals.copy_(totals)
+        self.grid, self.peak = grid, peak
 
     def gradient(self, factor: float) -> Tensor | None:
         """The sum times `factor`, in the form that autograd would have given it."""
@@ -76,30 +101,30 @@ class Slot:
         for out, block in zip(values.split(_BLOCK), self._totals(), strict=True):
             out.copy_(block.mul_(scale))
         gradient = values.view(parameter.dtype).view(parameter.shape)
-        if self.trainable.rows and not self._rows[-1]:
-            rows = self._rows.nonzero().T
+        if self.trainable.rows and not self._total_rows[-1]:
+            rows = self._total_rows.nonzero().T
             return torch.sparse_coo_tensor(rows, gradient[rows[0]], parameter.shape, check_invariants=False)
         return gradient if gradient.stride() == parameter.stride() else torch.empty_like(parameter).copy_(gradient)
 
     def _totals(self) -> Iterator[Tensor]:
         # Rounded to the parameter's precision first, so that an exchange may return the total in that form.
-        return (cells.to(self._precision).to(torch.float64) for cells in self._blocks)
+        return (block.to(self._precision).to(torch.float64) for block in self._total_values.split(_BLOCK))
 
 
 class Bucket:
     """The sums of some parts in one buffer, which is exchanged among their holders as a whole."""
 
-    def __init__(self, parts: Sequence[Part], micro_batches: int, device: torch.device) -> None:
+    def __init__(self, parts: Sequence[Part], micro_batches: int, device: torch.device, apart: bool = False) -> None:
+        """With the totals `apart`, an exchange leaves our own sums as they are, and so can be done again."""
         trainables = [(part, trainable) for part in parts for trainable in part.trainables]
         sizes = [trainable.cells for _, trainable in trainables]
-        self.cells = torch.zeros(sum(sizes), dtype=torch.int64, device=device)
-        self.slots = [
-            Slot(trainable, cells, micro_batches * part.uses)
-            for (part, trainable), cells in zip(trainables, self.cells.split(sizes or [0]), strict=False)
-        ]
         wide = any(trainable.parameter.dtype.to_real() == torch.float64 for _, trainable in trainables)
         self.total_type = torch.int64 if wide else torch.float32
         """The narrowest type in which a finished total may travel."""
+        self.cells = torch.empty(sum(sizes), dtype=torch.int64, device=device)
+        self.totals = torch.empty_like(self.cells, dtype=self.total_type) if apart else self.cells
+        pieces = zip(trainables, self.cells.split(sizes or [0]), self.totals.split(sizes or [0]), strict=False)
+        self.slots = [Slot(own, cells, totals, micro_batches * part.uses) for (part, own), cells, totals in pieces]
 
     def clear(self, regrid: bool) -> None:
         self.cells.zero_()
@@ -110,14 +135,14 @@ class Bucket:
         return [slot.local_peak() for slot in self.slots]
 
     def settle(self, peaks: Sequence[int]) -> None:
-        """Takes the peaks over all holders, once `cells` is the sum over all holders."""
+        """Takes the peaks over all holders, once `totals` is the sum over all holders."""
         for slot, peak in zip(self.slots, peaks, strict=True):
-            slot.peak = peak
+            slot.settle(peak)
 
 
 def _times_power_of_two(values: Tensor, exponent: int) -> Tensor:
     # A power of two is exact, but one beyond float32's range has to be applied in pieces.
-    while abs(exponent) > 120:
-        piece = 120 if exponent > 0 else -120
+    while abs(exponent) > _WIDEST_SHIFT:
+        piece = _WIDEST_SHIFT if exponent > 0 else -_WIDEST_SHIFT
         values, exponent = values * 2.0**piece, exponent - piece
     return values * 2.0**exponent

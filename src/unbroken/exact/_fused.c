@@ -1,0 +1,55 @@
+/* One pass over a float32 gradient on the CPU, where PyTorch's operations take five.
+ * It is optional: summation.py gives the same bits without it. */
+#define PY_SSIZE_T_CLEAN
+#define Py_LIMITED_API 0x030B0000
+#include <Python.h>
+#include <math.h>
+#include <stdint.h>
+#include <string.h>
+
+#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 11
+#define FOR_EACH_PROCESSOR __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
+#else
+#define FOR_EACH_PROCESSOR
+#endif
+
+FOR_EACH_PROCESSOR
+static float add_rounded(uint64_t *restrict cells, const float *restrict values, Py_ssize_t count, float scale) {
+    /* Without their sign, floats order as their bits do, and a NaN is above all. */
+    uint32_t largest = 0;
+    for (Py_ssize_t i = 0; i < count; i++) {
+        uint32_t bits;
+        memcpy(&bits, &values[i], sizeof bits);
+        bits &= 0x7FFFFFFF;
+        largest = bits > largest ? bits : largest;
+        /* Adding 2^23 rounds a smaller float to an integer, ties to even; a larger one is an integer already.
+         * GCC does not vectorise rintf here. */
+        float scaled = values[i] * scale, magic = copysignf(fabsf(scaled) < 0x1p23f ? 0x1p23f : 0, scaled);
+        /* What overflows here is garbage, but the caller sees it in the result and discards the sum. */
+        cells[i] += (uint64_t)(int64_t)((scaled + magic) - magic);
+    }
+    float magnitude;
+    memcpy(&magnitude, &largest, sizeof magnitude);
+    return magnitude;
+}
+
+static PyObject *add(PyObject *module, PyObject *arguments) {
+    Py_buffer cells, values;
+    float scale, magnitude = 0;
+    if (!PyArg_ParseTuple(arguments, "w*y*f", &cells, &values, &scale)) return NULL;
+    int matching = cells.len == 2 * values.len;
+    if (matching) {
+        Py_BEGIN_ALLOW_THREADS
+        magnitude = add_rounded(cells.buf, values.buf, values.len / sizeof(float), scale);
+        Py_END_ALLOW_THREADS
+    }
+    PyBuffer_Release(&cells);
+    PyBuffer_Release(&values);
+    if (!matching) PyErr_SetString(PyExc_ValueError, "there must be one cell for each value");
+    return matching ? PyFloat_FromDouble(magnitude) : NULL;
+}
+
+static PyMethodDef methods[] = {{"add", add, METH_VARARGS, NULL}, {NULL}};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_fused", NULL, 0, methods};
+
+PyMODINIT_FUNC PyInit__fused(void) { return PyModuleDef_Init(&definition); }
