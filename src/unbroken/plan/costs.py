@@ -1,5 +1,7 @@
 """The time and memory that a stretch of layers costs one worker."""
 
+from collections.abc import Iterable
+
 import numpy
 from numpy.typing import NDArray
 
@@ -21,6 +23,7 @@ class Costs:
         self.seconds = _sums([layer.seconds for layer in layers])
         self.activations = _sums([layer.activations * _ACTIVATION_SLACK for layer in layers])
         """For each micro-batch in a window."""
+        self._outputs = [0, *(layer.output for layer in layers)]
         self.state = _sums([layer.cost.state for layer in layers])
         self.sums = _sums([layer.cost.sum for layer in layers])
         scratch = [2 * layer.cost.gradient + layer.activations / 2 for layer in layers]
@@ -30,16 +33,37 @@ class Costs:
             self.sums += held * tie.cost.sum
             for index in tie.layers:
                 scratch[index] += 2 * tie.cost.gradient
-        self._fixed = facts.footprint + self.state + self.sums + _maxima(scratch)
-        self._fixed += numpy.minimum(2 * self.sums, _BUFFERS)
+        self._footprint, self._scratch = facts.footprint, _maxima(scratch)
+        self._rows = numpy.stack([self.state + self.sums, self.activations, self._scratch, self.sums], axis=-1).tolist()
 
     def memory(self, window: int) -> Table:
-        return self._fixed + window * self.activations
+        """`worker_memory` of every single span."""
+        held: Table = self.state + self.sums + window * self.activations
+        return held + self._footprint + self._scratch + numpy.minimum(2 * self.sums, _BUFFERS)
+
+    def worker_memory(self, spans: Iterable[tuple[int, int, int]]) -> float:
+        """The least that a worker needs for some spans, each a start, a stop and a window."""
+        total = scratch = sums = 0.0
+        for start, stop, window in spans:
+            held, activations, own_scratch, own_sums = self._rows[start][stop]
+            total, scratch, sums = total + held + window * activations, max(scratch, own_scratch), sums + own_sums
+        return self._footprint + total + scratch + min(2 * sums, _BUFFERS)
 
     def stage_memory(self, layout: Layout, stage: int) -> int:
-        """What a worker of this stage is expected to use, before any copy for a save."""
-        span = layout.spans[stage]
-        return int(self.memory(min(span.window, max(layout.quotas[stage])))[span.start, span.stop])
+        """What a worker of this stage needs. With more, it also keeps copies for saves and repairs in memory."""
+        quota = max(layout.quotas[stage])
+        return int(
+            self.worker_memory((s.start, s.stop, min(s.window, quota)) for s in layout.spans if s.stage == stage)
+        )
+
+    def repair_memory(self, layout: Layout, stage: int) -> int:
+        """What it takes to repair a step: all that was sent, totals apart from sums, and windows filled twice."""
+        quota, total = max(layout.quotas[stage]), 0.0
+        for span in (span for span in layout.spans if span.stage == stage):
+            ends = span.start, span.stop
+            sent = self._outputs[span.stop] + self._outputs[span.start]
+            total += quota * sent + self.sums[ends] / 2 + min(span.window, quota) * self.activations[ends]
+        return int(total)
 
 
 def _sums(values: list[float] | list[int] | list[bool]) -> Table:

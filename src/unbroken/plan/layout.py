@@ -6,7 +6,9 @@ from typing import Literal
 
 import msgspec
 
-Schedule = Literal["gpipe", "1f1b"]
+Schedule = Literal["gpipe", "1f1b", "interleaved", "zb-h1", "zb-v"]
+Routes = Sequence[Sequence[str]]
+"""For each span, the worker that takes each micro-batch."""
 
 
 class Span(msgspec.Struct, frozen=True, array_like=True):
@@ -17,6 +19,8 @@ class Span(msgspec.Struct, frozen=True, array_like=True):
     stage: int
     window: int
     """For how many micro-batches a worker may hold these layers' activations at once."""
+    split: int = 0
+    """How many of a worker's last backward passes through them are split in two."""
 
     @property
     def layers(self) -> range:
@@ -35,6 +39,14 @@ class Layout(msgspec.Struct, frozen=True):
     @property
     def workers(self) -> list[str]:
         return [worker for pool in self.pools for worker in pool]
+
+    @property
+    def cuts(self) -> tuple[int, ...]:
+        return (0, *(span.stop for span in self.spans))
+
+    def routes(self) -> Routes:
+        owners = [self.owners(stage) for stage in range(len(self.pools))]
+        return [owners[span.stage] for span in self.spans]
 
     def stage_of(self, worker: str) -> int:
         return next(stage for stage, pool in enumerate(self.pools) if worker in pool)

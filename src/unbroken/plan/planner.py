@@ -1,8 +1,9 @@
-"""Chooses the stages, the cuts and the pools for the workers at hand."""
+"""Chooses the stages, the cuts and the pools for the workers at hand: a few first guesses, improved step by step."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import cache
 from itertools import pairwise
 
 import numpy
@@ -10,34 +11,31 @@ import numpy
 from unbroken.errors import Refused
 from unbroken.exact.facts import Facts, layer_name
 from unbroken.plan.costs import Costs
-from unbroken.plan.layout import Layout, Schedule, Span, share_out
+from unbroken.plan.cuts import balanced_cuts, pool_sizes, proportional_cuts, smallest_pool
+from unbroken.plan.drafts import Candidate, Draft, Forecast, Pool
+from unbroken.plan.layout import Layout
 from unbroken.plan.wishes import Wishes
 
-_SLACK = 2
-"""Micro-batches that a window holds beyond what 1F1B needs, memory allowing. They absorb noise and uneven pools."""
-_BYTES_PER_SECOND = 200e6
-_HORIZON = 30
+__all__ = ["Candidate", "Plan", "Planner"]
+
+_MOVED_BYTES_PER_SECOND = 150e6
+_HORIZON = 20
 """Steps within which moving state has to pay for itself."""
-_NOISE = 0.03
-"""A predicted gain below this share moves nothing."""
-_EXTRA_STAGE = 0.05
-"""What a stage beyond the least has to gain, since it also adds messages that are not modelled."""
+_MOVE = 0.02
+"""The least that any move of state has to gain, as a share of the step."""
+_EXTRA_STAGE = 0.02
 _LONE_HOLDER = 0.25
 """The price of a pool of one, whose loss sends the run back to its last save."""
+_VERY_SLOW = 0.3
+_FINALISTS = 3
+_ROUNDS = 8
 
 
 @dataclass(frozen=True)
-class Candidate:
-    id: str
-    memory: int
-    parts: frozenset[str] = frozenset()
-    """Those of which it holds the current state."""
-
-
-@dataclass(frozen=True)
-class _Shape:
-    cuts: tuple[int, ...]
-    sizes: tuple[int, ...]
+class Plan:
+    layout: Layout
+    seconds: float
+    """Of a step, as predicted."""
 
 
 class Planner:
@@ -46,9 +44,10 @@ class Planner:
         self._wishes = wishes
         self._costs = Costs(facts)
         self._batches = facts.order.micro_batches
-        self._schedule: Schedule = "1f1b" if wishes.schedule == "auto" else wishes.schedule
+        self._schedule = None if wishes.schedule == "auto" else wishes.schedule
         self._most = min(wishes.max_stages or len(facts.layers), len(facts.layers))
-        self._least: dict[int, int | None] = {}
+        self._forecasts = {local: Forecast(facts, self._costs, self._schedule, local) for local in (False, True)}
+        self._cuts = cache(self._balanced_cuts)
 
     def check(self, memory: int) -> None:
         """Refuses wishes that no number of workers with this much memory could meet."""
@@ -69,10 +68,7 @@ class Planner:
             raise Refused(f"The model does not fit --max-stages {self._most} with --memory {_mebibytes(memory)}.")
 
     def least_stages(self, memory: int) -> int | None:
-        if memory not in self._least:
-            counts = range(self._wishes.stages, self._most + 1)
-            self._least[memory] = next((n for n in counts if self._cut(n, n, memory, window=1)), None)
-        return self._least[memory]
+        return next((n for n in range(self._wishes.stages, self._most + 1) if self._cuts(n, n, memory, 1)), None)
 
     def usable(self, workers: Sequence[Candidate]) -> list[Candidate]:
         """The workers to lay out: all, unless some are too small to form a pipeline with. Empty if too few."""
@@ -82,131 +78,174 @@ class Planner:
                 return large
         return []
 
-    def plan(self, workers: Sequence[Candidate], previous: Layout | None = None) -> Layout:
-        """The best layout for usable workers. It stays close to the previous one unless a change pays."""
-        memory = min(worker.memory for worker in workers)
-        options = [self._place(shape, workers, memory, previous) for shape in self._shapes(len(workers), memory)]
-        if previous is not None:
-            cuts = (0, *(span.stop for span in previous.spans))
-            fits = all(self._costs.memory(self._least_window())[ends] <= memory for ends in pairwise(cuts))
-            if fits and len(previous.pools) <= len(workers):
-                shape = _Shape(cuts, self._sizes(cuts, len(workers)))
-                options.append(self._place(shape, workers, memory, previous))
-        return min(options, key=lambda layout: self._price(layout, workers, previous))
+    def plan(self, workers: Sequence[Candidate], previous: Layout | None = None, hurry: bool = False) -> Plan:
+        """The best layout for usable workers. It stays close to the previous one unless a change pays.
 
-    def step_seconds(self, layout: Layout) -> float:
-        """The busiest stage's work, plus one micro-batch's way through the others, plus the exchange."""
-        costs = self._costs
-        each = [costs.seconds[span.start, span.stop] for span in layout.spans]
-        busiest = max(seconds * (max(quotas) - 1) for seconds, quotas in zip(each, layout.quotas, strict=True))
-        trips = [sum(each[i:]) * max(layout.quotas[i]) / span.window for i, span in enumerate(layout.spans)]
-        exchange = max(
-            1.5 * costs.sums[span.start, span.stop] * (1 - 1 / len(layout.pools[span.stage])) for span in layout.spans
-        )
-        return float(max(busiest + sum(each), *trips) + exchange / _BYTES_PER_SECOND)
+        In a `hurry`, no other number of stages or spans is tried if the previous one will do.
+        """
+        best = self._best(workers, previous, hurry)
+        # Even with no micro-batch, a worker has to exchange and update, so a very slow one holds up the rest.
+        rest = [worker for worker in workers if worker.speed > _VERY_SLOW]
+        if len(rest) < len(workers) and len(self.usable(rest)) == len(rest) > 0:
+            return min(best, self._best(rest, previous, hurry), key=lambda plan: plan.seconds)
+        return best
+
+    def _best(self, workers: Sequence[Candidate], previous: Layout | None, hurry: bool) -> Plan:
+        forecast = self._forecast(workers)
+
+        @cache
+        def moved(parts: frozenset[str], spans: tuple[tuple[int, int], ...]) -> int:
+            return sum(self._size(i) for ends in spans for i in range(*ends) if str(i) not in parts)
+
+        def price(draft: Draft) -> float:
+            seconds = forecast.seconds(draft) * (1 + _EXTRA_STAGE * len(draft.pools))
+            seconds *= 1 + _LONE_HOLDER * any(len(pool.workers) == 1 for pool in draft.pools)
+            holdings = {(w.parts, stage) for stage, pool in enumerate(draft.pools) for w in pool.workers if w.parts}
+            spans = [_spans_of(draft, stage) for stage in range(len(draft.pools))]
+            most = max((moved(parts, spans[stage]) for parts, stage in holdings), default=0)
+            return seconds * (1 + _MOVE * (most > 0)) + most / _MOVED_BYTES_PER_SECOND / _HORIZON
+
+        kept = self._adapted(previous, workers) if previous else None
+        finalists = [kept] if kept and price(kept) < math.inf else []
+        if not (finalists and hurry):
+            finalists += sorted(self._guesses(workers, previous), key=price)[:_FINALISTS]
+        best = min((self._improved(draft, forecast, price) for draft in finalists), key=price)
+        return Plan(forecast.layout(best), forecast.seconds(best))
+
+    def predict(self, layout: Layout, workers: Sequence[Candidate]) -> float:
+        """The seconds of a step in a layout as it is, quotas included."""
+        known = {worker.id: worker for worker in workers}
+        pools = [
+            Pool(tuple(known[worker] for worker in pool), self._batches, quotas)
+            for pool, quotas in zip(layout.pools, layout.quotas, strict=True)
+        ]
+        return self._forecast(workers).seconds(Draft(layout.cuts, tuple(pools)))
+
+    def _forecast(self, workers: Sequence[Candidate]) -> Forecast:
+        return self._forecasts[len({worker.host for worker in workers}) == 1]
 
     def _least_window(self) -> int:
         return self._batches if self._schedule == "gpipe" else 1
 
-    def _shapes(self, count: int, memory: int) -> Iterator[_Shape]:
-        least = self.least_stages(memory) or 1
-        for stages in range(least, min(self._most, count, 2 * least + 3) + 1):
-            if shape := self._cut(stages, count, memory, window=stages) or self._cut(stages, count, memory, 1):
-                yield shape
-
-    def _cut(self, stages: int, count: int, memory: int, window: int) -> _Shape | None:
-        """The cuts whose busiest worker has least to do, with room for up to `window` micro-batches."""
-        seconds = self._costs.seconds
+    def _balanced_cuts(self, stages: int, workers: int, memory: int, window: int) -> tuple[int, ...] | None:
         windows = [max(min(window, stages - s, self._batches), self._least_window()) for s in range(stages)]
-        allowed = [numpy.triu(self._costs.memory(held) <= memory, k=1) for held in windows]
-        smallest = 2 if count >= 2 * stages else 1
-        low, high, best = 0.0, 2 * seconds.max() * self._batches + 1e-9, None
-        for _ in range(1 if count == stages == 1 else 24):
-            limit = high if best is None else (low + high) / 2
-            quota = numpy.minimum(limit // numpy.maximum(seconds, 1e-12), self._batches)
-            needs = numpy.where(quota > 0, numpy.ceil(self._batches / numpy.maximum(quota, 1)), numpy.inf)
-            # The second term prefers even stages among cuts that need equally many workers.
-            weights = numpy.maximum(needs, smallest) + (seconds / (seconds.max() + 1e-12)) ** 2 / 2
-            cuts, workers = _cheapest([numpy.where(ok, weights, numpy.inf) for ok in allowed])
-            if workers < count + 1:
-                high, best = limit, cuts
-            elif best is None:
-                return None
-            else:
-                low = limit
-        return _Shape(best, self._sizes(best, count)) if best else None
+        return balanced_cuts(self._costs, windows, workers, memory, self._batches)
 
-    def _sizes(self, cuts: tuple[int, ...], count: int) -> tuple[int, ...]:
-        seconds = [self._costs.seconds[ends] for ends in pairwise(cuts)]
-        sizes = [2 if count >= 2 * len(seconds) else 1] * len(seconds)
-        for _ in range(count - sum(sizes)):
-            loads = [(work * math.ceil(self._batches / n), -n) for work, n in zip(seconds, sizes, strict=True)]
-            open_stages = [s for s, n in enumerate(sizes) if n < self._batches]
-            sizes[max(open_stages, key=loads.__getitem__) if open_stages else sizes.index(min(sizes))] += 1
-        return tuple(sizes)
+    def _guesses(self, workers: Sequence[Candidate], previous: Layout | None) -> Iterator[Draft]:
+        count, memory, layers = len(workers), min(worker.memory for worker in workers), self._facts.layers
+        least = self.least_stages(memory) or 1
+        for stages in range(least, min(self._most, count, least + 2 + least // 2) + 1):
+            cuts = self._cuts(stages, count, memory, stages) or self._cuts(stages, count, memory, 1)
+            if cuts is None:
+                continue
+            sizes = pool_sizes(self._costs, cuts, stages, count, self._batches)
+            even = [(count + stage) // stages for stage in range(stages)]
+            several = [n for n in (2, 3, 4) if 1 < stages <= len(layers) // n]
+            laps = {None: [1, *several], "interleaved": several, "zb-v": several}.get(self._schedule, [1])
+            woven = [
+                self._seated(proportional_cuts([layer.seconds for layer in layers], shape, n), shape, workers, previous)
+                for n in laps
+                for shape in dict.fromkeys([tuple(even), tuple(sizes)])
+            ]
+            yield from woven
+            if 1 in laps or all(self._forecast(workers).seconds(draft) == math.inf for draft in woven):
+                yield self._seated(cuts, sizes, workers, previous)
 
-    def _place(self, shape: _Shape, workers: Sequence[Candidate], memory: int, previous: Layout | None) -> Layout:
-        ends = list(pairwise(shape.cuts))
-        seats = {w: seat for pool in (previous.pools if previous else ()) for seat, w in enumerate(pool)}
-        pools: list[list[str]] = [[] for _ in ends]
+    def _adapted(self, previous: Layout, workers: Sequence[Candidate]) -> Draft | None:
+        """The previous layout without those who have gone, and with each newcomer where it helps most."""
+        unplaced = {worker.id: worker for worker in workers}
+        pools = [[unplaced.pop(w) for w in pool if w in unplaced] for pool in previous.pools]
+        if not self._wishes.stages <= len(pools) <= min(self._most, len(workers)):
+            return None
+        work = [sum(self._facts.layers[i].seconds for i in previous.layers_of(s)) for s in range(len(pools))]
+        needs = [set(map(str, previous.layers_of(stage))) for stage in range(len(pools))]
+        for worker in unplaced.values():
+            loads = [work[s] / (sum(w.speed for w in pool) or 1e-9) for s, pool in enumerate(pools)]
+            pools[max(range(len(pools)), key=lambda s: (needs[s] <= worker.parts, loads[s]))].append(worker)
+        while len(small := min(pools, key=len)) < smallest_pool(len(workers), len(pools)):
+            small.append(max(pools, key=len).pop())
+        return Draft(previous.cuts, tuple(self._pool(pool, previous) for pool in pools))
+
+    def _seated(
+        self, cuts: tuple[int, ...], sizes: Sequence[int], workers: Sequence[Candidate], previous: Layout | None
+    ) -> Draft:
+        """Fills the pools so that workers keep as much as they can of what they hold."""
+        outline, stages = Draft(cuts, (Pool((), 0),) * len(sizes)), range(len(sizes))
+        layers = [[i for ends in _spans_of(outline, stage) for i in range(*ends)] for stage in stages]
+        held = {
+            parts: [sum(self._size(i) for i in layers[stage] if str(i) in parts) for stage in stages]
+            for parts in {worker.parts for worker in workers}
+        }
+        pools: list[list[Candidate]] = [[] for _ in sizes]
         placed = set()
-        held = {parts: [self._held(parts, range(*e)) for e in ends] for parts in {w.parts for w in workers}}
-        ranked = [(-held[w.parts][s], s, seats.get(w.id, math.inf), w.id) for w in workers for s in range(len(ends))]
-        for _, stage, _, worker in sorted(ranked):
-            if worker not in placed and len(pools[stage]) < shape.sizes[stage]:
-                pools[stage].append(worker)
-                placed.add(worker)
-        spans = [Span(*ends[s], s, self._window(shape, s, memory)) for s in range(len(ends))]
-        quotas = [share_out(self._batches, [1.0] * len(pool)) for pool in pools]
-        return Layout(tuple(spans), tuple(_seated(pool, seats) for pool in pools), tuple(quotas), self._schedule)
+        for _, stage, place in sorted((-held[w.parts][s], s, i) for i, w in enumerate(workers) for s in stages):
+            if place not in placed and len(pools[stage]) < sizes[stage]:
+                pools[stage].append(workers[place])
+                placed.add(place)
+        return Draft(cuts, tuple(self._pool(pool, previous) for pool in pools))
 
-    def _window(self, shape: _Shape, stage: int, memory: int) -> int:
-        if self._schedule == "gpipe":
-            return self._batches
-        # Enough to keep every worker from here to the last stage busy.
-        wanted = math.ceil(sum(shape.sizes[stage:]) / shape.sizes[stage])
-        wanted += _SLACK if stage < len(shape.sizes) - 1 else 0
-        ends = shape.cuts[stage], shape.cuts[stage + 1]
-        return next((n for n in range(wanted, 1, -1) if self._costs.memory(n)[ends] <= memory), 1)
+    def _pool(self, workers: Sequence[Candidate], previous: Layout | None) -> Pool:
+        """Keeps workers at their earlier places in a pool, and so in their home pipelines."""
+        seats = {w: seat for pool in (previous.pools if previous else ()) for seat, w in enumerate(pool)}
+        taken: dict[int, Candidate] = {}
+        count = len(workers)
+        rest = [w for w in workers if seats.get(w.id, count) >= count or taken.setdefault(seats[w.id], w) is not w]
+        return Pool(tuple(taken.get(seat) or rest.pop(0) for seat in range(count)), self._batches)
 
-    def _held(self, parts: frozenset[str], layers: Sequence[int]) -> int:
-        return sum(1 + self._facts.layers[index].cost.state for index in layers if str(index) in parts)
+    def _improved(self, draft: Draft, forecast: Forecast, price: Callable[[Draft], float]) -> Draft:
+        """Descends on the step time alone, since one move may pay only after another, and then weighs the moves."""
+        path, seconds = [draft], forecast.seconds(draft)
+        for _ in range(_ROUNDS):
+            nearby = sorted(self._neighbours(path[-1], forecast), key=forecast.unbounded_seconds)
+            better = next((other for other in nearby[:8] if forecast.seconds(other) < 0.999 * seconds), None)
+            if better is None:
+                break
+            path.append(better)
+            seconds = forecast.seconds(better)
+        return min(path, key=price)
 
-    def _price(self, layout: Layout, workers: Sequence[Candidate], previous: Layout | None) -> float:
-        price = self.step_seconds(layout) * (1 + _EXTRA_STAGE * len(layout.pools))
-        if min(map(len, layout.pools)) == 1:
-            price *= 1 + _LONE_HOLDER
-        if previous is None:
-            return price
-        if [span.stop for span in layout.spans] != [span.stop for span in previous.spans]:
-            price *= 1 + _NOISE
-        parts = {worker.id: worker.parts for worker in workers}
-        moved = max(
-            self._costs.state[span.start, span.stop] - self._held(held, span.layers)
-            for span in layout.spans
-            for held in {parts[worker] for worker in layout.pools[span.stage]}
-        )
-        return float(price + max(moved, 0) / _BYTES_PER_SECOND / _HORIZON)
+    def _neighbours(self, draft: Draft, forecast: Forecast) -> Iterator[Draft]:
+        """Ways to take load off the busiest stage: give a layer away, take a worker, or trade a slow one."""
+        loads = forecast.loads(draft)[0]
+        order = sorted(range(len(loads)), key=loads.__getitem__)
+        busiest, idlest = order[-1], order[:-1][:3]
+        for giver, stage in enumerate(draft.stages):
+            if stage == busiest and draft.cuts[giver + 1] - draft.cuts[giver] > 1:
+                for taker in (span for span, other in enumerate(draft.stages) if other in idlest):
+                    shifted = (cut - (giver < i <= taker) + (taker < i <= giver) for i, cut in enumerate(draft.cuts))
+                    yield Draft(tuple(shifted), draft.pools)
+        needy = draft.pools[busiest].workers
+        slow = min(needy, key=lambda worker: worker.speed)
+        for stage in idlest:
+            others = draft.pools[stage].workers
+            fast, spare = (
+                max(others, key=lambda w: w.speed),
+                min(reversed(others), key=lambda w: (bool(w.parts), w.speed)),
+            )
+            if fast.speed > slow.speed:
+                traded = {slow.id: fast, fast.id: slow}
+                yield self._with(
+                    draft, {s: [traded.get(w.id, w) for w in draft.pools[s].workers] for s in (stage, busiest)}
+                )
+            if len(others) > smallest_pool(sum(len(pool.workers) for pool in draft.pools), len(loads)):
+                moved = self._with(draft, {stage: [w for w in others if w is not spare], busiest: [*needy, spare]})
+                yield from (moved, self._recut(moved))
+        yield self._recut(draft)
+
+    def _with(self, draft: Draft, changed: dict[int, list[Candidate]]) -> Draft:
+        pools = (Pool(tuple(changed[s]), self._batches) if s in changed else pool for s, pool in enumerate(draft.pools))
+        return Draft(draft.cuts, tuple(pools))
+
+    def _recut(self, draft: Draft) -> Draft:
+        seconds, capacities = [layer.seconds for layer in self._facts.layers], [pool.capacity for pool in draft.pools]
+        return Draft(proportional_cuts(seconds, capacities, len(draft.stages) // len(draft.pools)), draft.pools)
+
+    def _size(self, layer: int) -> int:
+        return 1 + self._facts.layers[layer].cost.state
 
 
-def _cheapest(tables: Sequence[numpy.typing.NDArray[numpy.float64]]) -> tuple[tuple[int, ...], float]:
-    """The cuts with the least sum of one entry [start, stop] from each stage's table, and that sum."""
-    best, starts = tables[0][0], []
-    for table in tables[1:]:
-        through = best[:, None] + table
-        best = through.min(axis=0)
-        starts.append(through.argmin(axis=0))
-    cuts = [len(best) - 1]
-    for start in reversed(starts):
-        cuts.append(int(start[cuts[-1]]))
-    return (0, *reversed(cuts)), float(best[-1])
-
-
-def _seated(pool: list[str], seats: dict[str, int]) -> tuple[str, ...]:
-    """Keeps workers at their earlier places in a pool, and so in their home pipelines."""
-    taken: dict[int, str] = {}
-    rest = [w for w in pool if seats.get(w, len(pool)) >= len(pool) or taken.setdefault(seats[w], w) != w]
-    return tuple(taken.get(seat) or rest.pop(0) for seat in range(len(pool)))
+def _spans_of(draft: Draft, stage: int) -> tuple[tuple[int, int], ...]:
+    return tuple(ends for ends, own in zip(pairwise(draft.cuts), draft.stages, strict=True) if own == stage)
 
 
 def _mebibytes(size: float) -> str:

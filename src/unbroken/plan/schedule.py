@@ -1,27 +1,39 @@
 """The order in which a worker runs its passes.
 
-A schedule is data: for each span that a worker holds, a lane of micro-batches with a window. One rule reads it:
-go forward if the window has room and the input is here, and otherwise go backward. With a window of the number
-of stages left that is 1F1B, and with the whole step as the window it is GPipe. Unlike a fixed list of passes,
-it never waits for one message while another pass could run.
+A schedule is data: for each span that a worker holds, a lane of micro-batches with a window. One rule reads it. Of
+the passes whose input is here and whose window has room, run the one that is furthest behind in an ideal pipeline.
+Unlike a fixed list of passes, that never waits for one message while another pass could run.
 
-It cannot deadlock. Every lane goes forward in rising order, so the lowest unfinished micro-batch always finds
-room in every window. `timeline` checks that for any layout.
+    gpipe        one span a stage, the whole step as its window, and no backward pass before the last forward
+    1f1b         one span a stage, and a window that lasts until a micro-batch is back from the last stage
+    interleaved  several spans a stage, laid down the stages and back up in a V
+    zb-h1, zb-v  1f1b and interleaved, with the last backward passes split and their second halves put off
+
+It cannot deadlock. A lane goes forward in rising order, and only lower micro-batches count against a window, so the
+lowest unfinished one always finds room. `timeline` checks that for any layout.
 """
 
 import heapq
-from collections import deque
-from collections.abc import Callable, Container, Sequence
+from collections import defaultdict, deque
+from collections.abc import Callable, Container, Iterable, Sequence
 from dataclasses import dataclass
+from enum import IntEnum
 from typing import NamedTuple
 
-from unbroken.plan.layout import Layout
+from unbroken.plan.layout import Layout, Routes
+
+
+class Kind(IntEnum):
+    FORWARD = 0
+    BACKWARD = 1
+    WEIGHTS = 2
+    """The second half of a split backward pass."""
 
 
 class Pass(NamedTuple):
     span: int
     micro_batch: int
-    backward: bool
+    kind: Kind
 
 
 @dataclass(frozen=True)
@@ -29,57 +41,91 @@ class Lane:
     span: int
     micro_batches: tuple[int, ...]
     window: int
+    split: int
+    """How many of its last backward passes are split."""
 
 
-def lanes(layout: Layout, stage: int) -> dict[str, list[Lane]]:
-    """The schedule of each worker of a stage."""
-    taken: dict[str, list[int]] = {worker: [] for worker in layout.pools[stage]}
-    for micro_batch, worker in enumerate(layout.owners(stage)):
-        taken[worker].append(micro_batch)
-    spans = [(index, span) for index, span in enumerate(layout.spans) if span.stage == stage]
-    return {worker: [Lane(i, tuple(own), span.window) for i, span in spans] for worker, own in taken.items()}
+def lanes(layout: Layout, routes: Routes, spans: Iterable[int]) -> dict[str, list[Lane]]:
+    """The schedule of each worker that holds these spans."""
+    found = defaultdict(list)
+    for index in spans:
+        span = layout.spans[index]
+        taken: dict[str, list[int]] = {worker: [] for worker in layout.pools[span.stage]}
+        for micro_batch, worker in enumerate(routes[index]):
+            taken[worker].append(micro_batch)
+        for worker, own in taken.items():
+            found[worker].append(Lane(index, tuple(own), span.window, span.split))
+    return found
 
 
 def successor(done: Pass, spans: int) -> Pass | None:
     """The pass that waits for this one's result."""
-    if done.backward:
-        return done._replace(span=done.span - 1) if done.span else None
-    return done._replace(backward=True) if done.span == spans - 1 else done._replace(span=done.span + 1)
+    span, micro_batch, kind = done
+    if kind == Kind.FORWARD:
+        return Pass(span, micro_batch, Kind.BACKWARD) if span == spans - 1 else Pass(span + 1, micro_batch, kind)
+    return Pass(span - 1, micro_batch, kind) if kind == Kind.BACKWARD and span else None
 
 
 class Agenda:
     """What one worker still has to do in a step."""
 
-    def __init__(self, layout: Layout, own: Sequence[Lane]) -> None:
-        self._lanes = own
+    def __init__(
+        self, layout: Layout, own: Sequence[Lane], done: Container[Pass] = (), halves: Iterable[Pass] = ()
+    ) -> None:
+        """A step that is taken up again has passes that are `done`, and second `halves` that are not."""
+        self._lanes = {lane.span: lane for lane in own}
         self._forwards_first = layout.schedule == "gpipe"
-        self._waiting = {lane.span: deque(lane.micro_batches) for lane in own}
-        self._held: dict[int, list[int]] = {lane.span: [] for lane in own}
+        self._spans, self._pipelines = len(layout.spans), max(map(len, layout.pools))
+        self._room = sum(lane.window for lane in own)
+        self._halves = deque(halves)
+        self._waiting: dict[int, deque[int]] = {}
+        self._held: dict[int, list[int]] = {}
+        for span, lane in self._lanes.items():
+            left = [m for m in lane.micro_batches if Pass(span, m, Kind.BACKWARD) not in done]
+            self._waiting[span] = deque(m for m in left if Pass(span, m, Kind.FORWARD) not in done)
+            self._held[span] = [m for m in left if Pass(span, m, Kind.FORWARD) in done]
 
     @property
     def finished(self) -> bool:
-        return all(map(self.has_finished, self._waiting))
+        return all(map(self.has_finished, self._lanes))
 
     def has_finished(self, span: int) -> bool:
-        return not self._waiting[span] and not self._held[span]
+        return not (self._waiting[span] or self._held[span] or any(half.span == span for half in self._halves))
 
-    def take(self, arrived: Container[Pass]) -> Pass | None:
-        """The pass to run now, given the passes whose input is here."""
-        for lane in self._lanes:
-            waiting, held = self._waiting[lane.span], self._held[lane.span]
-            if waiting and len(held) < lane.window:
-                forward = Pass(lane.span, waiting[0], backward=False)
-                if lane.span == 0 or forward in arrived:
-                    held.append(waiting.popleft())
-                    return forward
-        if self._forwards_first and any(self._waiting.values()):
-            return None
-        for lane in self._lanes:
-            for micro_batch in self._held[lane.span]:
-                if (backward := Pass(lane.span, micro_batch, backward=True)) in arrived:
-                    self._held[lane.span].remove(micro_batch)
-                    return backward
-        return None
+    def splits(self, one: Pass) -> bool:
+        lane = self._lanes[one.span]
+        return one.kind == Kind.BACKWARD and lane.split > 0 and one.micro_batch in lane.micro_batches[-lane.split :]
+
+    def take(self, arrived: Container[Pass], idle: bool = True) -> Pass | None:
+        """The pass to run now, given those whose input is here. Second halves wait until the worker is `idle`."""
+        crowded = len(self._halves) + sum(map(len, self._held.values())) > self._room
+        chosen = min(self._ready(arrived), key=self._due, default=None)
+        if self._halves and (crowded or (idle and chosen is None)):
+            return self._halves.popleft()
+        if chosen is not None and chosen.kind == Kind.FORWARD:
+            self._held[chosen.span].append(self._waiting[chosen.span].popleft())
+        elif chosen is not None:
+            self._held[chosen.span].remove(chosen.micro_batch)
+            if self.splits(chosen):
+                self._halves.append(chosen._replace(kind=Kind.WEIGHTS))
+        return chosen
+
+    def _ready(self, arrived: Container[Pass]) -> list[Pass]:
+        ready = []
+        for span, waiting in self._waiting.items():
+            if waiting and sum(m < waiting[0] for m in self._held[span]) < self._lanes[span].window:
+                forward = Pass(span, waiting[0], Kind.FORWARD)
+                ready += [forward] if span == 0 or forward in arrived else []
+        if not (self._forwards_first and any(self._waiting.values())):
+            backwards = (Pass(span, m, Kind.BACKWARD) for span, held in self._held.items() for m in held)
+            ready += filter(arrived.__contains__, backwards)
+        return ready
+
+    def _due(self, one: Pass) -> float:
+        """When it would run if each pipeline took in one micro-batch, and moved all on by one span, at each tick."""
+        return one.micro_batch / self._pipelines + (
+            one.span if one.kind == Kind.FORWARD else 2 * self._spans - one.span
+        )
 
 
 class Timed(NamedTuple):
@@ -88,26 +134,31 @@ class Timed(NamedTuple):
     end: float
 
 
-def timeline(layout: Layout, seconds: Callable[[str, Pass], float], latency: float = 0.0) -> dict[str, list[Timed]]:
-    """Plays one step, and gives each worker's passes in order. Raises if some could never run."""
-    stages = range(len(layout.pools))
-    owners = [layout.owners(stage) for stage in stages]
-    agendas = {worker: Agenda(layout, own) for stage in stages for worker, own in lanes(layout, stage).items()}
+def timeline(
+    layout: Layout, seconds: Callable[[str, Pass, bool], float], latency: float = 0.0
+) -> dict[str, list[Timed]]:
+    """Plays one step, and gives each worker's passes in order. Raises if some could never run.
+
+    `seconds` takes the worker, the pass, and whether it is split.
+    """
+    routes = layout.routes()
+    agendas = {worker: Agenda(layout, own) for worker, own in lanes(layout, routes, range(len(routes))).items()}
     played: dict[str, list[Timed]] = {worker: [] for worker in agendas}
     arrived: set[Pass] = set()
     # At the same instant, arrivals come before the workers that look for them.
     wakes: list[tuple[float, bool, str, tuple[Pass, ...]]] = sorted((0.0, True, w, ()) for w in agendas)
     while wakes:
         now, looks, worker, arrivals = heapq.heappop(wakes)
+        agenda, own = agendas[worker], played[worker]
         if not looks:
             arrived.update(arrivals)
             heapq.heappush(wakes, (now, True, worker, ()))
-        elif not (played[worker] and played[worker][-1].end > now) and (chosen := agendas[worker].take(arrived)):
-            end = now + seconds(worker, chosen)
-            played[worker].append(Timed(chosen, now, end))
+        elif not (own and own[-1].end > now) and (chosen := agenda.take(arrived)):
+            end = now + seconds(worker, chosen, agenda.splits(chosen))
+            own.append(Timed(chosen, now, end))
             heapq.heappush(wakes, (end, True, worker, ()))
-            if following := successor(chosen, len(layout.spans)):
-                taker = owners[layout.spans[following.span].stage][following.micro_batch]
+            if following := successor(chosen, len(routes)):
+                taker = routes[following.span][following.micro_batch]
                 heapq.heappush(wakes, (end + (latency if taker != worker else 0), False, taker, (following,)))
     if stuck := [worker for worker, agenda in agendas.items() if not agenda.finished]:
         raise AssertionError(f"The schedule deadlocks at {stuck}.")

@@ -1,0 +1,157 @@
+"""A layout while it is being chosen, and the model of its step time and memory."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import pairwise
+
+from unbroken.exact.facts import Facts
+from unbroken.plan.costs import Costs
+from unbroken.plan.layout import Layout, Schedule, Span, share_out
+
+# Measured on the settings of benchmarks/README.md. journal/planner.md has the figures.
+_PASS_SECONDS = 0.0003
+_LOCAL_BYTES_PER_SECOND = 1500e6
+_REMOTE_BYTES_PER_SECOND = 400e6
+"""What sending or receiving costs a worker."""
+_UPDATE_BYTES_PER_SECOND = 600e6
+"""Of the sum, for clearing it, the norm, the update and the hashes."""
+_SPLIT_BUBBLE = 1.7
+"""A share x of the work that can be put off takes about this times x off the bubble."""
+_WINDOWS = ((2.0, 1.0), (1.4, 1.02), (1.0, 1.07), (0.5, 1.8), (0.0, math.inf))
+"""Windows, as multiples of the least that keeps all later workers busy, and how much longer each makes a step."""
+
+
+@dataclass(frozen=True)
+class Candidate:
+    id: str
+    memory: int
+    parts: frozenset[str] = frozenset()
+    """Those of which it holds the current state."""
+    speed: float = 1.0
+    host: str = ""
+
+
+@dataclass(frozen=True)
+class Pool:
+    workers: tuple[Candidate, ...]
+    micro_batches: int
+    dealt: tuple[int, ...] = ()
+    """Quotas to keep, instead of the best."""
+
+    @cached_property
+    def quotas(self) -> tuple[int, ...]:
+        return self.dealt or share_out(self.micro_batches, [worker.speed for worker in self.workers])
+
+    @cached_property
+    def turns(self) -> float:
+        """How long it takes for a step, in micro-batches at the usual speed."""
+        return max(quota / worker.speed for quota, worker in zip(self.quotas, self.workers, strict=True))
+
+    @cached_property
+    def capacity(self) -> float:
+        return sum(worker.speed for worker in self.workers)
+
+    @cached_property
+    def slowest(self) -> float:
+        return min(worker.speed for worker in self.workers)
+
+    @cached_property
+    def memory(self) -> int:
+        return min(worker.memory for worker in self.workers)
+
+
+@dataclass(frozen=True)
+class Draft:
+    cuts: tuple[int, ...]
+    """Where each span starts, and where the last one stops."""
+    pools: tuple[Pool, ...]
+
+    @cached_property
+    def stages(self) -> list[int]:
+        return [stage_of_span(span, len(self.pools)) for span in range(len(self.cuts) - 1)]
+
+
+def stage_of_span(span: int, stages: int) -> int:
+    """Down the stages and back up again. So a worker has two neighbours, and the ends of the model meet."""
+    lap, place = divmod(span, stages)
+    return stages - 1 - place if lap % 2 else place
+
+
+class Forecast:
+    def __init__(self, facts: Facts, costs: Costs, schedule: Schedule | None, local: bool) -> None:
+        """No `schedule` leaves the choice open. `local` says that all workers share one host."""
+        self._facts, self._costs, self._schedule = facts, costs, schedule
+        self._batches = facts.order.micro_batches
+        self._rate = _LOCAL_BYTES_PER_SECOND if local else _REMOTE_BYTES_PER_SECOND
+        self._seconds: list[list[float]] = costs.seconds.tolist()
+        self._sums: list[list[float]] = costs.sums.tolist()
+        deferrable = sum(layer.deferrable for layer in facts.layers) / max(self._seconds[0][-1], 1e-12)
+        self._split = schedule in ("zb-h1", "zb-v") or (schedule is None and deferrable > 0.05)
+        self._bubble = max(1 - _SPLIT_BUBBLE * deferrable, 0.4) if self._split else 1.0
+
+    def loads(self, draft: Draft) -> tuple[list[float], list[float]]:
+        """For each stage, the seconds that it is busy in a step, and those of its longest span."""
+        count, stages = len(draft.pools), draft.stages
+        work, longest, sums = [0.0] * count, [0.0] * count, [0.0] * count
+        for span, (start, stop) in enumerate(pairwise(draft.cuts)):
+            stage, seconds = stages[span], self._seconds[start][stop] + 2 * _PASS_SECONDS
+            work[stage] += seconds
+            longest[stage] = max(longest[stage], seconds)
+            sums[stage] += self._sums[start][stop]
+            if span and stages[span - 1] != stage:
+                crossing = 2 * self._facts.layers[start - 1].output / self._rate
+                work[stage] += crossing
+                work[stages[span - 1]] += crossing
+        loads = []
+        for stage, pool in enumerate(draft.pools):
+            each_byte = 1 / _UPDATE_BYTES_PER_SECOND + 3 * (1 - 1 / len(pool.workers)) / self._rate
+            loads.append(work[stage] * pool.turns + sums[stage] * each_byte / pool.slowest)
+        return loads, longest
+
+    def seconds(self, draft: Draft) -> float:
+        """Of a step. Infinite if the draft does not fit the workers' memory."""
+        fit = self._fit(draft)
+        return self.unbounded_seconds(draft) * min(fit[1], len(draft.pools)) if fit else math.inf
+
+    def unbounded_seconds(self, draft: Draft) -> float:
+        """The busiest stage's load, plus the bubble while the pipeline fills and drains."""
+        loads, longest = self.loads(draft)
+        paces = [
+            seconds * len(pool.workers) / pool.capacity for seconds, pool in zip(longest, draft.pools, strict=True)
+        ]
+        bubble = (sum(paces) - paces[loads.index(max(loads))]) * self._bubble
+        # A little of the other stages' loads counts too: they delay the busiest whenever they jitter.
+        busiest: float = math.fsum((load / max(loads)) ** 24 for load in loads) ** (1 / 96) * max(loads)
+        return max(busiest + bubble, self._seconds[0][-1])
+
+    def layout(self, draft: Draft) -> Layout:
+        fit = self._fit(draft)
+        assert fit is not None
+        spans, count = [], len(draft.pools)
+        for index, ((start, stop), window) in enumerate(zip(pairwise(draft.cuts), fit[0], strict=True)):
+            worthwhile = self._split and index > 0 and any(layer.deferrable for layer in self._facts.layers[start:stop])
+            spans.append(Span(start, stop, draft.stages[index], window, 2 * count if worthwhile else 0))
+        names: Sequence[Schedule] = ("zb-h1", "zb-v") if any(span.split for span in spans) else ("1f1b", "interleaved")
+        schedule = "gpipe" if self._schedule == "gpipe" else names[len(spans) > count]
+        pools = tuple(tuple(worker.id for worker in pool.workers) for pool in draft.pools)
+        return Layout(tuple(spans), pools, tuple(pool.quotas for pool in draft.pools), schedule)
+
+    def _fit(self, draft: Draft) -> tuple[list[int], float] | None:
+        """The widest windows that fit every worker's memory, and their price."""
+        sizes = [len(draft.pools[stage].workers) for stage in draft.stages]
+        quotas = [max(pool.quotas) for pool in draft.pools]
+        ends = list(pairwise(draft.cuts))
+        for width, price in _WINDOWS:
+            windows, later = [], 0
+            held: list[list[tuple[int, int, int]]] = [[] for _ in draft.pools]
+            for span in reversed(range(len(ends))):
+                stage = draft.stages[span]
+                window = self._batches if self._schedule == "gpipe" else 1 + math.ceil(width * later / sizes[span])
+                windows.append(window)
+                held[stage].append((*ends[span], min(window, quotas[stage])))
+                later += sizes[span]
+            if all(self._costs.worker_memory(own) <= pool.memory for own, pool in zip(held, draft.pools, strict=True)):
+                return windows[::-1], price
+        return None
