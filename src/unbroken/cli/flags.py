@@ -96,6 +96,8 @@ def add_host_flags(parser: ArgumentParser) -> None:
         metavar="SECONDS",
         help="to hand over or save when told to stop (default: 60)",
     )
+    add("--trace", type=_steps, default=(), metavar="N,N", help="steps to record for `unbroken trace` (default: none)")
+    add("--no-repair", action="store_true", help="redo a step that a fault interrupts, and save the memory for repairs")
     add("--ports", type=_ports, metavar="LOW-HIGH", help="to listen on (default: any free ones)")
 
 
@@ -142,6 +144,8 @@ def host_settings(flags: Namespace, memory: int) -> Settings:
         advertise=getattr(flags, "advertise", ""),
         ports=flags.ports,
         stop_timeout=flags.stop_timeout,
+        trace=flags.trace,
+        repair=not flags.no_repair,
     )
 
 
@@ -160,6 +164,10 @@ def duration(text: str) -> float:
     if not 0 < seconds < math.inf:
         raise ArgumentTypeError(f"{text!r} is not a time such as 5, 0.5s or 10m")
     return seconds
+
+
+def _steps(text: str) -> tuple[int, ...]:
+    return tuple(map(at_least(1), text.split(",")))
 
 
 def _cadence(text: str) -> Cadence:

@@ -3,8 +3,11 @@
 import sys
 from argparse import ArgumentParser, Namespace
 from collections.abc import Callable
+from pathlib import Path
 
 import msgspec
+
+from unbroken.errors import Refused
 
 _DIR = "the run's directory, or s3://bucket/prefix"
 
@@ -14,6 +17,11 @@ def register(add: Callable[[str, str], ArgumentParser]) -> None:
     history.add_argument("dir", metavar="DIR", help=_DIR)
     history.add_argument("--examples", action="store_true", help="add the indices that each step really used")
     history.set_defaults(command=_history)
+    trace = add("trace", "Say where a step's time went, and write it as a file for ui.perfetto.dev.")
+    trace.add_argument("dir", metavar="DIR", help=_DIR)
+    trace.add_argument("--step", type=int, required=True, help="one that the run was given --trace for")
+    trace.add_argument("--out", metavar="FILE.json", help="the file for Perfetto (default: none)")
+    trace.set_defaults(command=_trace)
     verify = add("verify", "Check a run's record and saves against the promises. Exit 0 or 1.")
     verify.add_argument("dir", metavar="DIR", help=_DIR)
     verify.add_argument("--against", metavar="DIR", help="also compare every step that this run has too")
@@ -57,4 +65,19 @@ def _export(flags: Namespace) -> int:
     from unbroken.observe.export import export
 
     print(f"exported step {export(flags.dir, flags.out)} to {flags.out}")
+    return 0
+
+
+def _trace(flags: Namespace) -> int:
+    from unbroken.observe.trace import breakdown, load_step, perfetto
+
+    traces = load_step(flags.dir, flags.step)
+    seconds = breakdown(traces)
+    for activity, own in seconds.items():
+        print(f"{activity:9} {1000 * own:9.1f} ms {own / sum(seconds.values()):6.1%}")
+    if flags.out:
+        try:
+            Path(flags.out).write_bytes(msgspec.json.encode(perfetto(traces)))
+        except OSError as error:
+            raise Refused(f"Cannot write {flags.out}: {error.strerror}.") from None
     return 0

@@ -160,8 +160,8 @@ class Forker:
 
 def warm_environment(arithmetic: Arithmetic) -> dict[str, str]:
     """What a process needs before it imports PyTorch."""
-    # Freed memory goes back to the system in large blocks only; else every pass would fault its pages in anew.
-    tuning = {"MALLOC_TRIM_THRESHOLD_": str(64 << 20), "MALLOC_MMAP_THRESHOLD_": str(16 << 20)}
+    # A step frees all its activations. If they went back to the system, the next would fault its pages in anew.
+    tuning = {"MALLOC_TRIM_THRESHOLD_": str(2 << 30), "MALLOC_MMAP_THRESHOLD_": str(32 << 20)}
     tuning["MALLOC_ARENA_MAX"] = "1"  # An arena for each thread would reserve 64 MiB, and hoard what it frees.
     inherited = {name: value for name, value in os.environ.items() if name != "UNBROKEN_TOKEN"}
     return tuning | inherited | environment(arithmetic)

@@ -2,6 +2,7 @@
 
 import math
 import signal
+import tempfile
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -69,6 +70,8 @@ def host(settings: Settings, token: str, show: Callable[[events.Event], None], k
         if server is not None:
             held.callback(server.stop)
             settings = msgspec.structs.replace(settings, etcd=server.endpoint, bind="127.0.0.1", advertise="127.0.0.1")
+        folder = held.enter_context(tempfile.TemporaryDirectory(prefix="unbroken-"))
+        settings = msgspec.structs.replace(settings, folder=folder)
         etcd = Etcd(settings.etcd, timeout=max(0.5, settings.deadline / 5))
         store = open_store(settings.directory)
         relay = Relay(store, show)

@@ -11,7 +11,8 @@ import msgspec
 from unbroken.events import Event, Stepped
 from unbroken.exact.digests import Digests
 from unbroken.exact.verdict import Tally, Verdict
-from unbroken.plan.layout import Layout
+from unbroken.plan.layout import Layout, Routes
+from unbroken.plan.schedule import Pass
 
 _SPAN = 10**6
 
@@ -28,6 +29,12 @@ def term_of(generation: int) -> int:
 def reign_of(generation: int) -> int:
     """Equal for the generations of one coordinator."""
     return generation // _SPAN
+
+
+def heartbeat(deadline: float, layout: Layout | None) -> float:
+    """Seconds between a worker's reports. Frequent ones show a freeze early, but the coordinator reads them all."""
+    workers = sum(map(len, layout.pools)) if layout else 0
+    return deadline / (40 if workers <= 128 else 10)
 
 
 class Turn(NamedTuple):
@@ -59,6 +66,11 @@ class News(msgspec.Struct, frozen=True):
     saved: int = 0
 
 
+class Holding(msgspec.Struct, frozen=True):
+    step: int = 0
+    digests: dict[str, Digests] = {}
+
+
 class Halt(_Message, frozen=True):
     """Drop the step under way, unless it was decided, and say what you hold."""
 
@@ -75,6 +87,25 @@ class Transfer(msgspec.Struct, frozen=True, array_like=True):
     taker: str
 
 
+class Repair(msgspec.Struct, frozen=True):
+    """The first step of a layout takes up one that a fault interrupted."""
+
+    keepers: frozenset[str]
+    """Their passes stand, and their sums. The work of all others is done again."""
+    seats: tuple[tuple[int, ...], ...]
+    """For each span and micro-batch, the place in its pool of the worker that takes it in this one step."""
+    done: tuple[bytes, ...]
+    """For each span and micro-batch, how many of its passes stand: none, the forward, or both."""
+
+    def routes(self, layout: Layout) -> Routes:
+        return [
+            [layout.pools[span.stage][s] for s in seats] for span, seats in zip(layout.spans, self.seats, strict=True)
+        ]
+
+    def is_done(self, one: Pass) -> bool:
+        return self.done[one.span][one.micro_batch] > one.kind
+
+
 class Assign(_Message, frozen=True):
     """Take your place in a layout, with the state after `step`."""
 
@@ -87,6 +118,18 @@ class Assign(_Message, frozen=True):
     """Of that state. Empty before step 1, when each layer is simply built."""
     transfers: tuple[Transfer, ...]
     """What a worker neither holds nor is given comes from the save of `step`."""
+    repair: Repair | None = None
+
+
+class Pupil(msgspec.Struct, frozen=True):
+    """A newcomer that catches up while the others train."""
+
+    id: str
+    address: str
+    givers: dict[str, str]
+    """By part."""
+    fresh: bool
+    """It needs the whole state. From the next step on, the updates will do."""
 
 
 class Work(_Message, frozen=True):
@@ -99,6 +142,20 @@ class Work(_Message, frozen=True):
     compute: bool
     regrid: bool
     """Compute the same step again, on new grids."""
+    pupils: tuple[Pupil, ...] = ()
+    """They are sent what they need right after the update."""
+
+
+class Learn(_Message, frozen=True):
+    """To a pupil, which has turns of its own. The first has it build its layers, and each later one bring it to
+    a step: by taking the whole state if there is no verdict, and otherwise by one update."""
+
+    turn: Turn
+    layers: tuple[int, ...]
+    givers: dict[str, str]
+    """Their addresses."""
+    state: Holding | None
+    verdict: Verdict | None
 
 
 class Probe(_Message, frozen=True):
@@ -115,7 +172,7 @@ class Dismiss(_Message, frozen=True):
     """Nothing that you hold is needed any more."""
 
 
-Order = Halt | Assign | Work
+Order = Halt | Assign | Work | Learn
 
 
 class Peer(msgspec.Struct, frozen=True):
@@ -126,9 +183,13 @@ class Peer(msgspec.Struct, frozen=True):
     memory: int
 
 
-class Holding(msgspec.Struct, frozen=True):
-    step: int = 0
-    digests: dict[str, Digests] = {}
+class Progress(msgspec.Struct, frozen=True):
+    """A worker's passes in a step that it could take up again."""
+
+    step: int
+    generation: int
+    cuts: tuple[int, ...]
+    done: tuple[Pass, ...]
 
 
 class Inventory(_Message, frozen=True):
@@ -140,6 +201,7 @@ class Inventory(_Message, frozen=True):
     """The last that it applied."""
     news: News
     layout: Layout | None
+    progress: Progress | None = None
 
 
 class Vote(_Message, frozen=True):
@@ -148,6 +210,8 @@ class Vote(_Message, frozen=True):
     tally: Tally
     busy: float
     """Seconds spent on passes."""
+    balance: int = 0
+    """See `Attempt.balance`. Modulo 2**64."""
 
 
 class Done(_Message, frozen=True):
@@ -240,5 +304,5 @@ class Refusal(_Message, frozen=True):
 
 
 ToCoordinator = Report | Watch
-ToWorker = Halt | Assign | Work | Probe | Ping | Dismiss
+ToWorker = Halt | Assign | Work | Learn | Probe | Ping | Dismiss
 ToHost = Bulletin | Refusal

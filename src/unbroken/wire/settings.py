@@ -36,6 +36,11 @@ class Settings(msgspec.Struct, frozen=True):
     """Empty until the host has found an address."""
     ports: tuple[int, int] | None = None
     stop_timeout: float = 60.0
+    trace: tuple[int, ...] = ()
+    repair: bool = True
+    """Whether workers keep what it takes to repair a step after a fault, memory allowing."""
+    folder: str = ""
+    """Private to this host's processes, for the sockets between its own workers."""
 
 
 class Membership(msgspec.Struct, frozen=True):

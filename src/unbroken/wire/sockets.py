@@ -2,6 +2,7 @@
 
 import hashlib
 import hmac
+import os
 from contextlib import suppress
 from typing import Any, Generic, TypeVar
 
@@ -18,6 +19,8 @@ Socket = zmq.Socket[bytes]
 
 LARGEST_FRAME = 64 << 20
 """ZeroMQ hangs up on anyone who announces a larger one, before it allocates anything."""
+_NEARBY_BUFFER = 4 << 20
+"""A letter that fits is handed over in one go, without waking each side again and again."""
 
 
 class Keys:
@@ -65,6 +68,25 @@ class Network:
         except zmq.ZMQBaseError as error:
             raise Refused(f"Cannot listen on {self._settings.bind}: {error}. Check --bind and --ports.") from None
         return socket, f"{self._settings.advertise}:{port}"
+
+    def listen_nearby(self, kind: int, name: str) -> Socket | None:
+        """A socket for this host's own processes. The folder's permissions keep others out, at no cost a byte."""
+        socket = self._socket(kind)
+        with suppress(zmq.ZMQError):  # The path may be too long.
+            if self._settings.folder:
+                socket.bind(f"ipc://{self._settings.folder}/{name}")
+                return socket
+        socket.close()
+        return None
+
+    def dial_nearby(self, kind: int, name: str) -> Socket | None:
+        folder = self._settings.folder
+        if not (folder and os.path.isdir(folder) and name in os.listdir(folder)):
+            return None
+        socket = self._socket(kind)
+        socket.sndbuf = _NEARBY_BUFFER
+        socket.connect(f"ipc://{folder}/{name}")
+        return socket
 
     def dial(self, kind: int, address: str, backlog: int = 0) -> Socket:
         """`backlog` bounds the messages that wait for a connection. 0 is no bound.

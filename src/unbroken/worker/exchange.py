@@ -13,11 +13,14 @@ import torch
 
 from unbroken.exact.summation import Bucket
 from unbroken.plan.butterfly import Hop, Piece, hops
+from unbroken.wire.settings import Settings
 from unbroken.worker.group import Group
 from unbroken.worker.mail import Abandoned, Key, Mail
 
 _SEGMENT = 1 << 21
 """Cells exchanged at a time, which bounds the memory that letters take."""
+_GROUP_PATIENCE = 12
+"""Deadlines after which torch.distributed gives up by itself. A dead peer is noticed long before, by others."""
 _PEAKS = msgspec.msgpack.Decoder(list[int])
 
 
@@ -31,10 +34,10 @@ class Exchange:
         self._peaks: list[int] = []
         size = bucket.cells.numel()
         segments = [range(start, min(start + _SEGMENT, size)) for start in range(0, max(size, 1), _SEGMENT)]
-        self._segments = [hops(self._members, mail.me, segment) for segment in segments]
+        self._segments = [(segment, hops(self._members, mail.me, segment)) for segment in segments]
 
     def peers(self) -> set[str]:
-        return {piece.peer for hop in self._segments[0] for piece in (*hop.gives, *hop.takes)}
+        return {piece.peer for hop in self._segments[0][1] for piece in (*hop.gives, *hop.takes)}
 
     def open(self) -> None:
         """Waits until the exchange can be used."""
@@ -48,25 +51,29 @@ class Exchange:
         self.bucket.settle(self._peaks)
 
     def _sum(self, turn: int) -> Iterator[Key]:
-        for number, way in enumerate(self._segments):
-            yield from self._butterfly((turn, self._name, number), way)
+        for number, (cells, way) in enumerate(self._segments):
+            yield from self._butterfly((turn, self._name, number), cells, way)
 
-    def _butterfly(self, key: Key, way: Sequence[Hop]) -> Iterator[Key]:
+    def _butterfly(self, key: Key, cells: range, way: Sequence[Hop]) -> Iterator[Key]:
+        bucket = self.bucket
+        sums, offset = bucket.cells[cells.start : cells.stop], cells.start
         for depth, hop in enumerate(way):
-            self._give((*key, "in", depth), hop.gives, torch.int64)
+            self._give((*key, "in", depth), hop.gives, sums, offset, torch.int64)
+            sums, offset = sums[hop.kept.start - offset :][: len(hop.kept)], hop.kept.start
             for piece in hop.takes:
-                cells = yield from self._take((*key, "in", depth, piece.peer))
-                self._cells(piece).add_(cells)
+                # Added into the letter, so that our own sums stay as they are.
+                sums = (yield from self._take((*key, "in", depth, piece.peer))).add_(sums)
+        bucket.totals[offset : offset + len(sums)].copy_(sums)
         for depth, hop in reversed(list(enumerate(way))):
-            self._give((*key, "out", depth), hop.takes, self.bucket.total_type)
+            self._give((*key, "out", depth), hop.takes, bucket.totals, 0, bucket.total_type)
             for piece in hop.gives:
-                cells = yield from self._take((*key, "out", depth, piece.peer))
-                self._cells(piece).copy_(cells)
+                bucket.totals[piece.start : piece.stop].copy_((yield from self._take((*key, "out", depth, piece.peer))))
 
-    def _give(self, key: Key, pieces: Sequence[Piece], dtype: torch.dtype) -> None:
+    def _give(self, key: Key, pieces: Sequence[Piece], cells: torch.Tensor, offset: int, dtype: torch.dtype) -> None:
         note = msgspec.msgpack.encode(self._peaks)
-        for piece in pieces:
-            self._mail.send(self._generation, piece.peer, (*key, self._mail.me), (self._cells(piece).to(dtype),), note)
+        for peer, start, stop in pieces:
+            piece = cells[start - offset : stop - offset].to(dtype)
+            self._mail.send(self._generation, peer, (*key, self._mail.me), (piece,), note)
 
     def _take(self, key: Key) -> Generator[Key, None, torch.Tensor]:
         yield key
@@ -74,9 +81,6 @@ class Exchange:
         self._peaks = [max(pair) for pair in zip(self._peaks, _PEAKS.decode(letter.note), strict=True)]
         assert letter.tensors[0] is not None
         return letter.tensors[0]
-
-    def _cells(self, piece: Piece) -> torch.Tensor:
-        return self.bucket.cells[piece.start : piece.stop]
 
 
 class TorchExchange(Exchange):
@@ -93,7 +97,8 @@ class TorchExchange(Exchange):
         mail, members = self._mail, self._members
         if len(members) == 1:
             return
-        self._barrier("open")
+        for _ in self._barrier((self._name, "open")):
+            pass  # Taking a letter waits for it.
         host = mail.address.rpartition(":")[0]
         self._group = Group(members.index(mail.me), len(members), host, self._publish, self._patience)
         formed = self._group.formed()
@@ -111,20 +116,23 @@ class TorchExchange(Exchange):
             self._group.close()
 
     def _sum(self, turn: int) -> Iterator[Key]:
+        cells, totals = self.bucket.cells, self.bucket.totals
         if self._group is None:
+            totals.copy_(cells)
             return
         # Gloo can tell a slow step from a dead peer only once everyone has arrived.
-        yield from self._butterfly((turn, self._name, "arrived"), hops(self._members, self._mail.me, range(0)))
+        yield from self._barrier((turn, self._name, "arrived"))
         peaks = torch.tensor(self._peaks, device=self.bucket.cells.device)
-        summed = self._group.all_reduce(self.bucket.cells, peaks)
+        sums = cells if totals is cells else cells.clone()
+        summed = self._group.all_reduce(sums, peaks)
         yield (key := self._announce(summed, (turn, self._name, "summed")))
         self._mail.take(self._generation, key, peaks.device)
         summed.result()
+        totals.copy_(sums)
         self._peaks = peaks.tolist()
 
-    def _barrier(self, name: str) -> None:
-        for _ in self._butterfly((self._name, name), hops(self._members, self._mail.me, range(0))):
-            pass  # Taking a letter waits for it.
+    def _barrier(self, key: Key) -> Iterator[Key]:
+        return self._butterfly(key, range(0), hops(self._members, self._mail.me, range(0)))
 
     def _announce(self, future: Future[None], key: Key) -> Key:
         future.add_done_callback(lambda _: self._mail.send(self._generation, self._mail.me, key))
@@ -135,3 +143,11 @@ class TorchExchange(Exchange):
             for peer in set(self._members) - {self._mail.me}:
                 address = (self._name, "rendezvous", self._mail.me)
                 self._mail.send(self._generation, peer, address, note=msgspec.msgpack.encode((key, value)))
+
+
+def make_exchange(
+    settings: Settings, mail: Mail, generation: int, name: str, members: Sequence[str], bucket: Bucket
+) -> Exchange:
+    if settings.exchange == "torch":
+        return TorchExchange(mail, generation, name, members, bucket, _GROUP_PATIENCE * settings.deadline)
+    return Exchange(mail, generation, name, members, bucket)

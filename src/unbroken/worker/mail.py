@@ -62,6 +62,7 @@ class Mail:
     def __init__(self, network: Network, me: str, deadline: float) -> None:
         self.me = me
         self.inbox, self.address = network.listen(zmq.PULL)
+        self.inboxes = [self.inbox, *filter(None, [network.listen_nearby(zmq.PULL, me)])]
         self.generation = 0
         self.lost_from = ""
         """A peer from which a letter of this generation went missing."""
@@ -95,8 +96,12 @@ class Mail:
                     self._hang_up(addresses[peer])  # After a cut, TCP's back-off would keep it dead for a while yet.
                 heard = self._heard.get(peer, self._now) if peer in self._watched else self._now
                 self._heard[peer] = max(heard, self._now - _UNHEARD / 2 * self._deadline)
-                self._socket(addresses[peer])
+                self._socket(peer, addresses[peer])
             self._addresses, self._watched, self._probed = addresses, watched, {}
+
+    def introduce(self, peer: str, address: str) -> None:
+        """A further peer, which we do not depend on."""
+        self._addresses = {**self._addresses, peer: address}
 
     def check(self, generation: int) -> None:
         if generation != self.generation:
@@ -118,7 +123,7 @@ class Mail:
             for piece in pieces:
                 self._sent[peer] += 1
                 head = _Piece(self.me, generation, self._sent[peer], key, forms if piece is pieces[-1] else None, note)
-                self._post(self._addresses[peer], [encode(head), *piece])
+                self._post(peer, self._addresses[peer], [encode(head), *piece])
         return None
 
     def __contains__(self, key: object) -> bool:
@@ -149,11 +154,12 @@ class Mail:
 
     def receive(self, now: float) -> None:
         self._now, self._spoke = now, self._pinged
-        while self.inbox.get(zmq.EVENTS) == zmq.POLLIN:
-            first, *data = self.inbox.recv_multipart(copy=False)
-            if head := self._codec.decode(first.buffer):
-                with self._lock:
-                    self._take_in(head, [frame.buffer for frame in data])
+        for inbox in self.inboxes:
+            while inbox.get(zmq.EVENTS) == zmq.POLLIN:
+                first, *data = inbox.recv_multipart(copy=False)
+                if head := self._codec.decode(first.buffer):
+                    with self._lock:
+                        self._take_in(head, [frame.buffer for frame in data])
 
     def probe(self, peers: Mapping[str, str]) -> None:
         self._probed = peers
@@ -165,10 +171,9 @@ class Mail:
             for peer, address in targets.items():
                 self._ping(peer, address, answer_to=self.address)
             self._heard = {peer: heard for peer, heard in self._heard.items() if peer in targets}
-            in_use = {*targets.values(), *self._addresses.values()}
-            for address, used in list(self._used.items()):
-                if self._now - used > _IDLE * self._deadline and address not in in_use:
-                    self._hang_up(address)
+            for peer, used in list(self._used.items()):
+                if self._now - used > _IDLE * self._deadline and peer not in targets and peer not in self._addresses:
+                    self._hang_up(peer)
 
     def unheard(self) -> tuple[str, ...]:
         with self._lock:
@@ -203,25 +208,25 @@ class Mail:
                 self._lock.notify_all()
 
     def _ping(self, peer: str, address: str, answer_to: str) -> None:
-        self._post(address, [encode(_Ping(self.me, self.generation, self._sent[peer], answer_to))])
+        self._post(peer, address, [encode(_Ping(self.me, self.generation, self._sent[peer], answer_to))])
 
-    def _post(self, address: str, message: list[Any]) -> None:
+    def _post(self, peer: str, address: str, message: list[Any]) -> None:
         """Loses the message if the address is none, or ZeroMQ has given up on it. The next one dials again."""
         try:
-            self._socket(address).send_multipart(message, zmq.NOBLOCK, copy=False)
+            self._socket(peer, address).send_multipart(message, zmq.NOBLOCK, copy=False)
         except zmq.ZMQError:
-            if address in self._sockets:
-                self._hang_up(address)
+            if peer in self._sockets:
+                self._hang_up(peer)
 
-    def _hang_up(self, address: str) -> None:
-        self._sockets.pop(address).close()
-        del self._used[address]
+    def _hang_up(self, peer: str) -> None:
+        self._sockets.pop(peer).close()
+        del self._used[peer]
 
-    def _socket(self, address: str) -> Socket:
-        if address not in self._sockets:
-            self._sockets[address] = self._network.dial(zmq.PUSH, address)
-        self._used[address] = self._now
-        return self._sockets[address]
+    def _socket(self, peer: str, address: str) -> Socket:
+        if peer not in self._sockets:
+            self._sockets[peer] = self._network.dial_nearby(zmq.PUSH, peer) or self._network.dial(zmq.PUSH, address)
+        self._used[peer] = self._now
+        return self._sockets[peer]
 
 
 def _in_pieces(data: list[Any]) -> Iterator[list[Any]]:

@@ -1,7 +1,7 @@
 """A worker's rules: which orders it obeys, and what it says. No sockets, clocks, threads or tensors.
 
-An order becomes tasks, which the shell carries out one after the other. `Load` and `Compute` are dropped when
-their generation ends. The others always run, so an update is never half applied.
+An order becomes tasks, which the shell carries out one after the other. `Apply`, `Check` and `Snapshot`
+always run, so an update is never half applied. The others are dropped when their generation ends.
 """
 
 from dataclasses import dataclass
@@ -43,11 +43,22 @@ class Compute(Task):
     regrid: bool
 
 
+@dataclass(frozen=True, eq=False)
+class Teach(Task):
+    pupils: tuple[m.Pupil, ...]
+
+
+@dataclass(frozen=True, eq=False)
+class CatchUp(Task):
+    order: m.Learn
+
+
 @dataclass(frozen=True)
 class Outcome:
     holding: m.Holding
     vote: m.Vote | None = None
     problem: m.Problem | None = None
+    progress: m.Progress | None = None
 
 
 class Member:
@@ -64,17 +75,19 @@ class Member:
         self._writing: m.Writing | None = None
         self._prepared: m.Turn | None = None
         self._decision: m.Decision | None = None
-        self._layout: Layout | None = None
+        self.layout: Layout | None = None
         self._steps: dict[int, Stepped] = {}
         self._recorded = self._saved = 0
 
     def obey(self, order: m.Order) -> list[Task]:
-        """Only a later `Halt`, or the very next order of our generation, counts."""
+        """Only a later order that opens something, or the very next of our generation, counts."""
         follows = order.turn == m.Turn(self.turn.generation, self.turn.number + 1) and self._answer is not None
-        if order.turn <= self.turn or not (follows or isinstance(order, m.Halt)):
+        opens = isinstance(order, m.Halt) or (isinstance(order, m.Learn) and order.state is None)
+        if order.turn <= self.turn or not (follows or opens):
             return []
         self.turn, self._halting = order.turn, isinstance(order, m.Halt)
-        self._remember(order.news)
+        if not isinstance(order, m.Learn):
+            self._remember(order.news)
         # Corruption may be the cause of another worker's failure, so it is reported until we are placed again.
         if not (self._halting and self._problem and self._problem.kind == "corrupt"):
             self._problem = None
@@ -94,7 +107,7 @@ class Member:
             return
         if self._halting:
             news = m.News(tuple(self._steps.values()), self._recorded, self._saved)
-            self._answer = m.Inventory(self._prepared, self._decision, news, self._layout)
+            self._answer = m.Inventory(self._prepared, self._decision, news, self.layout, outcome.progress)
         elif self._problem is None and outcome.vote is not None:
             self._answer, self._prepared = outcome.vote, task.turn
         elif self._problem is None and not isinstance(task, Compute):
@@ -136,13 +149,17 @@ class Member:
                     self._prepared = None
                 return [*self._apply(order.decisions), Check(turn, discard)]
             case m.Assign():
-                self._prepared, self._layout = None, order.layout
+                self._prepared, self.layout = None, order.layout
                 return [Load(turn, order)]
             case m.Work():
                 tasks = self._apply((order.decision,) if order.decision else ())
                 self._prepared = None
                 tasks += [Snapshot(turn)] if order.save else []
+                tasks += [Teach(turn, order.pupils)] if order.pupils else []
                 return [*tasks, Compute(turn, order.regrid)] if order.compute else tasks
+            case m.Learn():
+                self._prepared = None
+                return [CatchUp(turn, order)]
 
     def _apply(self, decisions: tuple[m.Decision, ...]) -> list[Task]:
         """A gradient is applied only on a decision for the very attempt that summed it."""

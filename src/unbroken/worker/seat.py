@@ -8,15 +8,16 @@ from unbroken.exact.facts import Facts
 from unbroken.exact.model import Model
 from unbroken.exact.step import Step
 from unbroken.exact.summation import Bucket
+from unbroken.exact.tensors import Tensors
+from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout
-from unbroken.plan.schedule import Agenda, Pass, lanes, successor
-from unbroken.wire.messages import Turn
+from unbroken.plan.schedule import Agenda, Kind, Pass, lanes
+from unbroken.wire.messages import Assign, Repair, Turn
 from unbroken.wire.settings import Settings
-from unbroken.worker.exchange import Exchange, TorchExchange
+from unbroken.worker.attempt import Attempt
+from unbroken.worker.exchange import make_exchange
 from unbroken.worker.mail import Key, Mail
-
-_GROUP_PATIENCE = 12
-"""Deadlines after which torch.distributed gives up by itself. A dead peer is noticed long before, by others."""
+from unbroken.worker.trace import Trace
 
 
 @dataclass(frozen=True)
@@ -31,29 +32,39 @@ class Share:
 
 class Seat:
     def __init__(
-        self, model: Model, facts: Facts, layout: Layout, mail: Mail, generation: int, settings: Settings
+        self, model: Model, facts: Facts, order: Assign, mail: Mail, settings: Settings, earlier: Attempt | None
     ) -> None:
-        self.layout = layout
+        """An `earlier` attempt is taken up again by the first step, as `order.repair` says."""
+        layout = self.layout = order.layout
         self.stage = layout.stage_of(mail.me)
         self.shares = _shares(facts, layout, self.stage)
-        self._model, self._mail, self._generation = model, mail, generation
-        self._lanes = lanes(layout, self.stage)[mail.me]
-        self._owners = [layout.owners(stage) for stage in range(len(layout.pools))]
-        self._exchanges: list[Exchange] = []
-        for share in self.shares:
-            bucket = Bucket([model.parts[name] for name in share.parts], facts.order.micro_batches, model.device)
-            basics = (mail, generation, share.parts[0], share.holders, bucket)
-            patience = _GROUP_PATIENCE * settings.deadline
-            self._exchanges.append(
-                TorchExchange(*basics, patience) if settings.exchange == "torch" else Exchange(*basics)
-            )
+        self.attempt = earlier
+        costs = Costs(facts)
+        self.room = settings.memory - costs.stage_memory(layout, self.stage)
+        """Bytes to spare."""
+        self._repairable = settings.repair and self.room >= costs.repair_memory(layout, self.stage)
+        self.room -= self._repairable * costs.repair_memory(layout, self.stage)
+        self._model, self._mail, self._generation, self._repair = model, mail, order.turn.generation, order.repair
+        self._splittable = {index for index, layer in enumerate(facts.layers) if layer.deferrable}
+        self._spans = [index for index, span in enumerate(layout.spans) if span.stage == self.stage]
+        self._routes = layout.routes()
+        self._lanes = lanes(layout, self._routes, self._spans)[mail.me]
+        batches, parts = facts.order.micro_batches, [[model.parts[p] for p in share.parts] for share in self.shares]
+        buckets = (
+            earlier.step.buckets if earlier else [Bucket(p, batches, model.device, self._repairable) for p in parts]
+        )
+        self._exchanges = [
+            make_exchange(settings, mail, self._generation, share.parts[0], share.holders, bucket)
+            for share, bucket in zip(self.shares, buckets, strict=True)
+        ]
 
     def peers(self) -> set[str]:
-        passes = [
-            Pass(lane.span, m, back) for lane in self._lanes for m in lane.micro_batches for back in (False, True)
-        ]
-        following = filter(None, (successor(one, len(self.layout.spans)) for one in passes))
-        return set(map(self._owner, following)).union(*(exchange.peers() for exchange in self._exchanges))
+        peers = set[str]().union(*(exchange.peers() for exchange in self._exchanges))
+        for routes in (self._routes, *([self._repair.routes(self.layout)] if self._repair else ())):
+            for span in self._spans:
+                ours = [m for m, worker in enumerate(routes[span]) if worker == self._mail.me]
+                peers.update(route[m] for route in routes[max(span - 1, 0) : span + 2] for m in ours)
+        return peers
 
     def open(self) -> None:
         for exchange in self._exchanges:
@@ -63,64 +74,81 @@ class Seat:
         for exchange in self._exchanges:
             exchange.close()
 
-    def compute(self, turn: Turn, number: int, regrid: bool) -> tuple[Step, float]:
-        """Runs our passes of a step and sums the gradients over all holders. Also returns the seconds in passes."""
-        step = Step(self._model, [exchange.bucket for exchange in self._exchanges], number, regrid)
-        agenda, arrivals = Agenda(self.layout, self._lanes), _Arrivals(self._mail, turn.number)
+    def compute(self, turn: Turn, number: int, regrid: bool, trace: Trace) -> float:
+        """Runs our passes of a step, and sums the gradients over all holders. Returns the seconds in passes."""
+        repair, self._repair = self._repair, None
+        if repair is None or self.attempt is None:
+            with trace("update", "clear"):
+                step = Step(self._model, [exchange.bucket for exchange in self._exchanges], number, regrid)
+            # New grids are known only to those that were there, so such an attempt cannot be handed on.
+            self.attempt = Attempt(step, self.layout, self._generation, self._repairable and not regrid)
+        routes = repair.routes(self.layout) if repair else self._routes
+        own = lanes(self.layout, routes, self._spans)[self._mail.me] if repair else self._lanes
+        agenda = Agenda(self.layout, own, self.attempt.done, self.attempt.halves)
+        post = _Post(self._mail, turn, routes, repair)
+        for following, tensors in self.attempt.sent.items():
+            post.send(following, tensors)
+        return self._work_off(agenda, self.attempt, post, trace)
+
+    def _work_off(self, agenda: Agenda, attempt: Attempt, post: "_Post", trace: Trace) -> float:
+        """Each share's exchange starts when its passes are done, and goes on between the others."""
         unstarted = dict(zip(self._exchanges, self.shares, strict=True))
-        running: dict[Key, Iterator[Key]] = {}
+        waiting: dict[Key, Iterator[Key]] = {}
         busy = 0.0
 
-        def advance(exchange: Iterator[Key]) -> None:
-            if (key := next(exchange, None)) is not None:
-                running[key] = exchange
-
         def ready() -> Pass | Iterator[Key] | None:
-            arrived = next((key for key in running if key in self._mail), None)
-            return agenda.take(arrivals) or (None if arrived is None else running.pop(arrived))
-
-        while True:
-            for exchange, share in list(unstarted.items()):
+            if chosen := agenda.take(post, idle=False):
+                return chosen
+            if (key := next((key for key in waiting if key in self._mail), None)) is not None:
+                return waiting.pop(key)
+            for exchange, share in unstarted.items():
                 if all(map(agenda.has_finished, share.spans)):
                     del unstarted[exchange]
-                    advance(exchange.run(turn.number))
-            if not (unstarted or running):
-                return step, busy
-            chosen = self._mail.wait(self._generation, ready)
+                    return exchange.run(post.turn.number)
+            return agenda.take(post)
+
+        while unstarted or waiting:
+            with trace("exchange" if agenda.finished else "bubble", "wait"):
+                chosen = self._mail.wait(self._generation, ready)
             if isinstance(chosen, Pass):
-                busy += self._run(step, turn, chosen)
-            else:
-                advance(chosen)
+                busy += self._run(chosen, agenda.splits(chosen), attempt, post, trace)
+                continue
+            with trace("exchange"):
+                if (awaited := next(chosen, None)) is not None:
+                    waiting[awaited] = chosen
+        return busy
 
-    def _run(self, step: Step, turn: Turn, chosen: Pass) -> float:
-        start = time.perf_counter()
-        loads_its_own = chosen.span == 0 and not chosen.backward
-        inputs = (
-            ()
-            if loads_its_own
-            else self._mail.take(self._generation, _key(turn.number, chosen), self._model.device).tensors
-        )
-        run = step.backward if chosen.backward else step.forward
-        outputs = run(self.layout.spans[chosen.span].layers, chosen.micro_batch, inputs)
-        if following := successor(chosen, len(self.layout.spans)):
-            self._mail.send(self._generation, self._owner(following), _key(turn.number, following), outputs)
-        return time.perf_counter() - start
-
-    def _owner(self, one: Pass) -> str:
-        return self._owners[self.layout.spans[one.span].stage][one.micro_batch]
+    def _run(self, one: Pass, split: bool, attempt: Attempt, post: "_Post", trace: Trace) -> float:
+        start, began, summed = time.perf_counter(), time.time(), attempt.step.summing
+        takes = one.kind == Kind.BACKWARD or (one.kind == Kind.FORWARD and one.span > 0)
+        inputs = self._mail.take(self._generation, post.key(one), self._model.device).tensors if takes else ()
+        if made := attempt.run(one, inputs, self._splittable if split else ()):
+            post.send(*made)
+        seconds, summing = time.perf_counter() - start, attempt.step.summing - summed
+        trace.add("compute", f"{one.kind.name.lower()} {one.span}.{one.micro_batch}", began, seconds)
+        if summing:
+            trace.add("sum", "", began + seconds - summing, summing)
+        return seconds
 
 
 @dataclass(frozen=True)
-class _Arrivals:
+class _Post:
+    """The letters of one turn that carry a pass's inputs."""
+
     mail: Mail
-    turn: int
+    turn: Turn
+    routes: Sequence[Sequence[str]]
+    repair: Repair | None
+
+    def key(self, one: Pass) -> Key:
+        return (self.turn.number, one.span, one.micro_batch, int(one.kind))
 
     def __contains__(self, one: object) -> bool:
-        return isinstance(one, Pass) and _key(self.turn, one) in self.mail
+        return isinstance(one, Pass) and self.key(one) in self.mail
 
-
-def _key(turn: int, one: Pass) -> Key:
-    return (turn, one.span, one.micro_batch, int(one.backward))
+    def send(self, one: Pass, inputs: Tensors) -> None:
+        if not (self.repair and self.repair.is_done(one)):
+            self.mail.send(self.turn.generation, self.routes[one.span][one.micro_batch], self.key(one), inputs)
 
 
 def _shares(facts: Facts, layout: Layout, stage: int) -> Sequence[Share]:

@@ -27,7 +27,7 @@ from unbroken.worker.member import Member, Task
 from unbroken.worker.trainer import Trainer
 from unbroken.worker.writer import Writer
 
-_BEATS = 10
+_PINGS = 10
 _TICKS = 100
 """In a deadline."""
 
@@ -72,17 +72,12 @@ class _Shell:
         self.store = open_store(settings.directory)
         self.writer = Writer(self.store, peer.id, lambda writing: self.inbox.post(partial(self.member.wrote, writing)))
         self._signalled, self.signals = os.pipe2(os.O_NONBLOCK)
-        self._deadline, self._network, self._mail, self._host, self._board = (
-            settings.deadline,
-            network,
-            mail,
-            host,
-            board,
-        )
+        self._deadline, self._network, self._mail = settings.deadline, network, mail
+        self._host, self._board = host, board
         self._line: Line[m.ToWorker] | None = None
         self._heard = 0.0
         self._poller = zmq.Poller()
-        for source in (mail.inbox, self.inbox.bell, self._signalled, host.fileno()):
+        for source in (*mail.inboxes, self.inbox.bell, self._signalled, host.fileno()):
             self._poller.register(source, zmq.POLLIN)
 
     def run(self) -> NoReturn:
@@ -93,7 +88,7 @@ class _Shell:
             os._exit(1)
 
     def _serve(self) -> NoReturn:
-        clock, beat, health = Stopwatch(self._deadline), 0.0, None
+        clock, beat, ping, health = Stopwatch(self._deadline), 0.0, 0.0, None
         while True:
             ready = dict(self._poller.poll(math.ceil(1000 * self._deadline / _TICKS)))
             now = clock.advance(time.monotonic())
@@ -104,9 +99,11 @@ class _Shell:
             if self._mail.lost_from:
                 lost = f"a message from {self._mail.lost_from} was lost"
                 self.member.trouble(m.Problem("broken", lost, self.member.turn.generation))
-            if now >= beat:
-                beat, changed = now + self._deadline / _BEATS, True
+            if now >= ping:
+                ping = now + self._deadline / _PINGS
                 self._mail.ping()
+            if now >= beat:
+                beat, changed = now + m.heartbeat(self._deadline, self.member.layout), True
             if self._line and (changed or health != was):
                 self._line.send(self.member.report(*health[:3], deaf=now - self._heard))
 
@@ -128,7 +125,7 @@ class _Shell:
                     self._exit()
                 case m.Probe():
                     self._mail.probe(message.peers)
-                case m.Halt() | m.Assign() | m.Work():
+                case m.Halt() | m.Assign() | m.Work() | m.Learn():
                     tasks = self.member.obey(message)
                     self._mail.begin(self.member.turn.generation)
                     for task in tasks:

@@ -1,31 +1,34 @@
 """Carries out a worker's tasks on real tensors. All of it runs on the training thread."""
 
-import msgspec
+import time
+
 import torch
 
 from unbroken.errors import Damaged, UnbrokenError
 from unbroken.exact.calls import Calls
-from unbroken.exact.facts import Facts
+from unbroken.exact.facts import BUILDING, Facts
 from unbroken.exact.model import Model, describe_part
 from unbroken.exact.parts import State
 from unbroken.exact.step import Step
+from unbroken.exact.verdict import Verdict
 from unbroken.job import Job
-from unbroken.plan.costs import Costs
 from unbroken.saves.catalogue import read_manifest, saved_steps
 from unbroken.saves.logs import Evidence
 from unbroken.saves.shards import read_parts, share_of
 from unbroken.saves.store import Store, StoreError
+from unbroken.saves.traces import StepTrace
 from unbroken.wire import messages as m
 from unbroken.wire.frames import Malformed
 from unbroken.wire.settings import Settings
+from unbroken.worker.attempt import Attempt
 from unbroken.worker.board import Board
 from unbroken.worker.group import GroupFailed
 from unbroken.worker.mail import Abandoned, Mail
-from unbroken.worker.member import Apply, Check, Compute, Load, Outcome, Snapshot, Task
+from unbroken.worker.member import Apply, CatchUp, Check, Compute, Load, Outcome, Snapshot, Task, Teach
 from unbroken.worker.seat import Seat
+from unbroken.worker.trace import Trace
+from unbroken.worker.transfer import Courier
 from unbroken.worker.writer import Writer
-
-_NAMES = msgspec.msgpack.Decoder(list[str])
 
 
 class _Corrupt(Exception):
@@ -43,15 +46,19 @@ class Trainer:
         store: Store,
         writer: Writer,
     ) -> None:
-        self._facts, self._settings, self._costs = facts, settings, Costs(facts)
+        self._facts, self._settings = facts, settings
         self._mail, self._board, self._store, self._writer = mail, board, store, writer
         device = torch.get_default_device()
         self._model = Model(job, Calls(job.seed, device, self._announce), device)
         self._holding = m.Holding()
         self._task = Task(m.Turn(0, 0))
         self._seat: Seat | None = None
-        self._step: Step | None = None
-        """Computed, and not applied yet."""
+        self._attempt: Attempt | None = None
+        """At the step after the one that we hold."""
+        self._applied: Step | None = None
+        """Until the next is begun, its totals can be passed to pupils."""
+        self._trace = Trace()
+        self._voted, self._stage = 0.0, 0
 
     def perform(self, task: Task) -> Outcome:
         self._task, generation = task, task.turn.generation
@@ -66,8 +73,10 @@ class Trainer:
         except (GroupFailed, Malformed, StoreError) as error:
             problem = m.Problem("broken", str(error), generation)
         except UnbrokenError as error:
+            self._attempt = None
             problem = m.Problem("failed", str(error), generation, error.status)
-        return Outcome(self._holding, vote, problem)
+        progress = self._attempt.progress() if self._attempt and isinstance(task, Check) else None
+        return Outcome(self._holding, vote, problem, progress)
 
     def _dispatch(self, task: Task) -> m.Vote | None:
         match task:
@@ -78,51 +87,99 @@ class Trainer:
                 self._check()
             case Load():
                 self._load(task.order)
-            case Apply() if self._step:
-                self._apply(self._step, task.decision)
+            case Apply() if self._attempt:
+                self._commit(self._attempt.step, task.decision)
+            case Teach() if self._seat:
+                self._teach(task)
+            case CatchUp():
+                self._catch_up(task.order)
             case Snapshot() if self._seat:
-                self._snapshot(self._seat, task.turn)
+                with self._trace("save"):
+                    self._snapshot(self._seat, task.turn)
             case Compute() if self._seat:
                 return self._compute(self._seat, task)
         return None
 
     def _compute(self, seat: Seat, task: Compute) -> m.Vote:
         self._keep(self._facts.parts(seat.layout.layers_of(seat.stage)))
-        self._step = None
-        step, busy = seat.compute(task.turn, self._holding.step + 1, task.regrid)
-        tally = step.tally()
-        self._check()  # Last, so that no gradient computed from a corrupt state gets a vote.
-        self._step = step
-        return m.Vote(tally, busy)
-
-    def _apply(self, step: Step, decision: m.Decision) -> None:
-        self._check()  # The wait for a decision can be long, and an update would give a corrupt state a new hash.
-        before, self._step = self._holding, None
+        self._applied = None
         try:
-            step.apply(decision.verdict)
+            busy = seat.compute(task.turn, self._holding.step + 1, task.regrid, self._trace)
+        finally:
+            self._attempt = seat.attempt
+        assert self._attempt is not None
+        with self._trace("commit", "check"):
+            tally = self._attempt.step.tally()
+            self._check()  # Last, so that no gradient computed from a corrupt state gets a vote.
+        self._voted = time.time()
+        return m.Vote(tally, busy, self._attempt.balance % 2**64)
+
+    def _commit(self, step: Step, decision: m.Decision) -> None:
+        self._trace.add("commit", "wait", self._voted, time.time() - self._voted)
+        before, generation = self._holding.digests, decision.attempt.generation
+        with self._trace("update"):
+            self._apply(step, decision.verdict)
+        after, stretches = self._holding.digests, self._trace.take()
+        self._writer.testify(
+            Evidence(self._mail.me, step.number, generation, before, after, step.examples, step.losses)
+        )
+        if step.number in self._settings.trace:
+            self._writer.keep_trace(StepTrace(step.number, self._mail.me, self._stage, stretches))
+
+    def _apply(self, step: Step, verdict: Verdict) -> None:
+        self._check()  # The wait for a decision can be long, and an update would give a corrupt state a new hash.
+        self._attempt, self._applied = None, step
+        try:
+            step.apply(verdict)
         except UnbrokenError:
             self._forget()
             raise
-        after = self._model.digests()
-        self._holding = m.Holding(step.number, after)
-        generation = decision.attempt.generation
-        self._writer.testify(
-            Evidence(self._mail.me, step.number, generation, before.digests, after, step.examples, step.losses)
-        )
+        self._holding = m.Holding(step.number, self._model.digests())
+
+    def _teach(self, task: Teach) -> None:
+        courier = Courier(self._model, self._mail, task.turn.generation)
+        for pupil in task.pupils:
+            for part in (part for part, giver in pupil.givers.items() if giver == self._mail.me):
+                self._mail.introduce(pupil.id, pupil.address)
+                if pupil.fresh:
+                    courier.give_state(part, pupil.id, copy=True)
+                elif self._applied:
+                    courier.give_update(part, pupil.id, self._applied)
+
+    def _catch_up(self, order: m.Learn) -> None:
+        parts, courier = self._facts.parts(order.layers), Courier(self._model, self._mail, order.turn.generation)
+        if order.state is None:
+            self._mail.connect(order.turn.generation, order.givers, order.givers)
+            self._stand_up()
+            self._attempt, self._holding = None, m.Holding()
+            self._model.keep(parts)  # Their values are out of date, but they need not be built again.
+            for index in (index for index in order.layers if index not in self._model.layers):
+                self._model.build(index, at_start=False)
+            return
+        if order.verdict is None:
+            for part in parts:
+                courier.take_state(part)
+            self._holding = m.Holding(order.state.step, self._model.digests())
+        else:
+            self._apply(courier.take_update(parts, order.verdict, self._facts.order.micro_batches), order.verdict)
+        if self._holding != order.state:
+            raise _Corrupt("its state did not have the agreed hash as it caught up")
 
     def _snapshot(self, seat: Seat, turn: m.Turn) -> None:
         ours: dict[str, State] = {}
         for share in seat.shares:
             states = {name: self._model.parts[name].state() for name in share.parts}
             ours |= share_of(states, share.holders.index(self._mail.me), len(share.holders))
-        room = self._settings.memory - self._costs.stage_memory(seat.layout, seat.stage)
-        self._writer.save(turn, self._holding.step, ours, room)
+        self._writer.save(turn, self._holding.step, ours, seat.room)
         self._check()
 
     def _load(self, order: m.Assign) -> None:
         mail, generation, layout = self._mail, order.turn.generation, order.layout
         mail.check(generation)
-        self._step = None
+        if self._attempt and order.repair and mail.me in order.repair.keepers:
+            self._attempt.generation = generation
+        else:
+            self._attempt = None
         layers = layout.layers_of(layout.stage_of(mail.me)) if mail.me in layout.workers else ()
         needed = self._facts.parts(layers)
         giving = [move for move in order.transfers if move.giver == mail.me]
@@ -149,22 +206,19 @@ class Trainer:
         finally:
             self._model.keep(self._holding.digests)
         if layers:
-            self._seat = Seat(self._model, self._facts, layout, mail, generation, self._settings)
+            self._seat = Seat(self._model, self._facts, order, mail, self._settings, self._attempt)
+            self._stage = self._seat.stage
             mail.connect(generation, order.addresses, partners | self._seat.peers())
             self._seat.open()
 
     def _give(self, generation: int, moves: list[m.Transfer]) -> None:
         for move in moves:
-            state = self._model.parts[move.part].state()
-            names = msgspec.msgpack.encode(list(state))
-            self._mail.send(generation, move.taker, ("state", move.part), tuple(state.values()), names)
+            Courier(self._model, self._mail, generation).give_state(move.part, move.taker)
 
     def _fetch(self, order: m.Assign, missing: list[str], givers: dict[str, str]) -> None:
         generation, parts = order.turn.generation, self._model.parts
         for part in (part for part in missing if part in givers):
-            letter = self._mail.take(generation, ("state", part), torch.device("cpu"))
-            named = zip(_NAMES.decode(letter.note), letter.tensors, strict=True)
-            parts[part].load({name: tensor for name, tensor in named if tensor is not None})
+            Courier(self._model, self._mail, generation).take_state(part)
         unheld = [part for part in missing if part not in givers]
         if not (unheld and order.digests):
             return
@@ -189,16 +243,17 @@ class Trainer:
     def _stand_up(self) -> None:
         if self._seat is not None:
             self._seat.close()
-        self._seat = None
+        self._seat = self._applied = None
 
     def _forget(self) -> None:
         self._stand_up()
-        self._step, self._holding = None, m.Holding()
+        self._attempt, self._holding = None, m.Holding()
         self._model.keep(())
 
     def _announce(self, call: str) -> None:
         if call:
             self._mail.give_way()
-        if call and isinstance(self._task, Load | Compute):
+        # A pass is not cut short, so that what it has done still counts if the step is repaired.
+        if call.startswith(BUILDING):
             self._mail.check(self._task.turn.generation)
         self._board.write(self._task.turn.generation, call)

@@ -3,6 +3,7 @@
 import tempfile
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
@@ -14,6 +15,7 @@ from unbroken.saves.logs import Evidence, evidence_log
 from unbroken.saves.manifest import folder
 from unbroken.saves.shards import Contents, serialise, write_shard
 from unbroken.saves.store import Store
+from unbroken.saves.traces import StepTrace, write_trace
 from unbroken.wire.messages import Shard, Turn, Writing
 
 _EVIDENCE_SECONDS = 5.0
@@ -37,6 +39,7 @@ class Writer:
         self._log = evidence_log(store, worker)
         self._changed = threading.Condition()
         self._evidence: list[Evidence] = []
+        self._traces: deque[StepTrace] = deque()
         self._next: _Copy | None = None
         self._closing = False
         self._thread = threading.Thread(target=self._run, name="writer", daemon=True)
@@ -45,6 +48,9 @@ class Writer:
     def testify(self, evidence: Evidence) -> None:
         with self._changed:
             self._evidence.append(evidence)
+
+    def keep_trace(self, trace: StepTrace) -> None:
+        self._traces.append(trace)
 
     def save(self, turn: Turn, step: int, states: Mapping[str, State], room: int) -> None:
         """Copies the tensors before it returns. What does not fit in `room` bytes waits on the local disk."""
@@ -100,6 +106,8 @@ class Writer:
         for entry in entries:
             self._log.append(entry)
         self._log.flush()
+        while self._traces:
+            write_trace(self._store, self._traces.popleft())
 
 
 def _spill(data: bytes, files: ExitStack) -> bytes | IO[bytes]:

@@ -1,0 +1,59 @@
+"""One worker's work on one step. It outlives a generation, so that a fault need not waste it."""
+
+from collections.abc import Container
+
+from unbroken.exact.digests import keyed
+from unbroken.exact.step import Step
+from unbroken.exact.tensors import Tensors, dense, tensor_digest
+from unbroken.plan.layout import Layout
+from unbroken.plan.schedule import Kind, Pass, successor
+from unbroken.wire.messages import Progress
+
+
+class Attempt:
+    def __init__(self, step: Step, layout: Layout, generation: int, repairable: bool) -> None:
+        self.step = step
+        self.generation = generation
+        """The last in which the coordinator counted these passes as ours."""
+        self.done: set[Pass] = set()
+        self.halves: list[Pass] = []
+        """Second halves of backward passes, still to run."""
+        self.sent: dict[Pass, Tensors] = {}
+        """The inputs that we made for other passes, in case their worker is lost."""
+        self.balance = 0
+        """Hashes of what we made, less those of what we took. Over all voters they cancel, unless someone took
+        tensors from a lost worker that are not what its replacement computed."""
+        self._layout, self._repairable = layout, repairable
+
+    def run(self, one: Pass, inputs: Tensors, split: Container[int]) -> tuple[Pass, Tensors] | None:
+        """Returns the pass that waits for this one, and its inputs."""
+        layers = self._layout.spans[one.span].layers
+        if one.kind == Kind.WEIGHTS:
+            self.step.second_half(layers, one.micro_batch)
+            self.halves.remove(one)
+            return None
+        if one.kind == Kind.FORWARD:
+            self.balance -= _hash(one, inputs) if one.span else 0
+            outputs = self.step.forward(layers, one.micro_batch, inputs)
+        else:
+            self.balance -= _hash(one, inputs)
+            outputs = self.step.backward(layers, one.micro_batch, inputs, split)
+            self.halves += [one._replace(kind=Kind.WEIGHTS)] if split else []
+        self.done.add(one)
+        if (following := successor(one, len(self._layout.spans))) is None:
+            return None
+        outputs = tuple(None if t is None else dense(t).requires_grad_(t.requires_grad) for t in outputs)
+        self.balance += _hash(following, outputs)
+        if self._repairable:
+            self.sent[following] = outputs
+        return following, outputs
+
+    def progress(self) -> Progress | None:
+        if not self._repairable:
+            return None
+        return Progress(self.step.number, self.generation, self._layout.cuts, tuple(sorted(self.done)))
+
+
+def _hash(one: Pass, tensors: Tensors) -> int:
+    blocks = (None if t is None else t.detach().as_strided((t.numel(),), (1,)) for t in tensors)
+    return keyed(*map(int, one), *("" if block is None else tensor_digest(block) for block in blocks))
