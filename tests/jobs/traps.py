@@ -48,7 +48,7 @@ PHASES = {
     "saving": Point("unbroken.worker.writer", "write_shard", after=True),
     "halting": Point("unbroken.worker.trainer:Trainer", "_stand_up"),
     "loading": Point("unbroken.worker.trainer:Trainer", "_load"),
-    "giving": Point("unbroken.worker.trainer:Trainer", "_give", lambda _, __, moves: moves),
+    "giving": Point("unbroken.worker.transfer:Courier", "give_state"),
     "joining": Point("unbroken.exact.parts:Part", "load", after=True),
 }
 _EACH_STEP = Point("unbroken.worker.seat:Seat", "compute")

@@ -18,8 +18,10 @@ from unbroken import events
 from unbroken.coordinator.effects import Effect, Emit, FindSave, Resign, Seal, Send
 from unbroken.coordinator.ledger import Ledger
 from unbroken.coordinator.recovery import agree, current_parts, transfers
+from unbroken.coordinator.repair import Mended, mend
 from unbroken.coordinator.roster import Roster
 from unbroken.coordinator.saving import Saving
+from unbroken.coordinator.school import School
 from unbroken.coordinator.speeds import Speeds
 from unbroken.coordinator.strikes import Strikes
 from unbroken.errors import JobFailed, UnbrokenError
@@ -41,6 +43,10 @@ _STRAGGLERS = 0.25
 _WARNINGS = 6
 """Between two warnings of one kind, and before a save counts as slow."""
 
+_GAIN, _GAIN_SECONDS = 0.03, 0.01
+"""What a new layout must take off a step, as predicted, to be worth a halt."""
+_URGENT_CHANGE = 0.3
+"""Of a speed. Then a new layout is planned at once, and not while the next step runs."""
 _FINDING_SECONDS = 0.7
 """A live host finds a new coordinator within this time of the others, whatever the deadline."""
 _CLOSED = "its connection closed"
@@ -69,7 +75,7 @@ class Coordinator:
         self.roster = Roster(charter.deadline)
         self.ledger = Ledger()
         self.saving = Saving(charter.cadence)
-        self.speeds = Speeds(charter.facts)
+        self.speeds = Speeds(charter.facts, charter.deadline)
         self.paused: events.Paused | None = None
         self.laid_out: events.LaidOut | None = None
         self.ended: events.Finished | events.Failed | None = None
@@ -90,8 +96,15 @@ class Coordinator:
         self._layout: Layout | None = None
         self._lost: set[str] = set()
         """Workers whose loss has been announced since the last layout."""
-        self._passed_over: set[str] = set()
-        """Workers that the planner saw and left out. One that came while the others were loading is not among them."""
+        self._school = School(charter.facts)
+        self._open = True
+        """Whether this halt takes in every worker. Otherwise newcomers catch up later, in the background."""
+        self._awaited: set[str] = set()
+        """Newcomers that cannot do so. The next halt takes them in."""
+        self._proposal: Layout | None = None
+        self._considered: set[str] | None = None
+        """The workers that the proposal was made for. None if it is out of date anyway."""
+        self._halt_wanted = self._graduating = self._repairing = self._distrusted = False
         self._condemned: set[str] = set()
         """Workers that have yet to drop a state which we know to be wrong."""
         self._saved_when_asked = 0
@@ -124,8 +137,11 @@ class Coordinator:
         self._checked = now
         self._evict(self.roster.stalled())
         if not isinstance(self.order, m.Halt):
-            placed = [worker for worker in self._team if self._follows(self.roster.live[worker], since=1)]
+            placed = [w for w in (*self._team, *self._school.courses) if self._follows(self.roster.live[w], since=1)]
             self._evict(self.roster.cut_off(placed, self._pool_size))
+        self._go_round_the_quiet()
+        if isinstance(self.order, m.Work) and self.order.compute:
+            self._look_ahead()
         if (save := self.saving.save) and now - save.started > _WARNINGS * self.charter.deadline:
             self.warn("store", f"The save of step {save.step} has taken {now - save.started:.0f} s so far.")
         self._advance()
@@ -211,10 +227,14 @@ class Coordinator:
         self.saving.hear(worker, report.writing)
         if report.writing and report.writing.trouble:
             self.warn("store", f"Saves are delayed. Worker {worker} says: {report.writing.trouble}")
-        if worker not in self._team and isinstance(self.order, m.Halt):
+        if worker not in self._team and isinstance(self.order, m.Halt) and self._open:
             self._team.add(worker)
             self._unanswered.add(worker)
         if worker not in self._team:
+            if report.leaving and isinstance(self.order, m.Work):
+                self._dismiss([worker])
+            elif worker in self._school.courses and (lesson := self._school.hear(report)):
+                self._send([worker], lesson)
             return
         if report.turn != self.order.turn:
             self.roster.lags(worker)
@@ -266,8 +286,9 @@ class Coordinator:
             return
         disturbed = not self._team.isdisjoint(reasons)
         for worker, reason in reasons.items():
-            if worker in self._team:
+            if not self.roster.live[worker].leaving or worker in self._team:
                 self._announce_loss(worker, reason)
+                self._halt_wanted = True  # So that a layout event follows each eviction.
             self._drop(worker, reason)
         if disturbed and not isinstance(self.order, m.Halt):
             self._halt()
@@ -279,7 +300,27 @@ class Coordinator:
 
     def _drop(self, worker: str, reason: str) -> None:
         self.roster.evict(worker, reason)
+        self._leave_out(worker)
+
+    def _go_round_the_quiet(self) -> None:
+        """Does not wait out the deadline for workers that the rest can do without."""
+        beat = m.heartbeat(self.charter.deadline, self._layout)
+        for pupil in self.roster.quiet(self._school.courses, beat):
+            self._school.drop(pupil)
+        quiet = self.roster.quiet(self._team, beat)
+        if not quiet or 2 * len(quiet) > len(self._team):  # Then we are more likely to be the trouble.
+            return
+        held = {part for worker in self._team - quiet for part in self.roster.live[worker].holding.digests}
+        if held.issuperset(self.charter.facts.parts()) and self._usable(self._team - quiet):
+            self.roster.aside |= quiet
+            for worker in quiet:
+                self._leave_out(worker)
+            if not isinstance(self.order, m.Halt):
+                self._halt()
+
+    def _leave_out(self, worker: str) -> None:
         self.saving.lose(worker)
+        self._school.drop(worker)
         self._team.discard(worker)
         self._unanswered.discard(worker)
 
@@ -301,7 +342,7 @@ class Coordinator:
         ):
             if self._unapplied:
                 return
-            self._check_replicas()
+            self._check_replicas(self.order.decision)
         self._seal_if_whole()
         if self._unanswered or self.ended:
             return
@@ -316,7 +357,9 @@ class Coordinator:
                 self._rest()
 
     def _halt(self) -> None:
-        self._team = set(self.roster.live)
+        self._team |= (self._school.close(self.state.step) | self._awaited) & self._present()
+        self._open = self._open and isinstance(self.order, m.Halt)
+        self._awaited, self._considered, self._graduating = set(), None, False
         turn = m.Turn(self.order.turn.generation + 1, 0)
         decisions, discard = tuple(self.ledger.decisions.values()), tuple(sorted(self._condemned))
         self._issue(m.Halt(turn, self.ledger.news(whole=True), decisions, discard))
@@ -329,6 +372,8 @@ class Coordinator:
             return self._halt()  # An earlier coordinator told only some of its decision.
         agreement = agree(self.charter.facts.parts(), self._holdings(), known=self.state)
         state = agreement.state if agreement.state and agreement.state.step >= self.ledger.saved else None
+        if not self._open and self._needs_outsiders(state):
+            return self._open_halt(everyone=state is None)
         if self._gathering and self._more_may_come(whole=state is not None):
             return None
         self._gathering = False
@@ -341,6 +386,18 @@ class Coordinator:
         if self.saving.save and self.saving.save.digests is None:
             self.saving.abandon()
         return self._lay_out(state)
+
+    def _needs_outsiders(self, state: m.Holding | None) -> bool:
+        outnumbered = len(self._present() - self._team) > len(self._team)
+        return state is None or outnumbered or not self._usable(self._team - self.roster.leaving)
+
+    def _open_halt(self, everyone: bool) -> None:
+        outsiders = (self.roster.live.keys() if everyone else self._present()) - self._team
+        self._open = True
+        self._team |= outsiders
+        self._unanswered |= outsiders
+        self._send(outsiders, self.order)
+        self._advance()
 
     def _more_may_come(self, whole: bool) -> bool:
         """Whether to wait before the first layout, or the first after a pause."""
@@ -364,14 +421,57 @@ class Coordinator:
         if state is None and (state := self._state_from_save()) is None:
             return None
         self._needs_save, holdings = False, self._holdings()
-        candidates = [Candidate(w.id, w.memory, current_parts(holdings[w.id], state)) for w in workers]
-        layout = self._planner.plan(candidates, self._layout)
+        if mended := self._mend(state):
+            layout, repair = mended.layout, mended.repair
+        else:
+            candidates = [self._candidate(w.id, current_parts(holdings[w.id], state)) for w in workers]
+            layout, repair = self._planner.plan(candidates, self._proposal or self._layout, hurry=True).layout, None
+        self._proposal, self._repairing, self._distrusted, self._halt_wanted = None, repair is not None, False, False
         moves = transfers(self.charter.facts, layout, state, holdings)
-        self._passed_over = self._team - set(layout.workers)
         self._team = {*layout.workers, *(move.giver for move in moves)}
         addresses = {worker: self.roster.live[worker].peer.address for worker in sorted(self._team)}
         turn, news = self._next_turn(), self.ledger.news(whole=True)
-        return self._issue(m.Assign(turn, news, layout, addresses, state.step, state.digests, tuple(moves)))
+        return self._issue(m.Assign(turn, news, layout, addresses, state.step, state.digests, tuple(moves), repair))
+
+    def _mend(self, state: m.Holding) -> Mended | None:
+        if self._layout is None or self._distrusted:
+            return None
+        offers, facts = {}, self.charter.facts
+        for stage, pool in enumerate(self._layout.pools):
+            parts = facts.parts(self._layout.layers_of(stage))
+            for report in (self.roster.live[worker] for worker in pool if worker in self._team):
+                if isinstance(report.answer, m.Inventory) and current_parts(report.holding, state).issuperset(parts):
+                    offers[report.peer.id] = report.answer.progress
+        return mend(facts, self._layout, state.step + 1, offers, {worker: self.speeds.of(worker) for worker in offers})
+
+    def _look_ahead(self) -> None:
+        """While the workers compute: is there a better layout, and should a newcomer start to catch up?"""
+        assert self._layout is not None
+        workers, courses = self._team | (self._present() - self.roster.leaving), self._school.courses
+        if workers == self._considered:
+            return
+        self._considered, facts = workers, self.charter.facts
+        self._school.forget_all_but(self.roster.live.keys() - self._team)
+        held = {w: frozenset(self.roster.live[w].holding.digests) for w in self._team}
+        held |= {w: frozenset(facts.parts(course.order.layers)) for w, course in courses.items()}
+        everyone = [self._candidate(worker, held.get(worker, frozenset())) for worker in sorted(workers)]
+        plan = self._planner.plan(self._planner.usable(everyone), self._layout)
+        seconds = self._planner.predict(self._layout, everyone)
+        newcomers = set(plan.layout.workers) - held.keys()
+        better = seconds - plan.seconds > max(_GAIN * seconds, _GAIN_SECONDS)
+        self._proposal = plan.layout if better or newcomers or courses else None
+        peers = {worker: report.peer for worker, report in self.roster.live.items()}
+        for worker in sorted(newcomers - self._awaited):
+            layers = plan.layout.layers_of(plan.layout.stage_of(worker))
+            # One that is ahead of us followed a rival, and its state is worth more than ours.
+            ahead = self.roster.live[worker].holding.step > self.state.step + 1
+            teachable = not ahead and len(workers) <= 2 * len(self._team)
+            if teachable and (
+                order := self._school.enrol(peers[worker], layers, self._layout, peers, self.order.turn.generation)
+            ):
+                self._send([worker], order)
+            else:
+                self._awaited.add(worker)
 
     def _pause(self, whole: bool) -> None:
         if not self.saving.save:
@@ -424,7 +524,11 @@ class Coordinator:
         answers = {worker: self.roster.live[worker].answer for worker in sorted(self._team)}
         votes = {worker: vote for worker, vote in answers.items() if isinstance(vote, m.Vote)}
         assert self._layout is not None and votes.keys() == self._team
-        self.speeds.observe(self._layout, {worker: vote.busy for worker, vote in votes.items()})
+        if sum(vote.balance for vote in votes.values()) % 2**64:
+            return self._distrust("tensors between stages were not what their sender computed")
+        if not self._repairing:
+            self._watch_speeds(self._layout, votes)
+        self._repairing = False
         tallies = [vote.tally for vote in votes.values()]
         step, norms = self.state.step + 1, {item for tally in tallies for item in tally.norms.items()}
         try:
@@ -436,14 +540,28 @@ class Coordinator:
         if verdict is None:
             return self._issue(m.Work(self._next_turn(), self.ledger.news(whole=False), None, False, True, True))
         if len(norms) != len(self.state.digests):
-            self._note_corruption([], "replicas got different sums of the gradient")
-            return self._halt()
+            return self._distrust("replicas got different sums of the gradient")
         decision = m.Decision(order.turn, verdict, self._clock.now - self._step_began)
         self._step_began = self._clock.now
         self.ledger.decide(decision)
-        if step < self.charter.facts.steps and self._team_should_change():
-            return self._halt()
+        if step < self.charter.facts.steps and not self._stopping():
+            self._graduating = self._school.worth_waiting_for(self.state.step)
+            if not self._graduating and self._layout_should_change():
+                return self._halt()
         return self._work(decision)
+
+    def _distrust(self, what: str) -> None:
+        """Computes the step again from its start."""
+        self._distrusted = True
+        self._note_corruption([], what)
+        self._halt()
+
+    def _watch_speeds(self, layout: Layout, votes: dict[str, m.Vote]) -> None:
+        change = self.speeds.observe(layout, {worker: vote.busy for worker, vote in votes.items()}, self._clock.now)
+        if change:
+            self._considered = None
+        if change > _URGENT_CHANGE:
+            self._look_ahead()
 
     def _work(self, decision: m.Decision | None) -> None:
         step, turn = decision.verdict.step if decision else self.state.step, self._next_turn()
@@ -452,13 +570,18 @@ class Coordinator:
         if save and self.saving.save and decision is None:
             self.saving.save.digests = self.state.digests
         self._unapplied = set(self._team) if decision else set()
-        self._issue(m.Work(turn, self.ledger.news(whole=False), decision, save, not last, False))
+        pupils = self._school.feed(step, fresh_too=not self._graduating) if decision else ()
+        compute = not (last or self._graduating)
+        self._issue(m.Work(turn, self.ledger.news(whole=False), decision, save, compute, False, pupils))
 
     def _rest(self) -> None:
-        """The run has reached its last step, or is stopping, and waits for a save."""
-        if self.saving.save:
+        """The run has reached its last step, or is stopping, and waits for a save. Or pupils are about to join."""
+        if self._graduating:
+            if not self._school.behind(self.state.step):
+                self._halt()
+        elif self.saving.save:
             return
-        if self.state.step > self.ledger.saved:
+        elif self.state.step > self.ledger.saved:
             self._work(None)
         elif self.ledger.saved >= self.charter.facts.steps:
             self._needs_save = True
@@ -466,12 +589,14 @@ class Coordinator:
         elif not self.closing or self.roster.leaving:
             self._halt()
 
-    def _check_replicas(self) -> None:
+    def _check_replicas(self, decision: m.Decision) -> None:
         agreement = agree(self.charter.facts.parts(), self._holdings())
         if agreement.dissenters or agreement.state is None:
             self._expel(agreement.dissenters)
         else:
             self._agreed(agreement.state)
+            for pupil, lesson in self._school.agreed(self.state, decision.verdict).items():
+                self._send([pupil], lesson)
 
     def _agreed(self, state: m.Holding) -> None:
         self.state = state
@@ -499,17 +624,29 @@ class Coordinator:
 
     # Small questions and actions.
 
-    def _team_should_change(self) -> bool:
-        newcomers = self.roster.live.keys() - self._team - self._passed_over
+    def _layout_should_change(self) -> bool:
         behind = self.ledger.saved > self.state.step + 1  # A rival got further.
-        return bool(newcomers or self.roster.leaving or behind) and not self._stopping()
+        if behind or self.roster.leaving & self._team or self._awaited & self._present():
+            return True
+        # A halt would set the pupils back, and their joining brings one anyway.
+        return (self._halt_wanted or self._proposal is not None) and not self._school.courses
+
+    def _present(self) -> set[str]:
+        beat = m.heartbeat(self.charter.deadline, self._layout)
+        return (
+            self.roster.live.keys() - self.roster.aside - self.roster.quiet(self.roster.live.keys() - self._team, beat)
+        )
+
+    def _candidate(self, worker: str, parts: frozenset[str] = frozenset()) -> Candidate:
+        peer = self.roster.live[worker].peer
+        return Candidate(worker, peer.memory, parts, self.speeds.of(worker), peer.host)
 
     def _stopping(self) -> bool:
         leaving = self.roster.leaving
         return self.closing or (bool(leaving) and not self._usable(self.roster.live.keys() - leaving))
 
     def _usable(self, workers: Iterable[str]) -> list[Candidate]:
-        return self._planner.usable([Candidate(w, self.roster.live[w].peer.memory) for w in sorted(workers)])
+        return self._planner.usable([self._candidate(worker) for worker in sorted(workers)])
 
     def _holdings(self) -> dict[str, m.Holding]:
         return {worker: self.roster.live[worker].holding for worker in self._team}
@@ -522,7 +659,7 @@ class Coordinator:
 
     def _pool_size(self, worker: str) -> int:
         layout = self.order.layout if isinstance(self.order, m.Assign) else self._layout
-        return next((len(pool) for pool in (layout.pools if layout else ()) if worker in pool), 0)
+        return next((len(pool) for pool in (layout.pools if layout else ()) if worker in pool), len(self.roster.live))
 
     def _describe(self, layout: Layout) -> events.LaidOut:
         placements = [
@@ -547,6 +684,8 @@ class Coordinator:
 
     def _end(self, event: events.Finished | events.Failed) -> None:
         if not self.ended:
+            for worker in sorted(self.roster.aside):
+                self._announce_loss(worker, "silent when the run ended")
             self._emit(event)
             self.ended = event
             self._send(self.roster.live, m.Dismiss())

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 
 from unbroken.wire.messages import Report
@@ -16,10 +16,14 @@ _QUIET = 0.4
 """A worker that we have not heard for so long either is not cut off from one peer, but gone."""
 _HEARING = 0.2
 """How long complaints are gathered before anyone is evicted for a cut."""
+_HICCUPS = 12
+"""For how long a worker that went quiet and came back makes us more patient."""
 _FIRST_WAIT = 0.04
 _LONGEST_WAIT = 12
 _MEMORY = 60
 """How long an eviction counts against a worker."""
+
+_MISSED_BEATS, _LEAST_QUIET_SECONDS = 3.5, 0.3
 
 
 @dataclass
@@ -39,6 +43,9 @@ class Roster:
         self.live: dict[str, Report] = {}
         """The latest report of each worker that is in."""
         self.leaving: set[str] = set()
+        self.aside: set[str] = set()
+        """Workers that have gone quiet. The run goes on without them, but they are not evicted yet."""
+        self._hiccups: list[float] = []
         self._deadline = deadline
         self._entries: dict[str, _Entry] = {}
         self._cuts: dict[tuple[str, str], float] = {}
@@ -56,6 +63,9 @@ class Roster:
         # TCP delivers reports for a while after a one-way cut, so they count only while the worker hears us too.
         stale = 0.0 if entry.reason else max(report.deaf - _BEAT * self._deadline, 0.0)
         entry.report, entry.heard = report, max(entry.heard, self.now - stale)
+        if worker in self.aside and not stale:
+            self.aside.remove(worker)
+            self._hiccups.append(self.now)
         if entry.reason and not self._may_return(entry, needed):
             return False
         entry.reason, entry.must_reach = "", frozenset()
@@ -77,6 +87,7 @@ class Roster:
         self._cuts = {pair: since for pair, since in self._cuts.items() if worker not in pair}
         del self.live[worker]
         self.leaving.discard(worker)
+        self.aside.discard(worker)
 
     def to_probe(self, worker: str) -> dict[str, str]:
         """The peers that a worker was cut off from, with their addresses."""
@@ -107,6 +118,12 @@ class Roster:
             elif entry.heard - entry.lagging_since > _DEAF * self._deadline:
                 found[worker] = "cut off from the coordinator: its reports arrive, but no order reaches it"
         return found
+
+    def quiet(self, workers: Iterable[str], heartbeat: float) -> set[str]:
+        """Those that have missed a few heartbeats. If false alarms are common, it takes more."""
+        self._hiccups = [then for then in self._hiccups if self.now - then < _HICCUPS * self._deadline]
+        patience = max(_MISSED_BEATS * heartbeat, _LEAST_QUIET_SECONDS) * 2 ** min(len(self._hiccups) // 3, 8)
+        return {worker for worker in workers if self.now - self._entries[worker].heard > patience}
 
     def cut_off(self, team: Collection[str], spare: Callable[[str], int]) -> dict[str, str]:
         """As few of a team as we can find whose eviction mends every cut. Ties go against the most `spare`."""

@@ -1,34 +1,83 @@
-"""How fast each worker is, from the time that its passes take."""
+"""How fast each worker is, from the time that its passes take. Noise changes no belief."""
 
+import math
 import statistics
 from collections import deque
 from collections.abc import Mapping
+from dataclasses import dataclass, field
 
 from unbroken.exact.facts import Facts
 from unbroken.plan.layout import Layout
 
-_STEPS = 3
-"""The median of so many is believed, so that one bad step counts for nothing."""
+_SAMPLE_SECONDS = 0.3
+"""Shorter steps are added up, since the scheduler's time slices would drown them."""
+_JUMP = math.log(1.35)
+"""Two samples in a row that are this far out are believed at once."""
+_DRIFT, _DOUBTS, _SAMPLES = math.log(1.04), 4, range(4, 11)
+"""A smaller change is believed when the mean of a few samples is so many standard errors out."""
 _SLOW = 0.75
+_FORGET = 12
+"""Deadlines without a sample, after which a worker gets another chance."""
+
+
+@dataclass
+class _Record:
+    """Speeds are logarithms here, and 0 is the speed of the median worker."""
+
+    sampled: float
+    believed: float = 0.0
+    samples: deque[float] = field(default_factory=lambda: deque(maxlen=_SAMPLES[-1]))
 
 
 class Speeds:
-    def __init__(self, facts: Facts) -> None:
-        self._seconds = [layer.seconds for layer in facts.layers]
-        self._samples: dict[str, deque[float]] = {}
+    def __init__(self, facts: Facts, deadline: float) -> None:
+        self._seconds, self._deadline = [layer.seconds for layer in facts.layers], deadline
+        self._records: dict[str, _Record] = {}
+        self._work: dict[str, float] = {}
+        self._busy: dict[str, float] = {}
 
-    def observe(self, layout: Layout, busy: Mapping[str, float]) -> None:
-        samples = {}
+    def of(self, worker: str) -> float:
+        return math.exp(self._records[worker].believed) if worker in self._records else 1.0
+
+    def slow(self) -> dict[str, float]:
+        return {worker: round(self.of(worker), 2) for worker in self._records if self.of(worker) < _SLOW}
+
+    def observe(self, layout: Layout, busy: Mapping[str, float], now: float) -> float:
+        """Takes the seconds that each worker spent on a step's passes. Returns the largest change of belief."""
         for stage, pool in enumerate(layout.pools):
             work = sum(self._seconds[index] for index in layout.layers_of(stage))
             for worker, quota in zip(pool, layout.quotas[stage], strict=True):
-                samples[worker] = self._samples.get(worker, deque(maxlen=_STEPS))
-                if quota and busy[worker] > 0:
-                    samples[worker].append(work * quota / busy[worker])
-        self._samples = samples
+                if quota and work and busy[worker] > 0:
+                    self._work[worker] = self._work.get(worker, 0) + work * quota
+                    self._busy[worker] = self._busy.get(worker, 0) + busy[worker]
+        if max(self._busy.values(), default=0) < _SAMPLE_SECONDS:
+            return 0.0
+        speeds = {worker: math.log(work / self._busy[worker]) for worker, work in self._work.items()}
+        self._work, self._busy = {}, {}
+        # Measured against what we believe, so that the scale stays put when some workers slow down.
+        usual = statistics.median_high(speed - math.log(self.of(worker)) for worker, speed in speeds.items())
+        changes = [self._sample(worker, speed - usual, now) for worker, speed in speeds.items()]
+        for worker in self._records.keys() - speeds.keys():
+            if now - self._records[worker].sampled > _FORGET * self._deadline:
+                changes.append(abs(self._records.pop(worker).believed))
+        return max(changes)
 
-    def slow(self) -> dict[str, float]:
-        """The workers that are clearly slower than most, with their speed as a share of the usual."""
-        speeds = {w: statistics.median(s) for w, s in self._samples.items() if len(s) == _STEPS}
-        usual = statistics.median(speeds.values()) if speeds else 0
-        return {worker: round(speed / usual, 2) for worker, speed in speeds.items() if speed < _SLOW * usual}
+    def _sample(self, worker: str, speed: float, now: float) -> float:
+        record = self._records.setdefault(worker, _Record(now))
+        record.sampled = now
+        record.samples.append(speed)
+        errors = [sample - record.believed for sample in record.samples]
+        if len(errors) >= 2 and (min(errors[-2:]) > _JUMP or max(errors[-2:]) < -_JUMP):
+            errors = errors[-2:]
+            record.samples = deque(list(record.samples)[-2:], record.samples.maxlen)
+        elif len(errors) not in _SAMPLES or abs(statistics.fmean(errors)) < max(
+            _DRIFT, _DOUBTS * _standard_error(errors)
+        ):
+            return 0.0
+        record.believed += statistics.fmean(errors)
+        return abs(statistics.fmean(errors))
+
+
+def _standard_error(values: list[float]) -> float:
+    mean = statistics.fmean(values)
+    return math.sqrt(math.fsum((value - mean) ** 2 for value in values) / (len(values) - 1) / len(values))

@@ -1,0 +1,131 @@
+"""Newcomers that catch up while the others train.
+
+A pupil first builds its layers. At the next step's end its givers send it a copy of their state, and after each
+later step the summed gradient, which it applies itself. The others wait only for the last of those.
+"""
+
+from collections import Counter
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from unbroken.exact.facts import Cost, Facts
+from unbroken.exact.verdict import Verdict
+from unbroken.plan.costs import Costs
+from unbroken.plan.layout import Layout
+from unbroken.wire import messages as m
+
+_FIRST_TURN = 2
+"""A pupil may have had this generation's `Halt` and `Assign`."""
+_LONGEST_LAG = 64
+_TRIES = 2
+"""After so many courses that a fault broke off, the others wait for a newcomer's state instead."""
+
+
+@dataclass
+class _Course:
+    peer: m.Peer
+    givers: dict[str, str]
+    order: m.Learn
+    lag: int
+    """The steps that it may fall behind, for which its givers have the memory."""
+    answered: bool = False
+    first: int | None = None
+    """The step whose state it was sent."""
+    reached: int = -1
+
+
+class School:
+    def __init__(self, facts: Facts) -> None:
+        self.courses: dict[str, _Course] = {}
+        self._facts, self._costs = facts, Costs(facts)
+        self._lessons: dict[int, tuple[m.Holding, Verdict]] = {}
+        self._broken_off: Counter[str] = Counter()
+
+    def enrol(
+        self, peer: m.Peer, layers: tuple[int, ...], layout: Layout, peers: Mapping[str, m.Peer], generation: int
+    ) -> m.Learn | None:
+        """None if this newcomer cannot be taught in the background."""
+        givers, lag = self._givers(layers, layout, peers)
+        if lag < 2 or self._broken_off[peer.id] >= _TRIES:
+            return None
+        addresses = {giver: peers[giver].address for giver in sorted(set(givers.values()))}
+        order = m.Learn(m.Turn(generation, _FIRST_TURN), layers, addresses, None, None)
+        self.courses[peer.id] = _Course(peer, givers, order, lag)
+        return order
+
+    def hear(self, report: m.Report) -> m.Learn | None:
+        """The order to send to a pupil, if any."""
+        course = self.courses[report.peer.id]
+        if report.turn != course.order.turn:
+            return course.order
+        if report.problem:
+            self.drop(report.peer.id)
+            return None
+        if report.answer is not None and not course.answered:
+            course.answered, course.reached = True, course.order.state.step if course.order.state else -1
+        return self._next(course)
+
+    def feed(self, step: int, fresh_too: bool) -> tuple[m.Pupil, ...]:
+        """Those that are sent something once `step` is applied."""
+        for course in self.courses.values():
+            if course.first is None and course.answered and fresh_too:
+                course.first = step
+        return tuple(m.Pupil(c.peer.id, c.peer.address, c.givers, c.first == step) for c in self._fed())
+
+    def agreed(self, state: m.Holding, verdict: Verdict) -> dict[str, m.Learn]:
+        """The replicas agree on a step, so pupils can be told what their hashes must be."""
+        oldest = min((course.reached for course in self._fed()), default=state.step)
+        self._lessons = {s: x for s, x in {**self._lessons, state.step: (state, verdict)}.items() if s > oldest}
+        return {worker: order for worker, course in self.courses.items() if (order := self._next(course))}
+
+    def worth_waiting_for(self, step: int) -> bool:
+        """Whether all that are being fed have nearly reached `step`, or one has fallen as far behind as it may."""
+        lags = [(step - max(course.reached, (course.first or 0) - 2), course.lag) for course in self._fed()]
+        return bool(lags) and (all(lag <= 1 for lag, _ in lags) or any(lag > most for lag, most in lags))
+
+    def behind(self, step: int) -> bool:
+        return any(course.reached < step for course in self._fed())
+
+    def drop(self, worker: str) -> None:
+        """Its letters of this generation are out of step, so it cannot start another course in it."""
+        if self.courses.pop(worker, None):
+            self._broken_off[worker] += _TRIES
+
+    def close(self, step: int) -> set[str]:
+        """Ends every course with the generation. Returns the pupils that have reached `step`."""
+        current = {worker for worker, course in self.courses.items() if course.reached == step}
+        self._broken_off.update(course.peer.id for course in self._fed() if course.peer.id not in current)
+        self.courses, self._lessons = {}, {}
+        return current
+
+    def forget_all_but(self, workers: set[str]) -> None:
+        self._broken_off = Counter({w: count for w, count in self._broken_off.items() if w in workers})
+
+    def _fed(self) -> list[_Course]:
+        return [course for course in self.courses.values() if course.first is not None]
+
+    def _next(self, course: _Course) -> m.Learn | None:
+        if course.first is None or not course.answered:
+            return None
+        if (lesson := self._lessons.get(max(course.reached + 1, course.first))) is None:
+            return None
+        (state, verdict), last = lesson, course.order
+        own = m.Holding(state.step, {part: state.digests[part] for part in self._facts.parts(last.layers)})
+        turn = m.Turn(last.turn.generation, last.turn.number + 1)
+        course.order, course.answered = m.Learn(turn, last.layers, {}, own, verdict if last.state else None), False
+        return course.order
+
+    def _givers(
+        self, layers: tuple[int, ...], layout: Layout, peers: Mapping[str, m.Peer]
+    ) -> tuple[dict[str, str], int]:
+        """The least busy holder of each part, and for how many updates they all have room beside its state."""
+        parts: dict[str, tuple[tuple[int, ...], Cost]] = {str(i): ((i,), self._facts.layers[i].cost) for i in layers}
+        parts |= {tie.name: (tie.layers, tie.cost) for tie in self._facts.ties if set(tie.layers) & set(layers)}
+        busy = Counter(giver for course in self.courses.values() for giver in course.givers.values())
+        givers, states, updates = {}, Counter[str](), Counter[str]()
+        for part, (users, cost) in parts.items():
+            giver = givers[part] = min(layout.holders(users), key=lambda holder: (states[holder], busy[holder]))
+            states[giver] += cost.state
+            updates[giver] += 1 + cost.gradient
+        rooms = {w: peers[w].memory - self._costs.stage_memory(layout, layout.stage_of(w)) for w in states}
+        return givers, min(_LONGEST_LAG, *((rooms[w] - states[w]) // updates[w] for w in states))
