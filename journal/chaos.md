@@ -1,0 +1,55 @@
+# Chaos: a thousand faults against real processes
+
+The simulation drives the state machines, but not TCP, etcd, Gloo or the scheduler. `unbroken chaos` drives them all, and
+`make storm` repeats it on three unlike jobs, both exchanges and many seeds. Everything below used six hosts and a 1 s
+deadline, on 8 to 12 cores that other work kept busy (load average 25 to 80 on 20 cores). So the times are on the high side.
+
+## How the faults are made
+
+**Cuts.** Each host is a network namespace. The kernel that we had lacks netem and traffic control's drop action, and a
+firewall is one more thing to install. So the hub is a router, and a cut is a `blackhole` rule from one address to
+another. No namespace has a name, and each is held by a process that ends with ours.
+
+**Returns.** A host that imports PyTorch anew was back in the layout after 3.8-4.6 s. One that is forked from a process
+which has imported it took 0.9-1.0 s (three returns each). Forking is the default, and `--cold` is for measuring goodput.
+
+**Slowdowns** stop the host for 5 ms in every 10. A busy loop would need a core for each host.
+
+## What it found
+
+No run had a wrong bit, a hang or a traceback. All three findings were about time.
+
+| finding | cause | fix |
+|---|---|---|
+| A worker that could send but not receive was evicted after 1.27 s. | TCP delivers its reports until it gives up on acknowledgements. | A report says when its worker last heard the coordinator, and counts from then. At most 0.90 s since. |
+| After a cut healed, a healthy worker was evicted as cut off from the one that had returned. | Their old connection was still in TCP's back-off. | A new layout dials a quiet peer anew. |
+| When the coordinator's host was frozen or cut off, the run waited up to 3.63 s. | etcd grants no lease under 2 s. | A host that hears nothing marks the claim as doubted, and stands if the mark stays for 0.3 deadlines. |
+
+For the first, a fixed allowance for TCP came first. It is half of a 1 s deadline, so it had to be capped, and then fell short.
+For the third, the coordinator could rewrite its claim several times a deadline. That fills an etcd which nobody compacts,
+so we did not try it. A doubt writes nothing while all is well. The median wait, with other faults overlapping:
+
+| the coordinator's host is | with the lease alone | with doubts |
+|---|---|---|
+| frozen | 2.59 s (14 faults) | 1.18 s (44) |
+| cut off | 2.61 s (13) | 1.90 s (38) |
+
+## Where the checks were wrong
+
+- **The next fault hides a hang.** With a fault every 1.8 s, any eviction shakes a stuck run free. So in some of the runs,
+  faults wait until the run has stepped again (`--hold-after`). In the others they pile up.
+- **A grace of 0.25 s hid the first finding** in three runs, whose longest waits were 1.13-1.20 s. It is 0.1 s now.
+- **A cut-off coordinator evicts everybody and pauses,** and the others hear of it once the cut heals. That counted as
+  the end of a wait. Such events are now left out.
+- **Two false alarms** in the first full storm (`benchmarks/results/storm-first.txt`). In seed 8 all six hosts were down or
+  cut off at once. In seed 10 a loss of power took etcd and the coordinator but not the spared hosts, so nobody could be
+  elected. A wait now ends when no host or no etcd is left. Judged again, none of that storm's 711 waits is late, and the
+  3.63 s above still is.
+
+## Still open
+
+- With a 1 s deadline, replacing a frozen or cut-off coordinator takes longer than the deadline. The check allows the
+  lease on top, and prints that wait by itself.
+- In 1,000 faults, one healthy worker was still evicted just after a cut healed, and two were late for a new coordinator.
+  Each was back within 0.2 s.
+- Growth is watched for three minutes at most, which would miss a slow leak.
