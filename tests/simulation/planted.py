@@ -8,7 +8,7 @@ import msgspec
 
 from tests.simulation.trainer import Trainer
 from tests.simulation.writer import Writer
-from unbroken.coordinator import machine, recovery
+from unbroken.coordinator import phases, recovery
 from unbroken.coordinator.ledger import Ledger
 from unbroken.coordinator.machine import Coordinator
 from unbroken.coordinator.roster import Roster

@@ -1,10 +1,14 @@
 """What the coordinator's rules ask their shell to do."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
-from unbroken.events import Event
+from unbroken.events import Event, Evicted, Failed, Finished, Warned
 from unbroken.saves.manifest import Manifest
 from unbroken.wire.messages import ToWorker
+
+_BETWEEN_WARNINGS = 6
+"""Deadlines between two warnings of one kind."""
 
 
 @dataclass(frozen=True)
@@ -42,3 +46,42 @@ class Resign:
 
 
 Effect = Send | Emit | FindSave | Seal | Resign
+
+
+class Outbox:
+    """Gathers effects until the shell collects them. No event follows the run's last."""
+
+    def __init__(self, deadline: float) -> None:
+        self.wall = 0.0
+        """Unix time, for events."""
+        self.ended: Finished | Failed | None = None
+        self.lost: set[str] = set()
+        """Workers whose loss needs no event, since it has had one after the last layout."""
+        self._effects: list[Effect] = []
+        self._deadline = deadline
+        self._warned: dict[str, float] = {}
+
+    def collect(self) -> list[Effect]:
+        effects, self._effects = self._effects, []
+        return effects
+
+    def ask(self, effect: FindSave | Seal | Resign) -> None:
+        self._effects.append(effect)
+
+    def send(self, workers: Iterable[str], message: ToWorker) -> None:
+        self._effects.append(Send(tuple(sorted(workers)), message))
+
+    def emit(self, event: Event) -> None:
+        if not self.ended:
+            self._effects.append(Emit(event))
+            self.ended = event if isinstance(event, Finished | Failed) else None
+
+    def announce_loss(self, worker: str, reason: str) -> None:
+        if worker not in self.lost:
+            self.lost.add(worker)
+            self.emit(Evicted(self.wall, worker, reason))
+
+    def warn(self, kind: str, message: str, now: float) -> None:
+        if now >= self._warned.get(kind, 0):
+            self._warned[kind] = now + _BETWEEN_WARNINGS * self._deadline
+            self.emit(Warned(self.wall, message))

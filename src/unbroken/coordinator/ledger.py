@@ -18,6 +18,10 @@ class Ledger:
         self._unsent: list[Stepped] = []
         self._unreported: dict[int, Decision] = {}
 
+    @property
+    def progress(self) -> int:
+        return max(self.furthest, self.saved)
+
     def decide(self, decision: Decision) -> None:
         self.decisions = {decision.attempt: decision}
         self._unreported = {decision.verdict.step: decision}

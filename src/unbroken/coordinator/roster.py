@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 
 from unbroken.wire.messages import Report
 
+CLOSED = "its connection closed"
+
 # As shares of the deadline.
 _SILENCE, _BEAT = 0.8, 0.1
 """Workers report ten times a deadline, so this keeps an eviction within it."""

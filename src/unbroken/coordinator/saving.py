@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from unbroken.exact.digests import Digests
-from unbroken.wire.messages import Shard, Turn, Writing
+from unbroken.wire.messages import Holding, Shard, Turn, Writing
 from unbroken.wire.settings import Cadence
 
 
@@ -44,6 +44,14 @@ class Saving:
         if save and writing and writing.turn == save.turn and writing.shards is not None and worker in save.writers:
             save.writers.remove(worker)
             save.shards += writing.shards
+
+    def agreed(self, state: Holding) -> None:
+        if self.save is not None and self.save.step == state.step:
+            self.save.digests = state.digests
+
+    def abandon_if_unagreed(self) -> None:
+        if self.save is not None and self.save.digests is None:
+            self.abandon()
 
     def lose(self, worker: str) -> None:
         if self.save is not None and worker in self.save.writers:

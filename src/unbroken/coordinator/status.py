@@ -20,7 +20,7 @@ def describe(machine: Coordinator, time: float, address: str, etcd: str, stopped
         loss=last.loss if last and math.isfinite(last.loss) else None,
         saved=machine.ledger.saved,
         layout=machine.laid_out,
-        slow=machine.speeds.slow(),
+        slow=machine.placement.speeds.slow(),
         missing=machine.roster.missing(),
         host=machine.charter.process.host,
         coordinator=address,

@@ -1,0 +1,23 @@
+"""What a coordinator is given when it is elected."""
+
+from dataclasses import dataclass
+
+from unbroken.events import Process
+from unbroken.exact.facts import Facts
+from unbroken.plan.wishes import Wishes
+from unbroken.wire.settings import Cadence
+
+
+@dataclass(frozen=True)
+class Charter:
+    facts: Facts
+    wishes: Wishes
+    cadence: Cadence
+    deadline: float
+    memory: int
+    """Of a worker, for as long as none has come."""
+    generation: int
+    process: Process
+    from_save: int | None = None
+    settle: float = 0.0
+    """Seconds to wait for more hosts at a cold start."""

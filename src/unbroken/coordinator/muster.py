@@ -1,0 +1,44 @@
+"""How long to wait for more workers before the first layout, or the first after a pause."""
+
+from collections.abc import Set
+
+from unbroken.coordinator.charter import Charter
+from unbroken.coordinator.roster import CLOSED, Roster
+from unbroken.plan.layout import Layout
+
+_STRAGGLERS = 0.25
+"""The share of the deadline for which the last few are waited for, when the rest hold the whole state."""
+_FINDING_SECONDS = 0.7
+"""A live host finds a new coordinator within this time of the others, whatever the deadline."""
+
+
+class Muster:
+    def __init__(self, charter: Charter, roster: Roster) -> None:
+        self.gathering = True
+        self.arrival = 0.0
+        """When the last worker came, or was said to be coming."""
+        self._charter, self._roster = charter, roster
+        self._expected = 0
+
+    def expect(self, workers: int) -> None:
+        if workers > self._expected:
+            self.arrival = self._roster.now
+        self._expected = workers
+
+    def should_wait(self, team: Set[str], layout: Layout | None, whole: bool) -> bool:
+        """`layout` is the run's last, and `whole` says that the team holds all of the state."""
+        self.gathering = self.gathering and self._roster.now - self.arrival < self._patience(team, layout, whole)
+        return self.gathering
+
+    def _patience(self, team: Set[str], layout: Layout | None, whole: bool) -> float:
+        deadline, all_here = self._charter.deadline, len(team) >= self._expected
+        if layout is None:
+            if not all_here and not self._roster.leaving:
+                return deadline * (1 if team else 6)
+            return self._charter.settle if team else deadline / 2
+        absent, reasons = set(layout.workers) - team, self._roster.missing()
+        if not absent:
+            return 0
+        if all_here and (whole or all(reasons.get(worker) == CLOSED for worker in absent)):
+            return min(_STRAGGLERS * deadline, _FINDING_SECONDS)
+        return deadline * (_STRAGGLERS if whole else 0.5)

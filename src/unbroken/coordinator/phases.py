@@ -1,0 +1,309 @@
+"""The commit protocol. Every generation goes through three phases, and any trouble starts the next generation.
+
+    halting   workers stop, apply the step if it was decided, and say what they hold; a pause is a long halt
+    loading   they take their places in a layout, and fetch what they lack
+    working   each turn, all of them vote on a step; only then is it decided, and applied by all
+
+The state after step N depends on nothing but N. So it is always safe to go on from any step that is held whole,
+whoever decided it, and two rival coordinators can waste time but cannot disagree.
+"""
+
+from collections.abc import Iterable
+
+from unbroken import events
+from unbroken.coordinator.charter import Charter
+from unbroken.coordinator.effects import Outbox, Seal
+from unbroken.coordinator.ledger import Ledger
+from unbroken.coordinator.muster import Muster
+from unbroken.coordinator.placement import Placement
+from unbroken.coordinator.recovery import agree, transfers
+from unbroken.coordinator.restore import Restore
+from unbroken.coordinator.roster import Roster
+from unbroken.coordinator.saving import Saving
+from unbroken.coordinator.strikes import Strikes
+from unbroken.coordinator.team import Team
+from unbroken.errors import JobFailed, UnbrokenError
+from unbroken.exact.verdict import judge, unrepeatable
+from unbroken.saves.manifest import Manifest, is_whole
+from unbroken.wire import messages as m
+
+
+class Phases:
+    def __init__(self, charter: Charter) -> None:
+        self.charter = charter
+        self.out = Outbox(charter.deadline)
+        self.roster = Roster(charter.deadline)
+        self.ledger = Ledger()
+        self.team = Team(self.roster, self.out, charter.generation)
+        self.muster = Muster(charter, self.roster)
+        self.placement = Placement(charter, self.roster)
+        self.restore = Restore(self.ledger, self.out, charter.from_save)
+        self.saving = Saving(charter.cadence)
+        self.strikes = Strikes(charter.deadline)
+        self.state = m.Holding()
+        """The latest step whose hashes the replicas agree on."""
+        self.paused: events.Paused | None = None
+        self.laid_out: events.LaidOut | None = None
+        self.closing = False
+        """Set by the shell if no coordinator can follow this one. The run then saves, and computes no more."""
+        self.condemned: set[str] = set()
+        """Workers that have yet to drop a state which we know to be wrong."""
+        self.failure: m.Problem | None = None
+        """Held back until a halt has shown that no corrupt state was the cause."""
+        self._step_began = 0.0
+        self._may_repair = True
+        self._repairing = self._graduating = False
+
+    def advance(self) -> None:
+        """Takes the next turn, if the team has finished this one."""
+        team = self.team
+        if isinstance(team.order, m.Work) and (decision := team.order.decision) and not self.out.ended:
+            if team.unapplied:
+                return
+            if decision.verdict.step > self.state.step:
+                self._check_replicas(decision)
+        self._seal_if_whole()
+        if team.unanswered or self.out.ended:
+            return
+        try:
+            match team.order:
+                case m.Halt():
+                    self._after_halt(team.order)
+                case m.Assign():
+                    self._after_loading(team.order)
+                case m.Work(compute=True):
+                    self._after_votes(team.order)
+                case m.Work():
+                    self._rest()
+        except UnbrokenError as error:
+            self.fail(error)
+
+    # Halting.
+
+    def halt(self) -> None:
+        self.team.members |= self.placement.admit(self.team.members, self.state.step)
+        self._graduating = False
+        turn, decisions = m.Turn(self.team.order.turn.generation + 1, 0), tuple(self.ledger.decisions.values())
+        self.team.issue(m.Halt(turn, self.ledger.news(whole=True), decisions, tuple(sorted(self.condemned))))
+
+    def _after_halt(self, order: m.Halt) -> None:
+        undelivered = self.ledger.decisions.keys() - {decision.attempt for decision in order.decisions}
+        answers = (report.answer for report in self.team.reports().values())
+        if any(isinstance(answer, m.Inventory) and answer.prepared in undelivered for answer in answers):
+            return self.halt()  # An earlier coordinator told only some of its decision.
+        agreement = agree(self.charter.facts.parts(), self.team.holdings(), known=self.state)
+        state = agreement.state if agreement.state and agreement.state.step >= self.ledger.saved else None
+        if not self.team.open and self._open_if_short(whole=state is not None):
+            return None
+        if self.muster.should_wait(self.team.members, self.placement.layout, whole=state is not None):
+            return None
+        if agreement.dissenters:
+            return self._expel(agreement.dissenters)
+        if state:
+            self._agreed(state)
+        if self.failure:
+            return self.end(events.Failed(self.out.wall, self.failure.message, self.failure.status))
+        self.saving.abandon_if_unagreed()
+        return self._lay_out(state)
+
+    def _open_if_short(self, whole: bool) -> bool:
+        """Calls in the outsiders if the team cannot go on alone, or should not. True if there are any to wait for."""
+        members, outsiders = self.team.members, self.placement.outsiders(self.team.members)
+        if whole and len(outsiders) <= len(members) and self.placement.usable(members - self.roster.leaving):
+            return False
+        outsiders = outsiders if whole else self.roster.live.keys() - members
+        self.team.open = True
+        self.team.add(outsiders)
+        self.out.send(outsiders, self.team.order)
+        return bool(outsiders)
+
+    def _lay_out(self, state: m.Holding | None) -> None:
+        team = self.team
+        workers = self.placement.usable(team.members - self.roster.leaving)
+        if not workers and state and state.step > self.ledger.saved:
+            workers = self.placement.usable(team.members)  # Those that are leaving stay for one more save.
+        if not workers:
+            return self._pause(whole=state is not None)
+        if (state := state or self.restore.state()) is None:
+            return None
+        layout, repair = self.placement.choose(workers, team.reports(), state, self._may_repair)
+        self.restore.needed, self._may_repair, self._repairing = False, True, repair is not None
+        moves = tuple(transfers(self.charter.facts, layout, state, team.holdings()))
+        team.members = {*layout.workers, *(move.giver for move in moves)}
+        addresses = {worker: report.peer.address for worker, report in team.reports().items()}
+        news = self.ledger.news(whole=True)
+        return team.issue(m.Assign(team.next_turn(), news, layout, addresses, state.step, state.digests, moves, repair))
+
+    def _pause(self, whole: bool) -> None:
+        if not self.saving.save:
+            self.dismiss(self.roster.leaving)
+        # The missing holders may be back with the rest.
+        self.muster.gathering = not whole and self.placement.layout is not None
+        have = len(self.team.members - self.roster.leaving)
+        need = max(self.placement.least_workers(), have + 1)
+        if self.paused is None or (self.paused.have, self.paused.need) != (have, need):
+            self.paused = events.Paused(self.out.wall, have, need)
+            self.out.emit(self.paused)
+
+    # Loading.
+
+    def _after_loading(self, order: m.Assign) -> None:
+        if order.step < self.ledger.saved:
+            return self.halt()  # A later save was sealed while they loaded.
+        layout, previous, out = order.layout, self.placement.layout, self.out
+        holdings = {worker: self.roster.live[worker].holding for worker in layout.workers}
+        agreement = agree(self.charter.facts.parts(), holdings, known=m.Holding(order.step, order.digests))
+        if agreement.dissenters or agreement.state is None:
+            return self._expel(agreement.dissenters)
+        if self.restore.step == order.step and (order.step or previous):
+            out.emit(events.Restored(out.wall, order.step))
+        for worker in (worker for worker in (previous.workers if previous else ()) if worker not in self.roster.live):
+            out.announce_loss(worker, "it did not report to the new coordinator")
+        self.state, self.placement.layout, self.team.members = agreement.state, layout, set(layout.workers)
+        self.restore.finish()
+        self.dismiss(self.roster.leaving - self.team.members)
+        out.lost.clear()
+        places = self.placement.describe(layout)
+        self.laid_out = events.LaidOut(out.wall, order.turn.generation, self.charter.process, places, layout.schedule)
+        out.emit(self.laid_out)
+        self.paused, self._step_began = None, self.roster.now
+        return self._work(None)
+
+    # Working.
+
+    def _work(self, decision: m.Decision | None) -> None:
+        team = self.team
+        step, turn = decision.verdict.step if decision else self.state.step, team.next_turn()
+        last = step >= self.charter.facts.steps or self._stopping()
+        save = step > self.ledger.saved and self.saving.start_if_due(step, last, turn, team.members, self.roster.now)
+        if decision is None:
+            self.saving.agreed(self.state)
+        pupils = self.placement.school.feed(step, fresh_too=not self._graduating) if decision else ()
+        compute = not (last or self._graduating)
+        team.issue(m.Work(turn, self.ledger.news(whole=False), decision, save, compute, False, pupils))
+
+    def _after_votes(self, order: m.Work) -> None:
+        votes = {w: report.answer for w, report in self.team.reports().items() if isinstance(report.answer, m.Vote)}
+        assert votes.keys() == self.team.members
+        if sum(vote.balance for vote in votes.values()) % 2**64:
+            return self._distrust("tensors between stages were not what their sender computed")
+        if not self._repairing and self.placement.observe({worker: vote.busy for worker, vote in votes.items()}):
+            self.look_ahead()
+        step, tallies, self._repairing = self.state.step + 1, [vote.tally for vote in votes.values()], False
+        if (verdict := judge(step, tallies, self.charter.facts.clip_norm)) is None:
+            if order.regrid:
+                raise unrepeatable(step)
+            return self.team.issue(
+                m.Work(self.team.next_turn(), self.ledger.news(whole=False), None, False, True, True)
+            )
+        if len({norm for tally in tallies for norm in tally.norms.items()}) != len(self.state.digests):
+            return self._distrust("replicas got different sums of the gradient")
+        decision = m.Decision(order.turn, verdict, self.roster.now - self._step_began)
+        self._step_began = self.roster.now
+        self.ledger.decide(decision)
+        if step < self.charter.facts.steps and not self._stopping():
+            self._graduating = self.placement.school.worth_waiting_for(self.state.step)
+            if not self._graduating and self._layout_should_change():
+                return self.halt()  # Which carries the decision.
+        return self._work(decision)
+
+    def _check_replicas(self, decision: m.Decision) -> None:
+        agreement = agree(self.charter.facts.parts(), self.team.holdings())
+        if agreement.dissenters or agreement.state is None:
+            self._expel(agreement.dissenters)
+            return
+        self._agreed(agreement.state)
+        for pupil, lesson in self.placement.school.agreed(self.state, decision.verdict).items():
+            self.out.send([pupil], lesson)
+
+    def _agreed(self, state: m.Holding) -> None:
+        self.state = state
+        self.saving.agreed(state)
+        for event in self.ledger.report(state, self.out.wall):
+            self.out.emit(event)
+
+    def _rest(self) -> None:
+        """Pupils are about to join. Or the run has reached its last step, or is stopping, and waits for a save."""
+        if self._graduating:
+            if not self.placement.school.behind(self.state.step):
+                self.halt()
+        elif self.saving.save:
+            return
+        elif self.state.step > self.ledger.saved:
+            self._work(None)
+        elif self.ledger.saved >= self.charter.facts.steps:
+            self.restore.needed = True
+            self.restore.ask()
+        elif not self.closing or self.roster.leaving:
+            self.halt()
+
+    def look_ahead(self) -> None:
+        lessons = self.placement.look_ahead(self.team.members, self.state.step, self.team.order.turn.generation)
+        for pupil, lesson in lessons.items():
+            self.out.send([pupil], lesson)
+
+    def _layout_should_change(self) -> bool:
+        behind = self.ledger.saved > self.state.step + 1  # A rival got further.
+        return behind or bool(self.roster.leaving & self.team.members) or self.placement.wants_halt(self.team.members)
+
+    def _stopping(self) -> bool:
+        leaving = self.roster.leaving
+        return self.closing or (bool(leaving) and not self.placement.usable(self.roster.live.keys() - leaving))
+
+    def _seal_if_whole(self) -> None:
+        save = self.saving.save
+        if save is None or save.writers or save.digests is None or save.sealing or self.out.ended:
+            return
+        if is_whole(save.digests, save.shards):
+            save.sealing = True
+            shards = tuple(sorted(save.shards, key=lambda shard: shard.path))
+            self.out.ask(Seal(Manifest(save.step, save.digests, shards, self.charter.facts.aliases)))
+        else:
+            self.warn("shards", f"The shards of step {save.step} do not hold the agreed state, and were dropped.")
+            self.saving.abandon()
+
+    # When things go wrong.
+
+    def note_corruption(self, workers: Iterable[str], what: str, generation: int) -> None:
+        self.failure = None
+        for worker in workers:
+            self.out.announce_loss(worker, f"corrupt: {what}")
+        self.saving.abandon_if_unagreed()
+        if why := self.strikes.corruption(what, self.ledger.progress, generation):
+            self.fail(JobFailed(why))
+
+    def _expel(self, dissenters: tuple[str, ...]) -> None:
+        self.note_corruption(dissenters, "the replicas' hashes differ", self.team.order.turn.generation)
+        self.condemned.update(dissenters)
+        self.halt()
+
+    def _distrust(self, what: str) -> None:
+        """Computes the step again from its start."""
+        self._may_repair = False
+        self.note_corruption([], what, self.team.order.turn.generation)
+        self.halt()
+
+    def leave_out(self, worker: str) -> None:
+        self.saving.lose(worker)
+        self.placement.school.drop(worker)
+        self.team.remove(worker)
+
+    def dismiss(self, workers: Iterable[str]) -> None:
+        for worker in sorted(workers):
+            self.out.send([worker], m.Dismiss())
+            self.out.lost.add(worker)
+            self.roster.evict(worker, "it left")
+            self.leave_out(worker)
+
+    def warn(self, kind: str, message: str) -> None:
+        self.out.warn(kind, message, self.roster.now)
+
+    def fail(self, error: UnbrokenError) -> None:
+        self.end(events.Failed(self.out.wall, str(error), error.status))
+
+    def end(self, event: events.Finished | events.Failed) -> None:
+        if not self.out.ended:
+            for worker in sorted(self.roster.aside):
+                self.out.announce_loss(worker, "silent when the run ended")
+            self.out.emit(event)
+            self.out.send(self.roster.live, m.Dismiss())

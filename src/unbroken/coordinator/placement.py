@@ -1,0 +1,139 @@
+"""Who goes where: the layout after a halt, and between halts, whether a better one is worth stopping for."""
+
+from collections.abc import Iterable, Mapping, Sequence, Set
+
+from unbroken import events
+from unbroken.coordinator.charter import Charter
+from unbroken.coordinator.recovery import current_parts
+from unbroken.coordinator.repair import Mended, mend
+from unbroken.coordinator.roster import Roster
+from unbroken.coordinator.school import School
+from unbroken.coordinator.speeds import Speeds
+from unbroken.plan.layout import Layout
+from unbroken.plan.planner import Candidate, Planner
+from unbroken.wire import messages as m
+
+_GAIN, _GAIN_SECONDS = 0.03, 0.01
+"""What a new layout must take off a step, as predicted, to be worth a halt."""
+_URGENT_CHANGE = 0.3
+"""Of a speed. Then a new layout is planned at once, and not while the next step runs."""
+
+
+class Placement:
+    def __init__(self, charter: Charter, roster: Roster) -> None:
+        self.layout: Layout | None = None
+        """The last that stood, under any coordinator."""
+        self.planner = Planner(charter.facts, charter.wishes)
+        self.speeds = Speeds(charter.facts, charter.deadline)
+        self.school = School(charter.facts)
+        self.halt_wanted = False
+        self._charter, self._facts, self._roster = charter, charter.facts, roster
+        self._awaited: set[str] = set()
+        """Newcomers that cannot catch up in the background. The next halt takes them in."""
+        self._proposal: Layout | None = None
+        self._considered: Set[str] = set()
+        """The workers that the proposal was made for."""
+        self._stale = True
+
+    def usable(self, workers: Iterable[str]) -> list[str]:
+        """Those to lay out. None, if they are too few for a pipeline."""
+        return [worker.id for worker in self.planner.usable([self._candidate(w) for w in sorted(workers)])]
+
+    def least_workers(self) -> int:
+        memory = max((report.peer.memory for report in self._roster.live.values()), default=self._charter.memory)
+        return self.planner.least_stages(memory) or 0
+
+    def heartbeat(self) -> float:
+        return m.heartbeat(self._charter.deadline, self.layout)
+
+    def outsiders(self, team: Set[str]) -> set[str]:
+        """Workers that are ready to take part, and do not."""
+        others = self._roster.live.keys() - team - self._roster.aside
+        return others - self._roster.quiet(others, self.heartbeat())
+
+    # At a halt.
+
+    def admit(self, team: Set[str], step: int) -> set[str]:
+        """Ends the pupils' courses, and returns the outsiders that the halt takes in."""
+        admitted, self._awaited = self.school.close(step) | self._awaited, set()
+        return admitted & self.outsiders(team)
+
+    def choose(
+        self, workers: Sequence[str], reports: Mapping[str, m.Report], state: m.Holding, may_repair: bool
+    ) -> tuple[Layout, m.Repair | None]:
+        proposal, self._proposal, self._stale, self.halt_wanted = self._proposal, None, True, False
+        if may_repair and (mended := self._mend(reports, state)):
+            return mended.layout, mended.repair
+        if proposal and set(proposal.workers) <= set(workers) <= self._considered:
+            return proposal, None
+        candidates = [self._candidate(worker, current_parts(reports[worker].holding, state)) for worker in workers]
+        return self.planner.plan(candidates, self.layout, hurry=True).layout, None
+
+    def describe(self, layout: Layout) -> tuple[events.Placement, ...]:
+        return tuple(
+            events.Placement(peer.id, peer.host, peer.pid, layout.layers_of(stage), stage)
+            for stage, pool in enumerate(layout.pools)
+            for peer in (self._roster.live[worker].peer for worker in pool)
+        )
+
+    def _mend(self, reports: Mapping[str, m.Report], state: m.Holding) -> Mended | None:
+        if self.layout is None:
+            return None
+        offers = {}
+        for stage, pool in enumerate(self.layout.pools):
+            parts = self._facts.parts(self.layout.layers_of(stage))
+            for report in (reports[worker] for worker in pool if worker in reports):
+                if isinstance(report.answer, m.Inventory) and current_parts(report.holding, state).issuperset(parts):
+                    offers[report.peer.id] = report.answer.progress
+        return mend(self._facts, self.layout, state.step + 1, offers, {w: self.speeds.of(w) for w in offers})
+
+    # While the workers compute.
+
+    def observe(self, busy: Mapping[str, float]) -> bool:
+        """Takes a step's times. True if they call for a new layout at once."""
+        assert self.layout is not None
+        change = self.speeds.observe(self.layout, busy, self._roster.now)
+        self._stale |= change > 0
+        return change > _URGENT_CHANGE
+
+    def look_ahead(self, team: Set[str], step: int, generation: int) -> dict[str, m.Learn]:
+        """Plans for everyone who is here, if anything has changed. Returns the first orders of new pupils."""
+        assert self.layout is not None
+        workers, courses = team | (self.outsiders(team) - self._roster.leaving), self.school.courses
+        if workers == self._considered and not self._stale:
+            return {}
+        self._considered, self._stale = workers, False
+        self.school.forget_all_but(self._roster.live.keys() - team)
+        held = {worker: frozenset(self._roster.live[worker].holding.digests) for worker in team}
+        held |= {worker: frozenset(self._facts.parts(course.order.layers)) for worker, course in courses.items()}
+        everyone = [self._candidate(worker, held.get(worker, frozenset())) for worker in sorted(workers)]
+        plan = self.planner.plan(self.planner.usable(everyone), self.layout)
+        seconds, newcomers = self.planner.predict(self.layout, everyone), set(plan.layout.workers) - held.keys()
+        better = seconds - plan.seconds > max(_GAIN * seconds, _GAIN_SECONDS)
+        self._proposal = plan.layout if better or newcomers or courses else None
+        if len(workers) > 2 * len(team):  # Then waiting for them costs less than going on without them.
+            self._awaited |= newcomers
+        return self._enrol(newcomers - self._awaited, plan.layout, step, generation)
+
+    def wants_halt(self, team: Set[str]) -> bool:
+        if self._awaited and self._awaited & self.outsiders(team):
+            return True
+        # A halt would set the pupils back, and their joining brings one anyway.
+        return (self.halt_wanted or self._proposal is not None) and not self.school.courses
+
+    def _enrol(self, newcomers: Set[str], future: Layout, step: int, generation: int) -> dict[str, m.Learn]:
+        assert self.layout is not None
+        peers, orders = {worker: report.peer for worker, report in self._roster.live.items()}, {}
+        for worker in sorted(newcomers):
+            # One that is ahead of us followed a rival, and its state is worth more than ours.
+            ahead = self._roster.live[worker].holding.step > step + 1
+            layers = future.layers_of(future.stage_of(worker))
+            if not ahead and (order := self.school.enrol(peers[worker], layers, self.layout, peers, generation)):
+                orders[worker] = order
+            else:
+                self._awaited.add(worker)
+        return orders
+
+    def _candidate(self, worker: str, parts: frozenset[str] = frozenset()) -> Candidate:
+        peer = self._roster.live[worker].peer
+        return Candidate(worker, peer.memory, parts, self.speeds.of(worker), peer.host)

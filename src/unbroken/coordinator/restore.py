@@ -1,0 +1,53 @@
+"""Asks the store for the save to go back to, when some part of the state has no live holder."""
+
+from unbroken.coordinator.effects import FindSave, Outbox
+from unbroken.coordinator.ledger import Ledger
+from unbroken.saves.manifest import Manifest, damaged, manifest_path
+from unbroken.wire.messages import Holding
+
+
+class Restore:
+    def __init__(self, ledger: Ledger, out: Outbox, from_save: int | None) -> None:
+        self.needed = False
+        """Whether the run waits for the answer. A damaged save ends it only then."""
+        self.step: int | None = None
+        """Of the save that was last chosen, until a layout stands."""
+        self._ledger, self._out = ledger, out
+        self._go_back_to = from_save
+        self._asked = False
+        self._saved_when_asked = 0
+        self._found: Holding | None = None
+        if from_save is None:
+            self.ask()  # The run may have finished already.
+
+    def ask(self) -> None:
+        if not self._asked:
+            self._asked, self._saved_when_asked = True, self._ledger.saved
+            self._out.ask(FindSave(self._go_back_to))
+
+    def take_answer(self, save: Manifest | None) -> None:
+        self._found = Holding(save.step, save.parts) if save else Holding()
+        self._go_back_to = None
+        self._ledger.saved = max(self._ledger.saved, self._found.step)
+
+    def drop_answer(self) -> None:
+        """An answer is used at once or not at all, since it may be out of date later."""
+        self._asked, self._found = False, None
+
+    def state(self) -> Holding | None:
+        """None until the store has answered. Raises if a save that was reported is gone."""
+        self.needed = True
+        if self._found is None:
+            if self._ledger.saved or self._ledger.decisions:
+                self._go_back_to = None  # The run is under way, so --from-save has been obeyed already.
+            self.ask()
+            return None
+        if self._found.step < self._saved_when_asked:
+            raise damaged(manifest_path(self._saved_when_asked), "is missing")
+        if self._found.step < self._ledger.saved:
+            return None
+        self.step = self._found.step
+        return self._found
+
+    def finish(self) -> None:
+        self.step = self._go_back_to = None
