@@ -15,6 +15,8 @@ from unbroken.wire import messages as m
 
 _GAIN, _GAIN_SECONDS = 0.03, 0.01
 """What a new layout must take off a step, as predicted, to be worth a halt."""
+_RESTLESS_STEPS, _MOST_GAIN = 30, 0.15
+"""Each change made for speed alone within so many steps raises that, since it shows that speeds do not last."""
 _URGENT_CHANGE = 0.3
 """Of a speed. Then a new layout is planned at once, and not while the next step runs."""
 
@@ -34,6 +36,8 @@ class Placement:
         self._considered: Set[str] = set()
         """The workers that the proposal was made for."""
         self._stale = True
+        self._rebalanced: list[int] = []
+        """The steps of recent layouts that had the same workers as the one before."""
 
     def usable(self, workers: Iterable[str]) -> list[str]:
         """Those to lay out. None, if they are too few for a pipeline."""
@@ -65,6 +69,8 @@ class Placement:
         if may_repair and (mended := self._mend(reports, state)):
             return mended.layout, mended.repair
         if proposal and set(proposal.workers) <= set(workers) <= self._considered:
+            if self.layout and set(proposal.workers) == set(self.layout.workers):
+                self._rebalanced.append(state.step)
             return proposal, None
         candidates = [self._candidate(worker, current_parts(reports[worker].holding, state)) for worker in workers]
         return self.planner.plan(candidates, self.layout, hurry=True).layout, None
@@ -109,7 +115,9 @@ class Placement:
         everyone = [self._candidate(worker, held.get(worker, frozenset())) for worker in sorted(workers)]
         plan = self.planner.plan(self.planner.usable(everyone), self.layout)
         seconds, newcomers = self.planner.predict(self.layout, everyone), set(plan.layout.workers) - held.keys()
-        better = seconds - plan.seconds > max(_GAIN * seconds, _GAIN_SECONDS)
+        self._rebalanced = [then for then in self._rebalanced if 0 <= step - then < _RESTLESS_STEPS]
+        gain = min(_GAIN * max(len(self._rebalanced), 1) ** 1.5, _MOST_GAIN)
+        better = seconds - plan.seconds > max(gain * seconds, _GAIN_SECONDS)
         self._proposal = plan.layout if better or newcomers or courses else None
         if len(workers) > 2 * len(team):  # Then waiting for them costs less than going on without them.
             self._awaited |= newcomers
