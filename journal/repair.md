@@ -1,0 +1,67 @@
+# Repair inside a step
+
+## The problem
+
+In the first version a fault threw the step away. On average that is half a step of everybody's work, to make up for
+one worker. The sum is of integers, so the survivors' sums are still good.
+
+## Options
+
+**A special order in the middle of a step.** The coordinator would tell the survivors "take these micro-batches too"
+without stopping them. That needs its own rules for a worker that has not had the step's order yet, for a second
+death, and for a failover. Not built.
+
+**Make the ordinary halt keep the work.** Chosen. Every fault already goes halt, assign, work. Now a halt lets the
+current pass finish, and each worker's answer lists the passes that it has done. The next layout may carry a `Repair`:
+whose passes stand, and who takes each micro-batch in this one step. Workers send again what they had sent, unless its
+pass is done. A death in the exchange, a death in a repair and a new coordinator are then no special cases. The price
+is one pass and three round trips in which nobody computes.
+
+**Redo the step.** Still there. It runs when a worker has no memory to keep what it sent, with `--no-repair`, after a
+change of grid, and when it is predicted to be quicker. That last case is common in small pools. With three workers to
+a stage, two survivors must do 1.5 steps' work in all, while a new layout that also moves layers takes about 1.1. So a
+death in the first 40% of a step is cheaper to redo. With eight to a stage, repair nearly always wins.
+
+## What makes it safe
+
+- **No micro-batch twice.** Only offers from one generation count, and within a generation no two workers had the same
+  micro-batch. A worker that wakes with older work is not a keeper.
+- **Sums survive the exchange.** Totals go to a buffer of their own, at 4 more bytes a parameter. Before, the
+  all-reduce worked in place, and a death in it left sums that were neither local nor total.
+- **No deadlock.** A lost micro-batch is lower than those that fill a survivor's window. So only lower micro-batches
+  count against a window, which can then hold twice its size. The planner's memory for repairs includes that.
+- **A dead worker may have been corrupt.** This was the trap. A worker checks its state just before it votes. One that
+  computed from a flipped bit, sent its activations on and then died has never checked, and failing memory does just
+  that. Its replacement computes the same tensors again, so each worker keeps a running total: the hashes of what it
+  made, less the hashes of what it took. It rides on the vote as one number. If the voters' numbers do not cancel, the
+  step is computed again from its start. It also catches a tensor damaged on the way, in any step.
+- **A stage is not left with one holder** for the sake of a repair. A test that killed two of a pool of three showed
+  the repair keeping pools of one and three. Losing that one would have cost a restore.
+
+## Going round a quiet worker
+
+The deadline is 5 s and a desk step is under 1 s, so waiting for an eviction is most of a freeze's cost. Workers now
+report 40 times a deadline (10 times, above 128 workers). After three and a half missed reports a worker is set aside:
+the others halt and repair the step without it. It is evicted only if it stays silent. If it speaks first, it comes
+back like any newcomer, with its layers still built.
+
+It is not set aside if it alone holds some layer, or if more than half are quiet, since then the coordinator is the
+likelier trouble. Every third false alarm within twelve deadlines doubles the patience. A hung call in a process that
+still answers is not covered: nothing tells it from a long call before the deadline.
+
+## Joins that nobody waits for
+
+The state changes at every step, so a copy made while training goes on is out of date when it arrives. Options:
+
+| | what the others wait for | chosen |
+|---|---|---|
+| stop, and copy the state | building the layers, and 12 bytes a parameter with Adam | when newcomers outnumber the rest, or givers have no memory for a copy |
+| copy in the background, then copy again what changed | all of it: Adam changes every byte | no |
+| copy in the background, then send each step's summed gradient | 4 bytes a parameter, once | yes |
+
+The newcomer applies each gradient itself and checks its hashes against the agreed ones. It can only catch up if its
+link carries 4 bytes a parameter in a step. That is no real limit, since taking part in the exchange needs more.
+A halt ends the course, so voluntary changes of layout wait for it, and after two broken courses the others wait.
+
+The figures are in [benchmarks/README.md](../benchmarks/README.md), and the bugs that testing found in
+[repair-bugs.md](repair-bugs.md).
