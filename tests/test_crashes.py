@@ -14,8 +14,13 @@ TWO_STAGES = ("--stages", 2, "--max-stages", 2)
 IN_A_STEP = {
     "zeromq": ["forward", "backward", "all-reduce", "voted", "decided", "applying", "saving"],
     "torch": ["backward", "gloo-all-reduce", "voted"],
+    "torch-grid": ["backward", "gloo-all-to-all", "voted"],
 }
-IN_A_RECOVERY = {"zeromq": ["halting", "loading", "giving", "joining"], "torch": ["gloo-forming"]}
+IN_A_RECOVERY = {
+    "zeromq": ["halting", "loading", "giving", "joining"],
+    "torch": ["gloo-forming"],
+    "torch-grid": ["gloo-forming"],
+}
 
 
 def replaced(run: Command, before: Event, dead: set[int], since: int) -> Event:

@@ -53,7 +53,7 @@ class Member:
         port.seal()
 
     def enter(self, values: list[int]) -> None:
-        self.tensors = torch.tensor(values), torch.tensor(values)
+        self.tensors = (torch.tensor(values),)
         self.held += map(weakref.ref, self.tensors)
         self.pending = self.group.all_reduce(*self.tensors)
 
@@ -131,10 +131,10 @@ def check_all_reduce(members: list[Remote]) -> None:
         member.enter(row)
     columns = list(zip(*rows, strict=True))
     for member in members:
-        assert member.results() == [list(map(sum, columns)), list(map(max, columns))]
+        assert member.results() == [list(map(sum, columns))]
 
 
-def test_sums_and_peaks_are_exact_in_one_group_after_another(members: list[Remote]) -> None:
+def test_sums_are_exact_in_one_group_after_another(members: list[Remote]) -> None:
     for size in (3, 1, 2):
         form(members[:size], open_all(members[:size]))
         check_all_reduce(members[:size])

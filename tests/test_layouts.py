@@ -48,6 +48,8 @@ def run(job: Path, directory: Path, shape: Shape, **arguments: object) -> Comman
     for layout in done.all("layout"):
         assert len({worker["pid"] for worker in layout["workers"]}) == shape.workers
         assert (len(pools(layout)), layout["schedule"]) == (shape.stages, shape.schedule)
+        apart = [layers for layers in pools(layout) if layers[-1] - layers[0] >= len(layers)]
+        assert bool(apart) == (shape.schedule in ("interleaved", "zb-v"))
     assert "Traceback" not in done.errors
     return done
 
@@ -63,7 +65,20 @@ GRID = [
 ]
 
 
-@pytest.mark.parametrize("shape", [*GRID, Shape(7, 3, "gpipe"), Shape(7, 3, "1f1b", "torch"), Shape(14, 1)], ids=str)
+TORCH_GRID = [Shape(7, 3, "1f1b", "torch-grid"), Shape(14, 1, "1f1b", "torch-grid")]
+"""Fourteen stand in several rows, some of them with one member too many."""
+SCHEDULES = [
+    Shape(4, 2, "interleaved"),
+    Shape(5, 2, "interleaved", "torch"),
+    Shape(7, 3, "zb-h1"),
+    Shape(3, 3, "zb-v"),
+    Shape(5, 2, "zb-v", "torch-grid"),
+]
+
+
+@pytest.mark.parametrize(
+    "shape", [*GRID, *TORCH_GRID, *SCHEDULES, Shape(7, 3, "gpipe"), Shape(7, 3, "1f1b", "torch"), Shape(14, 1)], ids=str
+)
 def test_gpt_with_dropout_clipping_and_a_tie(shape: Shape, reference: Reference, tmp_path: Path) -> None:
     """With one stage the tied weights are on one worker, and with more they are apart."""
     arguments = SMALL | {"steps": 6, "dropout": 0.1, "tied": True, "clip_norm": 0.5}
@@ -102,6 +117,7 @@ def test_awkward_text_agrees_with_a_plain_loop(reference: Reference, tmp_path: P
         ("optimizers", {"only": "SparseAdam"}, Shape(3, 3), Shape(3, 1)),
         ("images", {"types": "bfloat16 float64 complex64 float16 complex128"}, Shape(7, 7), Shape(3, 1, "gpipe")),
         ("images", {"types": "bfloat16 float64 complex128"}, Shape(2, 1, "1f1b", "torch"), Shape(8, 5, "gpipe")),
+        ("images", {"types": "float64 float32"}, Shape(3, 1, "1f1b", "torch-grid"), Shape(4, 2, "interleaved")),
         ("text", {"chance": True}, Shape(2, 1), Shape(5, 3)),
         ("edges", {"edge": "an optimizer that remembers"}, Shape(3, 3), Shape(2, 1)),
         ("edges", {"edge": "an optimizer of optimizers"}, Shape(2, 1), Shape(2, 2)),
@@ -133,10 +149,12 @@ def test_edges(edge: str, shape: Shape, reference: Reference, tmp_path: Path) ->
     assert run(path("edges"), tmp_path, shape, edge=edge).bits() == reference(path("edges"), edge=edge)
 
 
-def test_gradients_of_several_segments_and_two_threads(tmp_path: Path) -> None:
+@pytest.mark.parametrize("exchange", ["zeromq", "torch-grid"])
+def test_gradients_of_several_segments_and_two_threads(exchange: str, tmp_path: Path) -> None:
     job = [path("large"), *sets(log=str(tmp_path / "built"), layers=2, width=1201), "--threads", 2, "--json"]
     expected = unbroken("reference", *job, "--dir", tmp_path / "reference").bits()
-    done = unbroken("run", *job, "--dir", tmp_path / "run", "--workers", 3, "--max-stages", 1, "--deadline", 60)
+    flags = ("--workers", 3, "--max-stages", 1, "--deadline", 60, "--exchange", exchange)
+    done = unbroken("run", *job, "--dir", tmp_path / "run", *flags)
     assert done.bits() == expected and pools(done.all("layout")[-1]) == {(0, 1): 3}
 
 

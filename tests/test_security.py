@@ -234,14 +234,14 @@ def throw_junk(address: str, held: ExitStack) -> bool:
     return True
 
 
-@pytest.mark.parametrize("exchange", ["zeromq", "torch"])
+@pytest.mark.parametrize("exchange", ["zeromq", "torch", "torch-grid"])
 def test_junk_on_every_port_changes_nothing(tmp_path: Path, exchange: str) -> None:
     flags = ("--workers", 2, "--max-stages", 1, "--exchange", exchange, "--save-every", 5)
     few_files = ("prlimit", "--nofile=256:")  # Idle connections would use up the soft limit.
     with Command("run", GPT, "--dir", tmp_path / "run", "--json", *ENDLESS, *flags, prefix=few_files) as run:
         await_more_steps(run, workers=2)
         warned = any("without encryption" in event["message"] for event in run.all("warning"))
-        assert warned == (exchange == "torch")
+        assert warned == (exchange != "zeromq")
         processes, since, ports = family(run), len(run.events), open_ports(run)
         assert all(port.startswith("127.0.0.1:") for port in ports), ports
         reached = 0

@@ -41,6 +41,7 @@ PHASES = {
     "all-reduce": Point("unbroken.worker.exchange:Exchange", "_give", lambda _, key, *__: "out" in key),
     "gloo-forming": Point("unbroken.worker.group:Group", "learn"),
     "gloo-all-reduce": Point("unbroken.worker.group:Group", "all_reduce", after=True),
+    "gloo-all-to-all": Point("unbroken.worker.group:Group", "all_to_all", after=True),
     "voted": Point("unbroken.wire.sockets:Line", "send", _is_vote, after=True),
     "decided": Point("unbroken.worker.member:Member", "obey", lambda _, order: getattr(order, "decision", None)),
     "applying": Point("torch.optim:AdamW", "step", after=True),

@@ -7,7 +7,7 @@ import msgspec
 from unbroken.exact.arithmetic import JobFile
 from unbroken.plan.wishes import Wishes
 
-Transport = Literal["zeromq", "torch"]
+Transport = Literal["zeromq", "torch", "torch-grid"]
 
 
 class Cadence(msgspec.Struct, frozen=True):

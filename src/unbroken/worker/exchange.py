@@ -5,22 +5,16 @@ between the passes of other layers.
 """
 
 from collections.abc import Generator, Iterator, Sequence
-from concurrent.futures import Future
-from contextlib import suppress
 
 import msgspec
 import torch
 
 from unbroken.exact.summation import Bucket
 from unbroken.plan.butterfly import Hop, Piece, hops
-from unbroken.wire.settings import Settings
-from unbroken.worker.group import Group
-from unbroken.worker.mail import Abandoned, Key, Mail
+from unbroken.worker.mail import Key, Mail
 
 _SEGMENT = 1 << 21
 """Cells exchanged at a time, which bounds the memory that letters take."""
-_GROUP_PATIENCE = 12
-"""Deadlines after which torch.distributed gives up by itself. A dead peer is noticed long before, by others."""
 _PEAKS = msgspec.msgpack.Decoder(list[int])
 
 
@@ -81,73 +75,3 @@ class Exchange:
         self._peaks = [max(pair) for pair in zip(self._peaks, _PEAKS.decode(letter.note), strict=True)]
         assert letter.tensors[0] is not None
         return letter.tensors[0]
-
-
-class TorchExchange(Exchange):
-    """Through torch.distributed: Gloo now, and the way to NCCL."""
-
-    def __init__(
-        self, mail: Mail, generation: int, name: str, members: Sequence[str], bucket: Bucket, patience: float
-    ) -> None:
-        super().__init__(mail, generation, name, members, bucket)
-        self._patience = patience
-        self._group: Group | None = None
-
-    def open(self) -> None:
-        mail, members = self._mail, self._members
-        if len(members) == 1:
-            return
-        for _ in self._barrier((self._name, "open")):
-            pass  # Taking a letter waits for it.
-        host = mail.address.rpartition(":")[0]
-        self._group = Group(members.index(mail.me), len(members), host, self._publish, self._patience)
-        formed = self._group.formed()
-        done = self._announce(formed, (self._name, "formed"))
-        letters = [(self._name, "rendezvous", peer) for peer in members if peer != mail.me]
-        while (
-            key := mail.wait(self._generation, lambda: next(filter(mail.__contains__, [*letters, done]), None))
-        ) != done:
-            note = mail.take(self._generation, key, self.bucket.cells.device).note
-            self._group.learn(*msgspec.msgpack.decode(note, type=tuple[str, bytes]))
-        formed.result()
-
-    def close(self) -> None:
-        if self._group is not None:
-            self._group.close()
-
-    def _sum(self, turn: int) -> Iterator[Key]:
-        cells, totals = self.bucket.cells, self.bucket.totals
-        if self._group is None:
-            totals.copy_(cells)
-            return
-        # Gloo can tell a slow step from a dead peer only once everyone has arrived.
-        yield from self._barrier((turn, self._name, "arrived"))
-        peaks = torch.tensor(self._peaks, device=self.bucket.cells.device)
-        sums = cells if totals is cells else cells.clone()
-        summed = self._group.all_reduce(sums, peaks)
-        yield (key := self._announce(summed, (turn, self._name, "summed")))
-        self._mail.take(self._generation, key, peaks.device)
-        summed.result()
-        totals.copy_(sums)
-        self._peaks = peaks.tolist()
-
-    def _barrier(self, key: Key) -> Iterator[Key]:
-        return self._butterfly(key, range(0), hops(self._members, self._mail.me, range(0)))
-
-    def _announce(self, future: Future[None], key: Key) -> Key:
-        future.add_done_callback(lambda _: self._mail.send(self._generation, self._mail.me, key))
-        return key
-
-    def _publish(self, key: str, value: bytes) -> None:
-        with suppress(Abandoned):
-            for peer in set(self._members) - {self._mail.me}:
-                address = (self._name, "rendezvous", self._mail.me)
-                self._mail.send(self._generation, peer, address, note=msgspec.msgpack.encode((key, value)))
-
-
-def make_exchange(
-    settings: Settings, mail: Mail, generation: int, name: str, members: Sequence[str], bucket: Bucket
-) -> Exchange:
-    if settings.exchange == "torch":
-        return TorchExchange(mail, generation, name, members, bucket, _GROUP_PATIENCE * settings.deadline)
-    return Exchange(mail, generation, name, members, bucket)

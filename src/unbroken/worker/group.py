@@ -24,6 +24,8 @@ from torch._C._distributed_c10d import ProcessGroupGloo, ReduceOp, Store
 from unbroken.worker.gloo_port import GlooPort, hang_up_dialling
 
 _Gloo: Any = ProcessGroupGloo  # PyTorch's type stubs lack most of its methods.
+_Start = Callable[[Any, timedelta], Any]
+"""Begins a collective on a backend, with a timeout, and returns its work."""
 
 
 class GroupFailed(Exception):
@@ -34,7 +36,7 @@ class GroupFailed(Exception):
 class _Call:
     done: Future[None]
     deadline: float
-    tensors: tuple[Tensor, ...] = ()
+    start: _Start | None = None
 
 
 class _Rendezvous(Store):
@@ -81,22 +83,26 @@ class Group:
     def formed(self) -> Future[None]:
         return self._formed
 
-    def all_reduce(self, sums: Tensor, peaks: Tensor) -> Future[None]:
-        """Replace `sums` with the members' sum and `peaks` with their maximum, after any earlier call."""
-        return self._submit(sums, peaks)
+    def all_reduce(self, sums: Tensor) -> Future[None]:
+        """Replace `sums` with the members' sum, after any earlier call."""
+        return self._submit(lambda backend, timeout: backend.allreduce([sums], ReduceOp.SUM, timeout))
+
+    def all_to_all(self, taken: Tensor, takes: list[int], given: Tensor, gives: list[int]) -> Future[None]:
+        """Send each member its slice of `given`, and fill `taken` with theirs. The lists are the slices' lengths."""
+        return self._submit(lambda backend, timeout: backend.alltoall_base(taken, given, takes, gives, timeout))
 
     def close(self) -> None:
         """Fail what is unfinished and free everything, in the background."""
         self._end("it was closed")
 
-    def _submit(self, *tensors: Tensor) -> Future[None]:
+    def _submit(self, start: _Start | None = None) -> Future[None]:
         done: Future[None] = Future()
         done.set_running_or_notify_cancel()
         with self._changed:
             if self._ended:
                 done.set_exception(self._failure())
             else:
-                self._calls.append(_Call(done, time.monotonic() + self._patience, tensors))
+                self._calls.append(_Call(done, time.monotonic() + self._patience, start))
                 self._changed.notify_all()
         return done
 
@@ -118,7 +124,7 @@ class Group:
         while caller.is_alive():
             self._wake_caller()
             caller.join(0.1)
-        self._wake_caller()  # One of two all-reduces may still be waiting, and the destructor joins it.
+        self._wake_caller()  # Gloo's own threads may still be waiting, and the destructor joins them.
         self._backend = self._device = None
 
     def _await_end(self) -> None:
@@ -143,22 +149,23 @@ class Group:
     def _call_backend(self, store: Store) -> None:
         try:
             self._form(store)
-            while tensors := self._advance():
-                self._reduce(*tensors)
-                del tensors
+            while start := self._advance():
+                # Nothing but the timeout ends a wait for half a message.
+                start(self._backend, timedelta(seconds=self._patience)).wait()
+                del start
         except Exception as error:
             self._end(str(error))
 
-    def _advance(self) -> tuple[Tensor, ...]:
-        """Report the oldest call as done and wait for the next one's tensors. Empty at the end."""
+    def _advance(self) -> _Start | None:
+        """Report the oldest call as done and wait for the next. None at the end."""
         with self._changed:
             if self._ended:
-                return ()
+                return None
             done = self._calls.popleft().done
         done.set_result(None)
         with self._changed:
             self._changed.wait_for(lambda: self._ended or self._calls)
-            return () if self._ended else self._calls[0].tensors
+            return None if self._ended else self._calls[0].start
 
     def _form(self, store: Store) -> None:
         self._device = _Gloo.create_device(hostname=self._address, lazy_init=False)
@@ -170,12 +177,6 @@ class Group:
         self._backend = _Gloo(store, self._rank, self._size, options)
         if self._port:
             self._port.seal()
-
-    def _reduce(self, sums: Tensor, peaks: Tensor) -> None:
-        timeout = timedelta(seconds=self._patience)  # Nothing else ends a wait for half a message.
-        pairs = (sums, ReduceOp.SUM), (peaks, ReduceOp.MAX)
-        for work in [self._backend.allreduce([tensor], op, timeout) for tensor, op in pairs]:
-            work.wait()
 
     def _put(self, key: str, value: bytes) -> None:
         self._port = GlooPort.parse(value)

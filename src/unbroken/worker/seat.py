@@ -15,8 +15,8 @@ from unbroken.plan.schedule import Agenda, Kind, Pass, lanes
 from unbroken.wire.messages import Assign, Repair, Turn
 from unbroken.wire.settings import Settings
 from unbroken.worker.attempt import Attempt
-from unbroken.worker.exchange import make_exchange
 from unbroken.worker.mail import Key, Mail
+from unbroken.worker.torch_exchange import Shelf, make_exchange
 from unbroken.worker.trace import Trace
 
 
@@ -32,7 +32,14 @@ class Share:
 
 class Seat:
     def __init__(
-        self, model: Model, facts: Facts, order: Assign, mail: Mail, settings: Settings, earlier: Attempt | None
+        self,
+        model: Model,
+        facts: Facts,
+        order: Assign,
+        mail: Mail,
+        shelf: Shelf,
+        settings: Settings,
+        earlier: Attempt | None,
     ) -> None:
         """An `earlier` attempt is taken up again by the first step, as `order.repair` says."""
         layout = self.layout = order.layout
@@ -54,7 +61,7 @@ class Seat:
             earlier.step.buckets if earlier else [Bucket(p, batches, model.device, self._repairable) for p in parts]
         )
         self._exchanges = [
-            make_exchange(settings, mail, self._generation, share.parts[0], share.holders, bucket)
+            make_exchange(settings, mail, shelf, self._generation, share.parts[0], share.holders, bucket)
             for share, bucket in zip(self.shares, buckets, strict=True)
         ]
 

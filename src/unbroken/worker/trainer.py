@@ -26,6 +26,7 @@ from unbroken.worker.group import GroupFailed
 from unbroken.worker.mail import Abandoned, Mail
 from unbroken.worker.member import Apply, CatchUp, Check, Compute, Load, Outcome, Snapshot, Task, Teach
 from unbroken.worker.seat import Seat
+from unbroken.worker.torch_exchange import Shelf
 from unbroken.worker.trace import Trace
 from unbroken.worker.transfer import Courier
 from unbroken.worker.writer import Writer
@@ -53,6 +54,7 @@ class Trainer:
         self._holding = m.Holding()
         self._task = Task(m.Turn(0, 0))
         self._seat: Seat | None = None
+        self._shelf = Shelf()
         self._attempt: Attempt | None = None
         """At the step after the one that we hold."""
         self._applied: Step | None = None
@@ -206,10 +208,11 @@ class Trainer:
         finally:
             self._model.keep(self._holding.digests)
         if layers:
-            self._seat = Seat(self._model, self._facts, order, mail, self._settings, self._attempt)
+            self._seat = Seat(self._model, self._facts, order, mail, self._shelf, self._settings, self._attempt)
             self._stage = self._seat.stage
             mail.connect(generation, order.addresses, partners | self._seat.peers())
             self._seat.open()
+        self._shelf.clear()
 
     def _give(self, generation: int, moves: list[m.Transfer]) -> None:
         for move in moves:

@@ -1,0 +1,192 @@
+"""The exchanges that go through torch.distributed: Gloo now, and the way to NCCL. journal/exchange.md has the race."""
+
+from collections.abc import Generator, Iterator, Sequence
+from concurrent.futures import Future
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+
+import msgspec
+from torch import Tensor
+
+from unbroken.exact.summation import Bucket
+from unbroken.plan.butterfly import Hop, hops
+from unbroken.wire.settings import Settings
+from unbroken.worker.exchange import Exchange
+from unbroken.worker.group import Group
+from unbroken.worker.mail import Abandoned, Key, Mail
+
+_GROUP_PATIENCE = 12
+"""Deadlines after which torch.distributed gives up by itself. A dead peer is noticed long before, by others."""
+
+
+@dataclass(frozen=True)
+class _Groups:
+    each: tuple[Group, ...] = ()
+    formed_in: int = 0
+    """A generation."""
+
+    def close(self) -> None:
+        for group in self.each:
+            group.close()
+
+
+class Shelf:
+    """Groups that were idle when their generation ended. The next may have the same members, and use them again."""
+
+    def __init__(self) -> None:
+        self._groups: dict[Key, _Groups] = {}
+
+    def put(self, key: Key, groups: _Groups) -> None:
+        self.take(key).close()
+        self._groups[key] = groups
+
+    def take(self, key: Key) -> _Groups:
+        return self._groups.pop(key, _Groups())
+
+    def clear(self) -> None:
+        while self._groups:
+            self._groups.popitem()[1].close()
+
+
+class TorchExchange(Exchange):
+    """The stock all-reduce, in one group of all members."""
+
+    def __init__(
+        self,
+        mail: Mail,
+        generation: int,
+        name: str,
+        members: Sequence[str],
+        bucket: Bucket,
+        patience: float,
+        shelf: Shelf,
+    ) -> None:
+        super().__init__(mail, generation, name, members, bucket)
+        self._patience, self._shelf = patience, shelf
+        self._groups = _Groups()
+        self._idle = False
+        """Whether we have finished all that we began in the groups."""
+
+    def open(self) -> None:
+        if len(self._members) == 1:
+            return
+        self._groups, self._idle = self._shelf.take((self._name, *self._members)), True
+        # The barrier leaves the members' maximum in `_peaks`, so all learn whether all have the same groups.
+        self._peaks = [self._groups.formed_in, -self._groups.formed_in]
+        for _ in self._barrier((self._name, "open")):
+            pass  # Taking a letter waits for it.
+        newest, oldest = self._peaks[0], -self._peaks[1]
+        if not 0 < oldest == newest:
+            self._idle = False
+            self._groups.close()
+            self._form()
+            self._idle = True
+
+    def close(self) -> None:
+        groups, self._groups = self._groups, _Groups()
+        if self._idle and groups.each:
+            self._shelf.put((self._name, *self._members), groups)
+        else:
+            groups.close()
+
+    def _rosters(self) -> list[Sequence[str]]:
+        """The members of each of our groups."""
+        return [self._members]
+
+    def _reduce(self, key: Key) -> Iterator[Key]:
+        cells, totals = self.bucket.cells, self.bucket.totals
+        sums = cells if totals is cells else cells.clone()
+        yield from self._await(self._groups.each[0].all_reduce(sums), key)
+        totals.copy_(sums)
+
+    def _sum(self, turn: int) -> Iterator[Key]:
+        if len(self._members) == 1:
+            self.bucket.totals.copy_(self.bucket.cells)
+            return
+        # Gloo can tell a slow step from a dead peer only once everyone has arrived. The peaks ride on this too.
+        yield from self._barrier((turn, self._name, "arrived"))
+        self._idle = False
+        yield from self._reduce((turn, self._name, "summed"))
+        self._idle = True
+
+    def _form(self) -> None:
+        mail, rosters = self._mail, self._rosters()
+        host, groups = mail.address.rpartition(":")[0], []
+        awaited: dict[Key, Group | None] = {}
+        for number, roster in enumerate(rosters):
+            key, peers = (self._name, "rendezvous", number), [peer for peer in roster if peer != mail.me]
+            group = Group(roster.index(mail.me), len(roster), host, partial(self._publish, key, peers), self._patience)
+            groups.append(group)
+            awaited |= {(*key, peer): group for peer in peers}
+            awaited[self._announce(group.formed(), (self._name, "formed", number))] = None
+        self._groups = _Groups(tuple(groups), self._generation)
+        while None in awaited.values():
+            arrived = mail.wait(self._generation, lambda: next(filter(mail.__contains__, awaited), None))
+            note = mail.take(self._generation, arrived, self.bucket.cells.device).note
+            if learner := awaited.pop(arrived):
+                learner.learn(*msgspec.msgpack.decode(note, type=tuple[str, bytes]))
+            else:
+                groups[int(arrived[-1])].formed().result()
+
+    def _barrier(self, key: Key) -> Iterator[Key]:
+        return self._butterfly(key, range(0), hops(self._members, self._mail.me, range(0)))
+
+    def _await(self, call: Future[None], key: Key) -> Iterator[Key]:
+        yield self._announce(call, key)
+        self._mail.take(self._generation, key, self.bucket.cells.device)
+        call.result()
+
+    def _announce(self, future: Future[None], key: Key) -> Key:
+        future.add_done_callback(lambda _: self._mail.send(self._generation, self._mail.me, key))
+        return key
+
+    def _publish(self, letter: Key, peers: Sequence[str], key: str, value: bytes) -> None:
+        note = msgspec.msgpack.encode((key, value))
+        with suppress(Abandoned):
+            for peer in peers:
+                self._mail.send(self._generation, peer, (*letter, self._mail.me), note=note)
+
+
+class TorchGridExchange(TorchExchange):
+    """The butterfly, with a small group for each hop. All-to-all takes slices of unequal length."""
+
+    def _rosters(self) -> list[Sequence[str]]:
+        return [self._row(hop) for hop in self._segments[0][1]]
+
+    def _reduce(self, key: Key) -> Iterator[Key]:
+        for cells, way in self._segments:
+            totals = yield from self._through(key, self.bucket.cells[cells.start : cells.stop], way, 0)
+            # Gloo may write to a buffer after we have walked away, so it is never given the bucket's own.
+            self.bucket.totals[cells.start : cells.stop].copy_(totals)
+
+    def _through(self, key: Key, sums: Tensor, way: Sequence[Hop], depth: int) -> Generator[Key, None, Tensor]:
+        """The totals of `sums`: a reduce-scatter, the later hops, and an all-gather."""
+        if depth == len(way):
+            return sums.to(self.bucket.total_type)
+        hop, group = way[depth], self._groups.each[depth]
+        row, kept = self._row(hop), len(hop.kept)
+        given = {piece.peer: piece.stop - piece.start for piece in hop.gives} | {self._mail.me: kept}
+        slices, copies = [given.get(member, 0) for member in row], [kept] * len(row)
+        taken = sums.new_empty(len(row) * kept)
+        yield from self._await(group.all_to_all(taken, copies, sums, slices), key)
+        ours, *theirs = taken.view(len(row), kept)
+        for piece in theirs:
+            ours.add_(piece)
+        ours = yield from self._through(key, ours, way, depth + 1)
+        totals = ours.new_empty(len(sums))
+        yield from self._await(group.all_to_all(totals, slices, ours.repeat(len(row)), copies), key)
+        return totals
+
+    def _row(self, hop: Hop) -> Sequence[str]:
+        row = {self._mail.me, *(piece.peer for piece in (*hop.gives, *hop.takes))}
+        return [member for member in self._members if member in row]
+
+
+def make_exchange(
+    settings: Settings, mail: Mail, shelf: Shelf, generation: int, name: str, members: Sequence[str], bucket: Bucket
+) -> Exchange:
+    if settings.exchange == "zeromq":
+        return Exchange(mail, generation, name, members, bucket)
+    kind = TorchExchange if settings.exchange == "torch" else TorchGridExchange
+    return kind(mail, generation, name, members, bucket, _GROUP_PATIENCE * settings.deadline, shelf)
