@@ -26,7 +26,8 @@ class Postponed:
 
     def run(self) -> None:
         if self.incoming is not None and self.incoming[0] is not None:
-            torch.autograd.backward([GradientEdge(self.node, 0)], self.incoming, inputs=self.weights)
+            # A copy, since a hook may change it in place before `intercept` can put the first one back.
+            torch.autograd.backward([GradientEdge(self.node, 0)], [self.incoming[0].clone()], inputs=self.weights)
 
     def intercept(self, incoming: Any) -> Any:
         # The second time, the first gradient is put back, since the user's hooks would act on it twice.

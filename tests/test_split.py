@@ -1,0 +1,129 @@
+"""A backward pass in two halves gives the bits of a whole one, on layers that make it hard."""
+
+from collections.abc import Callable
+
+import pytest
+import torch
+from torch import Tensor, nn
+from torch.nn import functional
+from torch.utils.checkpoint import checkpoint
+
+from unbroken.exact.split import first_half
+from unbroken.exact.tensors import tensor_digest
+
+
+class Layer(nn.Module):
+    def __init__(self, forward: "Forward") -> None:
+        super().__init__()
+        self.a, self.b, self.c = nn.Linear(8, 8), nn.Linear(8, 8), nn.Linear(8, 8, bias=False)
+        self.convolution, self.grouped = nn.Conv1d(4, 4, 3, padding=1), nn.Conv1d(4, 4, 3, padding=1, groups=2)
+        self.transposed = nn.ConvTranspose1d(4, 4, 2, stride=2)
+        self.attention = nn.MultiheadAttention(8, 2, dropout=0.2, batch_first=True)
+        self._forward = forward
+
+    def forward(self, x: Tensor) -> Tensor | tuple[Tensor, ...]:
+        return self._forward(self, x)
+
+
+Forward = Callable[[Layer, Tensor], Tensor | tuple[Tensor, ...]]
+
+
+def hook_on_a_product(m: Layer, x: Tensor) -> Tensor:
+    y = m.a(x.flatten(0, 1))
+    y.register_hook(lambda gradient: gradient * 0.3)
+    return m.b(y.tanh())
+
+
+def hook_in_place(m: Layer, x: Tensor) -> Tensor:
+    y = m.a(x.flatten(0, 1))
+    y.register_hook(lambda gradient: gradient.mul_(0.3))
+    return m.b(y.tanh())
+
+
+def hook_before_a_node(m: Layer, x: Tensor) -> Tensor:
+    y = m.a(x.flatten(0, 1))
+    y.grad_fn.register_prehook(lambda gradients: (gradients[0] * 0.3,))
+    return m.b(y.tanh())
+
+
+def hook_after_a_node(m: Layer, x: Tensor) -> Tensor:
+    y = m.a(x.flatten(0, 1))
+    y.grad_fn.register_hook(lambda gradients, _: tuple(None if g is None else g * 0.3 for g in gradients))
+    return m.b(y.tanh())
+
+
+def hook_on_a_weight(m: Layer, x: Tensor) -> Tensor:
+    m.a.weight.register_hook(lambda gradient: gradient * 0.3)
+    m.b.weight.register_post_accumulate_grad_hook(lambda weight: weight.grad.clamp_(-0.1, 0.1) is None or None)
+    return m.b(m.a(x))
+
+
+def hook_on_a_module(m: Layer, x: Tensor) -> Tensor:
+    m.b.register_full_backward_hook(lambda _, gradients, __: (gradients[0] * 0.3,))
+    return m.b(m.a(x))
+
+
+def half_frozen(m: Layer, x: Tensor) -> Tensor:
+    m.a.weight.requires_grad_(False)
+    m.b.bias.requires_grad_(False)
+    return m.b(m.a(x))
+
+
+LAYERS: dict[str, Forward] = {
+    "plain": lambda m, x: m.c(functional.gelu(m.b(m.a(x) + x))),
+    "a weight used three times": lambda m, x: m.b(m.a(m.a(m.a(x).tanh()).tanh())),
+    "a weight used transposed too": lambda m, x: m.b(m.a(x) @ m.a.weight),
+    "a shared bias": lambda m, x: m.a(functional.linear(m.b(x), m.c.weight, m.a.bias)),
+    "a weight times itself": lambda m, x: m.b(x @ (m.a.weight @ m.a.weight)),
+    "a computed weight": lambda m, x: m.b(functional.linear(x, m.a.weight / m.a.weight.norm(), m.a.bias)),
+    "a weight as an output": lambda m, x: (m.b(m.a(x)), m.a.weight),
+    "an output that is used again": lambda m, x: ((y := m.a(x.flatten(0, 1))), m.b(y), y),
+    "a detached input": lambda m, x: m.b(m.a(x.detach())) + x,
+    "checkpoint": lambda m, x: m.c(checkpoint(lambda y: m.b(functional.dropout(m.a(y))), x, use_reentrant=False)),
+    "reentrant checkpoint": lambda m, x: m.c(checkpoint(lambda y: m.b(m.a(y).tanh()), x, use_reentrant=True)),
+    "convolutions": lambda m, x: m.transposed(m.grouped(m.convolution(x).relu())),
+    "a convolution used twice": lambda m, x: m.grouped(m.convolution(m.convolution(x))),
+    "in place": lambda m, x: m.b(m.a(m.convolution(x.mul_(2)).relu_()).add_(1).sigmoid_()),
+    "in place on a view": lambda m, x: ((y := m.a(x))[:, 1:].mul_(3), m.b(y)),
+    "attention": lambda m, x: m.a(m.attention(x, x, x)[0]),
+    "autocast": lambda m, x: m.c(torch.autocast("cpu")(lambda: m.b(m.a(x)))().float()),
+    **{
+        forward.__name__.replace("_", " "): forward
+        for forward in (
+            hook_on_a_product,
+            hook_in_place,
+            hook_before_a_node,
+            hook_after_a_node,
+            hook_on_a_weight,
+            hook_on_a_module,
+            half_frozen,
+        )
+    },
+}
+NEVER_SPLIT = {"a weight as an output", "reentrant checkpoint", "hook on a module"}
+
+
+def gradients(forward: Forward, split: bool) -> tuple[dict[str, str | None], int]:
+    """Hashes of the gradients, with the input's as the first half left it, and how many products were put off."""
+    torch.manual_seed(0)
+    layer, x = Layer(forward), torch.randn(3, 4, 8, requires_grad=True)
+    outputs = layer(x.clone())
+    outputs = outputs if isinstance(outputs, tuple) else (outputs,)
+    seeds, postponed = [torch.randn_like(output) for output in outputs], []
+    if split:
+        postponed = first_half(outputs, seeds, set(layer.parameters()))
+    else:
+        torch.autograd.backward(outputs, seeds)
+    found = {"input": tensor_digest(x.grad)}
+    torch.manual_seed(1)  # Other passes run between the halves.
+    for one in postponed:
+        one.run()
+    found |= {name: None if p.grad is None else tensor_digest(p.grad) for name, p in layer.named_parameters()}
+    return found, len(postponed)
+
+
+@pytest.mark.parametrize("name", LAYERS)
+def test_two_halves_give_the_bits_of_the_whole(name: str) -> None:
+    (whole, _), (halves, postponed) = gradients(LAYERS[name], False), gradients(LAYERS[name], True)
+    assert halves == whole
+    assert bool(postponed) == (name not in NEVER_SPLIT)
