@@ -1,0 +1,88 @@
+"""The C kernel is optional, so a host with it and a host without it must give the same sums."""
+
+import math
+from collections.abc import Sequence
+
+import pytest
+import torch
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from torch import Tensor, nn
+
+from unbroken.exact import grid, summation
+from unbroken.exact.parts import Part, Trainable
+from unbroken.exact.summation import Bucket
+
+pytestmark = pytest.mark.skipif(summation.fused_add is None, reason="installed without a C compiler")
+CONTRIBUTIONS = 4
+UNIT = grid.shift(0, CONTRIBUTIONS)
+"""The grid on which gradients are rounded to whole numbers."""
+
+
+def summed(gradients: Sequence[Tensor], at: int, fused: bool) -> Bucket:
+    parameter = nn.Parameter(torch.zeros_like(gradients[0]))
+    part = Part("0", {"0.w": parameter}, dict, [Trainable("0.w", parameter, grid=at)], None)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(summation, "fused_add", summation.fused_add if fused else None)
+        bucket = Bucket([part], CONTRIBUTIONS, torch.device("cpu"))
+        bucket.clear(regrid=False)
+        for number, gradient in enumerate(gradients):
+            bucket.slots[0].add(gradient, 0, number)
+    return bucket
+
+
+def agreed(gradients: Sequence[Tensor], at: int) -> Bucket:
+    """A sum that overflowed is thrown away, so there only the peaks have to agree."""
+    fused, plain = summed(gradients, at, True), summed(gradients, at, False)
+    assert fused.local_peaks() == plain.local_peaks()
+    assert fused.slots[0].not_finite_at() == plain.slots[0].not_finite_at()
+    if fused.local_peaks()[0] <= at + grid.HEADROOM:
+        assert torch.equal(fused.cells, plain.cells)
+    return fused
+
+
+def test_ties_go_to_even() -> None:
+    values = [sign * (base + half / 2) for sign in (1, -1) for base in (0, 2**22, 2**23 - 8) for half in range(16)]
+    values += [0.5 - 2**-25, 0.5 + 2**-24, -0.0, 2**23 + 1, -(2**23) - 1, 2**24 - 1, 2**24 + 2]
+    assert agreed([torch.tensor(values)], UNIT).cells.tolist() == list(map(round, values))
+
+
+@pytest.mark.parametrize("at", [-149, -126, UNIT - 121, UNIT - 120, -30, 0, 118, 128])
+def test_denormals_and_huge_values(at: int) -> None:
+    """Each binary exponent that the grid allows, with the least and the greatest mantissas."""
+    exponents = range(-149, min(at + grid.HEADROOM, 128))
+    values = [math.ldexp(m, e) for e in exponents for m in (1, -1, 1.5, *((2 - 2**-23,) if e >= -126 else ()))]
+    values = [value for value in values if abs(torch.tensor(value).item()) < 2.0 ** (at + grid.HEADROOM)]
+    bucket = agreed([torch.tensor(values)] * CONTRIBUTIONS, at)
+    assert grid.fits(at, bucket.local_peaks()[0]) and bucket.cells.any()
+
+
+@pytest.mark.parametrize("length", [0, 1, 3, 7, 15, 17, 31, 33, 63, 65, 1023, 2**18 + 1])
+def test_odd_lengths_at_odd_addresses(length: int) -> None:
+    values = torch.randn(CONTRIBUTIONS, length + 1, generator=torch.Generator().manual_seed(length))
+    values[:, -1] = 100.0
+    agreed([row[1:] for row in values], 0)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.float16, torch.complex64])
+def test_other_types_and_strides(dtype: torch.dtype) -> None:
+    values = torch.randn(9, 14, generator=torch.Generator().manual_seed(0), dtype=dtype)
+    for gradient in (values.T, values[:, ::2], values[0, ::2], values[0, 0].expand(5)):
+        assert agreed([gradient], 0).cells.any()
+
+
+@pytest.mark.parametrize("value", [math.nan, -math.nan, math.inf, -math.inf, 3e38])
+@pytest.mark.parametrize("place", [0, 16, 36])
+def test_what_does_not_fit_is_noticed(value: float, place: int) -> None:
+    spoilt = torch.ones(37)
+    spoilt[place] = value
+    bucket = agreed([torch.ones(37), spoilt], 0)
+    assert bucket.local_peaks() == [grid.peak_of(value)]
+    assert bucket.slots[0].not_finite_at() == ([] if math.isfinite(value) else [(0, 1)])
+
+
+@settings(deadline=None)
+@given(st.lists(st.floats(width=32), min_size=1, max_size=70), st.integers(-grid.HEADROOM, grid.LEGROOM))
+def test_any_floats_on_any_grid_that_fits(values: list[float], offset: int) -> None:
+    peak = grid.peak_of(max(map(abs, values)))
+    agreed([torch.tensor(values), torch.tensor(values[::-1])], peak + offset if abs(peak) < 200 else 0)
