@@ -18,6 +18,7 @@ if TYPE_CHECKING:
     from tests.simulation.run import Run
 
 _REASONS = (
+    "when the run ended",
     "silent",
     "stuck",
     "no order reaches",
@@ -47,6 +48,8 @@ class Checks:
         self._saved_by: dict[str, int] = defaultdict(int)
         self._needed: set[str] = set()
         self._voters: dict[m.Turn, set[str]] = defaultdict(set)
+        self._orders: dict[int, m.Assign] = {}
+        self._taught: set[str] = set()
         self._decided: set[m.Turn] = set()
         self._files.changed = self._stored
 
@@ -55,7 +58,11 @@ class Checks:
     def obeyed(self, worker: str, before: m.Turn, order: m.Order, after: m.Turn) -> None:
         if after == before:
             self._paths["order of an old generation refused"] += order.turn.generation < before.generation
-        elif after < before or not (isinstance(order, m.Halt) or after == (before.generation, before.number + 1)):
+            return
+        opens = isinstance(order, m.Halt) or (isinstance(order, m.Learn) and order.state is None)
+        if isinstance(order, m.Learn) and order.state:
+            self._taught.add(worker)
+        if after < before or not (opens or after == (before.generation, before.number + 1)):
             raise Violation("fencing", f"{worker} went from turn {tuple(before)} to {tuple(after)}")
 
     def voted(self, worker: str, attempt: m.Turn) -> None:
@@ -82,6 +89,28 @@ class Checks:
         elif isinstance(effect, Send) and isinstance(order := effect.message, m.Halt | m.Work):
             for decision in order.decisions if isinstance(order, m.Halt) else filter(None, [order.decision]):
                 self._decision(decision)
+        elif isinstance(effect, Send) and isinstance(effect.message, m.Assign):
+            self._assigned(leader, effect.message)
+
+    def _assigned(self, leader: "Leader", order: m.Assign) -> None:
+        generation, layout, paths = order.turn.generation, order.layout, self._paths
+        if generation in self._orders:
+            return
+        self._orders[generation] = order
+        paths[f"layout: {layout.schedule}"] += 1
+        paths["layout with quotas by speed"] += any(max(quotas) - min(quotas) > 1 for quotas in layout.quotas)
+        takers = {move.taker for move in order.transfers}
+        pupils = [w for w in layout.workers if w in self._taught and w not in takers]
+        paths["pupil joined with no transfer"] += len(pupils)
+        self._taught -= set(layout.workers)
+        if order.repair:
+            kept = leader.machine.roster.live[min(order.repair.keepers)].answer.progress
+            earlier = self._orders[kept.generation]
+            paths["repair"] += 1
+            paths["repair of a repair"] += earlier.repair is not None and earlier.step == order.step
+            paths["repair of another coordinator's step"] += m.reign_of(kept.generation) != m.reign_of(generation)
+            paths["repair with some work dropped"] += len(order.repair.keepers) < len(layout.workers)
+            paths[f"repair of {'an interleaved' if len(layout.spans) > len(layout.pools) else 'a plain'} layout"] += 1
 
     def _decision(self, decision: m.Decision) -> None:
         attempt = decision.attempt
@@ -94,6 +123,7 @@ class Checks:
         match event:
             case events.Stepped():
                 self._stepped(event)
+                self._run.settling.stepped(leader, event.step)
             case events.Saved():
                 self._saved(leader, event.step)
             case events.Restored():

@@ -1,7 +1,7 @@
 """coordinator/shell.py, around the real `Coordinator` and `Tenure`."""
 
 from collections.abc import Callable
-from functools import cache
+from functools import cache, lru_cache
 from typing import TYPE_CHECKING, Any
 
 from tests.simulation.clerk import Clerk
@@ -9,7 +9,7 @@ from tests.simulation.etcd import Ballot
 from tests.simulation.symbols import Shape
 from tests.simulation.transcript import describe
 from tests.simulation.vigil import Vigil
-from tests.simulation.worker import MEMORY, Worker
+from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE, Process
 from unbroken import events
 from unbroken.coordinator.effects import Effect, Emit, FindSave, Resign, Seal, Send
@@ -25,15 +25,17 @@ if TYPE_CHECKING:
     from tests.simulation.run import Run
 
 _TICK = DEADLINE / 20
+_ECHO = 0.05 * DEADLINE
 _LINGER = 0.3
 STOP_TIMEOUT = 60.0
 
 
 @cache
 def _planner(shape: Shape, wishes: Wishes) -> Planner:
-    """The real one, shared by all runs so that its search for cuts is not most of their time."""
+    """The real one, shared by all runs so that its searches are not most of their time."""
     planner = Planner(shape.facts(1), wishes)
-    planner._cut = cache(planner._cut)
+    best = lru_cache(maxsize=2000)(planner._best)
+    planner._best = lambda workers, previous, hurry: best(tuple(workers), previous, hurry)
     return planner
 
 
@@ -45,9 +47,11 @@ class Leader(Process):
         scenario, process = run.scenario, events.Process(home.name, len(run.leaders))
         self.run, self.home = run, home
         self.machine = Coordinator(
-            Charter(run.facts, scenario.wishes, scenario.cadence, DEADLINE, MEMORY, generation, process, settle=0.5)
+            Charter(
+                run.facts, scenario.wishes, scenario.cadence, DEADLINE, scenario.memory, generation, process, settle=0.5
+            )
         )
-        self.machine._planner = _planner(scenario.shape, scenario.wishes)
+        self.machine.placement.planner = _planner(scenario.shape, scenario.wishes)
         self.tenure = Tenure(Ballot(run.etcd, self), Claim(generation, self.name), DEADLINE)
         self.vigil = Vigil(self)
         self.clerk = Clerk(self)
@@ -67,6 +71,9 @@ class Leader(Process):
     def hear(self, report: m.Report) -> None:
         self._enter(self.machine.hear, report)
         self.vigil.heard(report)
+        if report.deaf > _ECHO and self.alive and not self.clerk.closing:
+            worker = self.run.workers[report.peer.id]
+            self.run.network.send(self, worker, worker.take, self, m.Ping())
 
     def hang_up(self, worker: Worker) -> None:
         if self.run.network.connects(worker, self):
@@ -130,6 +137,7 @@ class Leader(Process):
         if now - self._woke > DEADLINE:
             self.tenure.lapsed = False
         self.machine.tick(now + self.skew, now)
+        self.vigil.look_aside()
         call(*arguments)
         for effect in self.machine.effects():
             if self.alive:

@@ -20,14 +20,16 @@ class Faults:
     def __init__(self, run: "Run") -> None:
         self.struck: Counter[str] = Counter()
         self.finish_by = float("inf")
-        self._run, self._world, self._harm = run, run.world, Harm(run)
+        self._run, self._world, self.harm = run, run.world, Harm(run)
         self._left = run.scenario.faults
         self._effects = self._messages = 0
         """How many more of a coordinator's are to pass before the next fault."""
         self._arm()
 
     def spared_workers(self) -> bool:
-        return self.struck.keys() <= set(HARMLESS)
+        # A coordinator that wakes to closed connections needs etcd to tell it that its workers have only left.
+        blind = "freeze_coordinator" in self.struck and ("etcd_away" in self.struck or "empty_etcd" in self.struck)
+        return self.struck.keys() <= set(HARMLESS) and not blind
 
     def were_graceful(self) -> bool:
         return self.struck.keys() <= set(GRACEFUL)
@@ -45,7 +47,7 @@ class Faults:
 
     def _arm(self) -> None:
         world, scenario = self._world, self._run.scenario
-        span = world.random.choice((3, 3 + 6 * scenario.steps // scenario.faults))
+        span = world.random.choice((3, 3 + 6 * min(scenario.steps, 14) // scenario.faults))
         self._effects = self._messages = 0
         if world.chance(0.5):
             self._effects = world.random.randint(1, span) + 4 * (not self.struck)
@@ -72,11 +74,11 @@ class Faults:
     def _inflict(self, kind: str) -> None:
         self.struck[kind] += 1
         self._world.note("FAULT", f"fault: {kind}")
-        getattr(self._harm, kind)()
+        getattr(self.harm, kind)()
 
     def _stop(self) -> None:
         self._world.say("FAULT", "all is mended")
-        self._harm.mend()
+        self.harm.mend()
         if self._run.scenario.lasting:
             self._inflict("lasting")
         self.finish_by = self._world.now + _PATIENCE

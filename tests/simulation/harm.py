@@ -1,6 +1,7 @@
 """What each kind of fault does, and how it is mended."""
 
 from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
 from functools import partial
 from typing import TYPE_CHECKING, TypeVar
 
@@ -18,12 +19,24 @@ if TYPE_CHECKING:
 P = TypeVar("P", bound=Process)
 
 
+@dataclass(frozen=True, eq=False)
+class Trap:
+    """A fault that waits for a worker to reach some moment of its work."""
+
+    moment: str
+    spring: Callable[[Worker], object]
+    victim: Worker | None = None
+
+
 class Harm:
     def __init__(self, run: "Run") -> None:
         self._run, self._world, self._draw = run, run.world, run.world.random
+        self.maimed: set[str] = set()
+        """Workers and hosts that a lasting fault has touched."""
         self._cures: list[Callable[[], None]] = []
 
     def mend(self) -> None:
+        self._run.traps.clear()
         while self._cures:
             self._cures.pop()()
 
@@ -35,12 +48,18 @@ class Harm:
             if sum(host.size for host in others) >= self._run.scenario.wishes.stages:
                 one, rest = frozenset([leader.host]), frozenset(host.name for host in others)
                 self._run.network.cuts += self._draw.choice(([Cut(one, rest)], [Cut(rest, one)]))
+                self.maimed.add(leader.host)
                 return
         for worker in self._workers():
-            if self._world.chance(0.5) or not worker.peers:
+            self.maimed.add(worker.name)
+            if self._world.chance(0.4) or not worker.mail.peers:
                 worker.freeze()
+            elif self._world.chance(0.3):
+                everyone = frozenset(f"c{number}" for number in range(len(self._run.leaders) + 99))
+                self._run.network.cuts.append(Cut(everyone, frozenset([worker.name])))
             else:
-                self._run.network.cuts.append(Cut(frozenset([worker.name]), frozenset([worker.peers[0].name])))
+                self.maimed.add(peer := worker.mail.peers[0].name)
+                self._run.network.cuts.append(Cut(frozenset([worker.name]), frozenset([peer])))
 
     # Processes.
 
@@ -91,6 +110,21 @@ class Harm:
         for worker in self._workers():
             worker.trainer.flip()
 
+    def flip_among_three(self) -> None:
+        """Then a wrong update still has a witness."""
+        for worker in self._workers():
+            if (seat := worker.trainer.seat) and min(map(len, seat.seating.layout.pools)) >= 3:
+                worker.trainer.flip()
+
+    def hiccup(self) -> None:
+        for worker in self._workers():
+            worker.freeze()
+            self._world.after(self._draw.uniform(0.04, 0.7) * DEADLINE, None, self._thaw, worker)
+
+    def slow_worker(self) -> None:
+        for worker in self._workers():
+            self._set(worker, "speed", self._draw.choice((0.2, 0.5, 0.7)), 1.0)
+
     def miscompute(self) -> None:
         for worker in self._workers():
             worker.trainer.miscomputes = True
@@ -104,6 +138,58 @@ class Harm:
             process.skew += self._draw.choice((-3600, -DEADLINE, DEADLINE, 3600))
             if isinstance(process, Leader):
                 process.vigil.lost_time += DEADLINE / 20
+
+    # Repairs.
+
+    def kill_in_pass(self) -> None:
+        self._run.traps.append(Trap("pass", Worker.kill))
+
+    def kill_in_exchange(self) -> None:
+        self._run.traps.append(Trap("exchange", Worker.kill))
+
+    def kill_in_repair(self) -> None:
+        self._in_repair(Worker.kill)
+
+    def failover_in_repair(self) -> None:
+        self._in_repair(lambda _: self.kill_coordinator())
+
+    def rival_in_repair(self) -> None:
+        self._in_repair(lambda _: self.rival())
+
+    def poison(self) -> None:
+        """A worker sends tensors that come from corrupt weights, and dies before it can find that out."""
+
+        def corrupt(worker: Worker) -> None:
+            worker.trainer.flip(weights_only=True)
+            self._run.traps.extend(Trap(moment, Worker.kill, worker) for moment in ("pass", "exchange"))
+
+        self._run.traps.append(Trap("pass", corrupt))
+
+    # Joins.
+
+    def kill_pupil(self) -> None:
+        self._in_lesson("learning", Worker.kill)
+
+    def freeze_pupil(self) -> None:
+        self._in_lesson("learning", lambda pupil: self._freeze([pupil]))
+
+    def cut_pupil(self) -> None:
+        def cut(pupil: Worker) -> None:
+            self._cut([pupil.name], [other.name for other in self._one([*pupil.mail.peers, *self._leaders()])])
+
+        self._in_lesson("learning", cut)
+
+    def slow_pupil(self) -> None:
+        self._in_lesson("learning", lambda pupil: self._set(pupil, "lag", self._draw.choice((0.2, 1.5)), 0.0))
+
+    def corrupt_pupil(self) -> None:
+        self._in_lesson("learning", lambda pupil: pupil.trainer.flip())
+
+    def kill_giver(self) -> None:
+        self._in_lesson(self._draw.choice(("teaching", "teaching", "giving")), Worker.kill)
+
+    def corrupt_giver(self) -> None:
+        self._in_lesson("teaching", lambda giver: giver.trainer.flip())
 
     # Elections.
 
@@ -132,7 +218,7 @@ class Harm:
 
     def cut_pair(self) -> None:
         for worker in self._workers():
-            self._cut([worker.name], [peer.name for peer in self._one(worker.peers)])
+            self._cut([worker.name], [peer.name for peer in self._one(worker.mail.peers)])
 
     def cut_host(self) -> None:
         for host in self._hosts():
@@ -159,7 +245,7 @@ class Harm:
 
     def lose_letter(self) -> None:
         for worker in self._workers():
-            worker.lost_letter = bool(worker.peers)
+            worker.mail.lost = bool(worker.mail.peers)
 
     # The store.
 
@@ -180,6 +266,18 @@ class Harm:
             shards = catalogue.read_manifest(files, checks.saved).shards
             path = self._draw.choice([catalogue.manifest_path(checks.saved), *(shard.path for shard in shards)])
             files.delete(path) if self._world.chance(0.5) else files.put(path, files.data[path][:-1])
+
+    def _in_repair(self, spring: Callable[[Worker], object]) -> None:
+        self.kill_in_pass()
+        self._run.traps.append(Trap("repair", spring))
+
+    def _in_lesson(self, moment: str, spring: Callable[[Worker], object]) -> None:
+        self.join()
+        self._run.traps.append(Trap(moment, spring))
+
+    def _thaw(self, worker: Worker) -> None:
+        if worker.name not in self.maimed:
+            worker.thaw()
 
     def _workers(self) -> list[Worker]:
         return self._one(list(self._run.workers.values()))

@@ -95,7 +95,7 @@ class Host(Process):
         elif worker.hung_since is not None:
             was, slot.overrun = slot.overrun, int((worker.awake - worker.hung_since) / DEADLINE)
             if slot.overrun > was and (line := self._line) and self.run.network.reaches(self, line):
-                line.post(line.machine.incident, m.Incident(slot.name, "a layer", worker.generation, slot.overrun))
+                line.post(line.machine.incident, m.Incident(slot.name, "a layer", worker.mail.generation, slot.overrun))
             if slot.overrun >= 2:
                 worker.kill()
 

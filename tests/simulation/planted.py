@@ -6,12 +6,15 @@ from typing import Any
 
 import msgspec
 
+from tests.simulation.seat import Attempt
 from tests.simulation.trainer import Trainer
 from tests.simulation.writer import Writer
-from unbroken.coordinator import phases, recovery
+from unbroken.coordinator import phases, recovery, repair
 from unbroken.coordinator.ledger import Ledger
 from unbroken.coordinator.machine import Coordinator
+from unbroken.coordinator.placement import Placement
 from unbroken.coordinator.roster import Roster
+from unbroken.coordinator.school import School
 from unbroken.errors import Damaged
 from unbroken.plan import layout
 from unbroken.saves import catalogue
@@ -42,9 +45,9 @@ def _apply_undecided(real: Any, member: Member, decisions: Any) -> Any:
 
 def _decide_early(real: Any, coordinator: Coordinator, reasons: dict[str, str]) -> None:
     order = coordinator.order
-    if isinstance(order, m.Work) and order.compute and reasons and reasons.keys() == coordinator._unanswered:
-        votes = [coordinator.roster.live[worker].answer for worker in sorted(coordinator._team - reasons.keys())]
-        if verdict := machine.judge(coordinator.state.step + 1, [vote.tally for vote in votes], 1.0):
+    if isinstance(order, m.Work) and order.compute and reasons and reasons.keys() == coordinator.team.unanswered:
+        votes = [coordinator.roster.live[worker].answer for worker in sorted(coordinator.team.members - reasons.keys())]
+        if verdict := phases.judge(coordinator.state.step + 1, [vote.tally for vote in votes], 1.0):
             coordinator.ledger.decide(m.Decision(order.turn, verdict, 0))
     real(coordinator, reasons)
 
@@ -97,6 +100,40 @@ def _forget_steps(real: Any, ledger: Ledger, inventory: m.Inventory) -> None:
     real(ledger, msgspec.structs.replace(inventory, news=m.News(saved=inventory.news.saved)))
 
 
+def _mix_generations(real: Any, layout: Any, step: int, offers: Any) -> Any:
+    alike = {worker: offer and msgspec.structs.replace(offer, generation=0) for worker, offer in offers.items()}
+    return {worker: offers[worker] for worker in real(layout, step, alike)}
+
+
+def _ignore_balance(real: Any, coordinator: Coordinator, report: m.Report) -> None:
+    if isinstance(report.answer, m.Vote):
+        report = msgspec.structs.replace(report, answer=msgspec.structs.replace(report.answer, balance=0))
+    real(coordinator, report)
+
+
+def _drop_a_lost_share(real: Any, repair: m.Repair, layout: Any) -> Any:
+    routes = real(repair, layout)
+    return [route[:-1] for route in routes] if not any(done[-1] for done in repair.done) else routes
+
+
+def _keep_regardless(real: Any, trainer: Trainer, order: m.Assign) -> bool:
+    return order.repair is not None
+
+
+def _forget_halves(real: Any, attempt: Attempt) -> Any:
+    attempt.halves.clear()
+    return real(attempt)
+
+
+def _forget_sent(real: Any, attempt: Attempt) -> Any:
+    attempt.sent.clear()
+    return real(attempt)
+
+
+def _never_content(real: Any, placement: Placement, team: Any) -> bool:
+    return not placement.school.courses
+
+
 def _nothing(*_: object) -> dict[str, str]:
     return {}
 
@@ -111,11 +148,20 @@ BUGS = {
     "a skipped micro-batch": Bug(layout, "deal", _skip_one, "replicas"),
     "no self-check of corrupt state": Bug(Trainer, "check", _nothing, "replicas"),
     "no self-check between vote and update": Bug(Trainer, "check_before_update", _nothing, "replicas"),
-    "replicas' hashes not compared": Bug(machine, "agree", _trust_first, "exact"),
+    "replicas' hashes not compared": Bug(phases, "agree", _trust_first, "exact"),
     "a paused coordinator blames its workers": Bug(Stopwatch, "advance", _wall_clock, "healthy"),
     "the silent are never evicted": Bug(Roster, "stalled", _nothing, "deadline"),
     "a worker that hears nothing is waited for": Bug(Roster, "lags", _nothing, "deadline"),
     "cuts between workers ignored": Bug(Roster, "cut_off", _nothing, "deadline"),
     "a failover drops unrecorded steps": Bug(Ledger, "learn", _forget_steps, "history"),
     "the evicted never return": Bug(Roster, "_may_return", _nothing, "liveness"),
+    "keepers of two generations mixed": Bug(repair, "_keepers", _mix_generations, "replicas"),
+    "the balance is not checked": Bug(Coordinator, "hear", _ignore_balance, "replicas"),
+    "a lost share is not dealt again": Bug(m.Repair, "routes", _drop_a_lost_share, "replicas"),
+    "a sum is kept that the repair does not count": Bug(Trainer, "keeps", _keep_regardless, "replicas"),
+    "second halves are dropped at a halt": Bug(Attempt, "progress", _forget_halves, "replicas"),
+    "kept tensors are not sent again": Bug(Attempt, "progress", _forget_sent, "liveness"),
+    "a pupil's hash is not checked": Bug(Trainer, "check_lesson", _nothing, "replicas"),
+    "pupils never join": Bug(School, "worth_waiting_for", _nothing, "liveness"),
+    "layouts never stop changing": Bug(Placement, "wants_halt", _never_content, "liveness"),
 }

@@ -8,10 +8,12 @@ from tests.simulation.checks import Checks
 from tests.simulation.coordinator import Leader
 from tests.simulation.etcd import Etcd
 from tests.simulation.faults import Faults
+from tests.simulation.harm import Trap
 from tests.simulation.host import Host
 from tests.simulation.network import Network
-from tests.simulation.scenario import scenario_for
+from tests.simulation.scenario import ENDLESS, costs_of, scenario_for
 from tests.simulation.seating import Seating
+from tests.simulation.settling import Settling
 from tests.simulation.store import Storage
 from tests.simulation.worker import Worker
 from tests.simulation.world import Violation, World
@@ -39,6 +41,8 @@ class Run:
         self.world = world = World(seed, verbose)
         self.scenario = scenario_for(seed, world.random)
         self.facts = self.scenario.shape.facts(self.scenario.steps)
+        self.costs = costs_of(self.scenario.shape)
+        self.traps: list[Trap] = []
         self.network = Network(world)
         self.storage, self.etcd = Storage(world, self.network), Etcd(world, self.network)
         self.hosts: list[Host] = []
@@ -47,6 +51,7 @@ class Run:
         self.seatings: dict[int, Seating] = {}
         self.checks = Checks(self)
         self.faults = Faults(self)
+        self.settling = Settling(self)
         world.say("", str(self.scenario))
         for workers in self.scenario.hosts:
             self.add_host(workers)
@@ -61,10 +66,11 @@ class Run:
 
     def play(self) -> None:
         world, checks, faults = self.world, self.checks, self.faults
-        while not checks.ending:
+        while not (checks.ending or self.settling.settled):
             world.advance()
             if world.now > faults.finish_by:
-                raise Violation("liveness", "the faults stopped long ago, and the run has not finished")
+                lack = self.settling.lack if self.scenario.steps == ENDLESS else "the run has not finished"
+                raise Violation("liveness", f"the faults stopped long ago, and {lack}")
 
 
 def simulate(seed: int, verbose: bool = False) -> Result:

@@ -2,25 +2,32 @@
 
 import random
 from dataclasses import dataclass
+from functools import cache
 
 from tests.simulation.symbols import Shape
+from unbroken.plan.costs import Costs
 from unbroken.plan.wishes import Wishes
 from unbroken.wire.settings import Cadence
 
-HARMLESS = ("kill_coordinator", "freeze_coordinator", "jump_clock", "store_away", "slow_store", "flaky_store")
+HARMLESS = (
+    *("kill_coordinator", "freeze_coordinator", "jump_clock", "store_away", "slow_store", "flaky_store"),
+    *("etcd_away", "empty_etcd", "slow_worker"),
+)
 """These are no reason to evict anyone."""
-CORRUPTING = ("flip_bit", "miscompute", "missum")
+CORRUPTING = ("flip_bit", "miscompute", "missum", "poison", "corrupt_pupil", "corrupt_giver", "flip_among_three")
 GRACEFUL = ("leave", "stop_all", "join")
+_REPAIRS = ("kill_in_pass", "kill_in_exchange", "kill_in_repair", "failover_in_repair", "rival_in_repair", "poison")
+_LESSONS = ("kill_pupil", "freeze_pupil", "cut_pupil", "slow_pupil", "corrupt_pupil", "kill_giver", "corrupt_giver")
 KINDS = (
-    *HARMLESS,
-    *GRACEFUL,
-    *("rival", "empty_etcd", "etcd_away", "forget_terms"),
+    *(*HARMLESS, *GRACEFUL, *_REPAIRS, *_LESSONS),
+    *("rival", "forget_terms", "hiccup"),
     *("kill_worker", "kill_stage", "kill_host", "freeze_worker", "freeze_host", "hang", "flip_bit", "missum"),
     *("cut_pair", "cut_host", "cut_coordinator", "partition", "bad_network", "reset_connection", "lose_letter"),
     *("power_loss", "damage_save"),
 )
-_WITNESSED = ("miscompute", "missum", "slow_store", "flaky_store", "lose_letter", "jump_clock")
-"""A wrong update can be found only by a replica that contradicts it, so none of these takes a state away."""
+WITNESSED = ("miscompute", "missum", "flip_among_three", "slow_store", "flaky_store", "lose_letter", "jump_clock")
+"""A wrong update can be found only by a replica that contradicts it, so none of these takes the last one away."""
+ENDLESS = 10**6
 
 
 @dataclass(frozen=True)
@@ -31,7 +38,14 @@ class Scenario:
     wishes: Wishes
     cadence: Cadence
     steps: int
-    step_seconds: float
+    """An `ENDLESS` run is over when its layout has settled."""
+    memory: int
+    forgetful: float
+    """The share of workers that keep nothing for a repair."""
+    pace: float
+    """What a second of the facts takes."""
+    bunch: float
+    """Seconds of passes that run at one stroke."""
     regrid_at: int
     kinds: tuple[str, ...]
     faults: int
@@ -53,21 +67,50 @@ def scenario_for(seed: int, draw: random.Random) -> Scenario:
     each = draw.choice((1, 2, 2, 3)) if workers < 12 else 8
     hosts = (each,) * (workers // each) + (workers % each,) * (workers % each > 0) + (0,) * (draw.random() < 0.2)
     if workers < 12:
-        shape = Shape(draw.choice((3, 4)), draw.random() < 0.5, draw.choice((3, 6)))
+        shape = Shape(draw.choice((3, 4, 6)), draw.random() < 0.5, draw.choice((3, 6)), draw.choice((0, 0.008)))
     else:
         shape = Shape(8, True, 16 if workers < 100 else 256)
-    stages = draw.choice((1, 2, 2, 3))
-    kinds = tuple(draw.sample(KINDS, draw.choice((2, 3, 4, 6, len(KINDS)))))
-    if (flavour := draw.random()) < 0.1:
-        kinds = tuple(draw.sample(HARMLESS, 4))
-    elif flavour < 0.13:
-        kinds = GRACEFUL
-    elif flavour < 0.18:
-        kinds = _WITNESSED
-    elif flavour < 0.35:
-        kinds = ("rival", "bad_network", "slow_store", "partition", *kinds[:2])
-    steps = draw.randint(5, 12) if workers < 100 else 5
-    cadence = draw.choice((Cadence(1), Cadence(2), Cadence(3), Cadence(5), Cadence(seconds=4.0)))
-    lasting = draw.random() < 0.15 and workers > stages + 1 and kinds is not _WITNESSED
-    seconds, faults = draw.choice((0.05, 0.3, 1.0)), draw.randint(2, 9)
-    return Scenario(hosts, shape, Wishes(stages), cadence, steps, seconds, draw.randint(1, 20), kinds, faults, lasting)
+    wishes = Wishes(draw.choice((1, 2, 2, 3)), None, draw.choice(("auto", "auto", "interleaved", "gpipe")))
+    kinds = _kinds(draw)
+    steps = 5 if workers >= 100 else ENDLESS if draw.random() < 0.15 else draw.randint(5, 14)
+    cadences = (Cadence(1), Cadence(2), Cadence(3), Cadence(5), Cadence(seconds=4.0))
+    seconds = draw.choice((0.3, 1.0) if steps == ENDLESS else (0.05, 0.3, 1.0))
+    work = shape.micro_batches * sum(layer.seconds for layer in shape.facts(1).layers)
+    window = shape.micro_batches if wishes.schedule == "gpipe" else 1
+    return Scenario(
+        hosts,
+        shape,
+        wishes,
+        Cadence(20) if steps == ENDLESS else draw.choice(cadences),
+        steps,
+        memory=int(costs_of(shape).worker_memory([(0, shape.layers, window)])) + (draw.choice((1, 32, 999, 999)) << 20),
+        forgetful=draw.choice((0, 0, 0, 0.3)),
+        pace=seconds * min(workers, shape.micro_batches) / work,
+        bunch=draw.choice((0, seconds / 4, seconds / 2)),
+        regrid_at=draw.randint(1, 20),
+        kinds=kinds,
+        faults=draw.randint(2, 9),
+        lasting=draw.random() < 0.15 and workers > wishes.stages + 1 and kinds is not WITNESSED,
+    )
+
+
+@cache
+def costs_of(shape: Shape) -> Costs:
+    return Costs(shape.facts(1))
+
+
+def _kinds(draw: random.Random) -> tuple[str, ...]:
+    kinds, flavour = tuple(draw.sample(KINDS, draw.choice((2, 3, 4, 6, len(KINDS))))), draw.random()
+    if flavour < 0.1:
+        return tuple(draw.sample(HARMLESS, 4))
+    if flavour < 0.13:
+        return GRACEFUL
+    if flavour < 0.18:
+        return WITNESSED
+    if flavour < 0.32:
+        return ("rival", "bad_network", "slow_store", "partition", *kinds[:2])
+    if flavour < 0.44:
+        return (*draw.sample(_REPAIRS, 3), "hiccup", *kinds[:2])
+    if flavour < 0.52:
+        return (*draw.sample(_LESSONS, 3), "join", *kinds[:2])
+    return kinds

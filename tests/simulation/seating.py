@@ -1,49 +1,65 @@
-"""What the workers of one layout do together: who computes what, who talks to whom, and their sums."""
+"""What the workers of one layout have in common: routes, neighbours and the exchange of their sums."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 
-from tests.simulation.symbols import Sums
 from unbroken.exact.facts import Facts
+from unbroken.plan.layout import Routes
+from unbroken.plan.schedule import Lane, lanes
 from unbroken.wire import messages as m
 
 
 @dataclass
-class Attempt:
-    sums: Sums
+class Exchange:
+    """Of one part's sums, in one turn."""
+
     awaited: set[str]
-    """Workers that have yet to add their passes."""
+    total: int = 0
     waiting: list[Callable[[], None]] = field(default_factory=list)
+
+
+@dataclass(frozen=True)
+class Dealing:
+    routes: Routes
+    lanes: dict[str, list[Lane]]
 
 
 class Seating:
     def __init__(self, facts: Facts, order: m.Assign) -> None:
-        layout = order.layout
-        self.layers = {w: layout.layers_of(stage) for stage, pool in enumerate(layout.pools) for w in pool}
+        layout = self.layout = order.layout
+        self.stages = {worker: stage for stage, pool in enumerate(layout.pools) for worker in pool}
+        self.layers = {worker: layout.layers_of(stage) for worker, stage in self.stages.items()}
         self.holders = {str(i): layout.holders([i]) for i in range(len(facts.layers))}
         self.holders |= {tie.name: layout.holders(tie.layers) for tie in facts.ties}
-        self.shares: dict[str, list[tuple[int, int]]] = defaultdict(list)
         self.peers: dict[str, set[str]] = defaultdict(set)
         self.moves: dict[str, list[m.Transfer]] = defaultdict(list)
-        self._facts = facts
-        self._attempts: dict[m.Turn, Attempt] = {}
-        owners = [layout.owners(span.stage) for span in layout.spans]
-        for span, workers in zip(layout.spans, owners, strict=True):
-            for batch, worker in enumerate(workers):
-                self.shares[worker] += [(layer, batch) for layer in span.layers]
-        for chain in (*zip(*owners, strict=True), *self.holders.values()):
+        self.usual = self._deal(layout.routes())
+        self.repairing = self._deal(order.repair.routes(layout)) if order.repair else self.usual
+        self._exchanges: dict[tuple[int, str], Exchange] = {}
+        for chain in self.holders.values():
             self._link(chain)
         for move in order.transfers:
             self._link((move.giver, move.taker))
             self.moves[move.giver].append(move)
             self.moves[move.taker].append(move)
 
-    def attempt(self, turn: m.Turn) -> Attempt:
-        if turn not in self._attempts:
-            self._attempts[turn] = Attempt(Sums(self._facts), set(self.layers))
-        return self._attempts[turn]
+    def contribute(self, turn: int, worker: str, sums: Counter[str], part: str, wake: Callable[[], None]) -> Exchange:
+        if (turn, part) not in self._exchanges:
+            self._exchanges[turn, part] = Exchange(set(self.holders[part]))
+        exchange = self._exchanges[turn, part]
+        exchange.awaited.remove(worker)
+        exchange.total += sums[part]
+        exchange.waiting.append(wake)
+        while exchange.waiting and not exchange.awaited:
+            exchange.waiting.pop()()
+        return exchange
+
+    def _deal(self, routes: Routes) -> Dealing:
+        for chain in zip(*routes, strict=False):
+            self._link(chain)
+        return Dealing(routes, lanes(self.layout, routes, range(len(routes))))
 
     def _link(self, chain: Sequence[str]) -> None:
         for one, other in pairwise(chain):

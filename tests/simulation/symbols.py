@@ -1,13 +1,13 @@
 """Training without tensors. A tensor is one integer, and any mistake gives another integer.
 
-A micro-batch's pass depends on the state of every layer that it went through. A part's gradient is the sum of
-the passes that were added to it, and its next state depends on its state, that sum and the verdict. So a
+What a pass sends on depends on what it took and on the weights that it went through. A part's gradient is the sum
+of what the backward passes added to it, and its next state depends on its state, that sum and the verdict. So a
 micro-batch that is missing or counted twice, a corrupt contributor and a half-applied step all change the hash.
 Python hashes tuples of numbers the same way in every process.
 """
 
-from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections import Counter
+from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import cache, lru_cache
 
@@ -18,10 +18,6 @@ from unbroken.exact.verdict import Tally, Verdict, judge
 
 State = tuple[int, int]
 """A part's weights, and its optimizer's state."""
-Share = Iterable[tuple[int, int]]
-"""Pairs of a layer and a micro-batch."""
-
-_LONGEST = 24
 
 
 @dataclass(frozen=True)
@@ -29,11 +25,13 @@ class Shape:
     layers: int
     tied: bool
     micro_batches: int
+    deferrable: float = 0.0
 
     def facts(self, steps: int) -> Facts:
         cost = Cost(3 << 20, 1 << 20, 2 << 20)
         layers = tuple(
-            LayerFacts("Block", cost, 1 << 20, 1 << 10, 0.01 * (1 + i % 2), 0.02) for i in range(self.layers)
+            LayerFacts("Block", cost, 1 << 20, 1 << 10, 0.01 * (1 + i % 2), 0.02, self.deferrable)
+            for i in range(self.layers)
         )
         ties = (Tie("tie", (0, self.layers - 1), cost),) if self.tied else ()
         order = DataOrder(5 * self.micro_batches + 1, self.micro_batches, 1, 0, False)
@@ -58,32 +56,56 @@ def digests_of(part: str, state: State) -> Digests:
     return Digests(str(state[0]), combine({tensor_name(part, i): str(tensor) for i, tensor in enumerate(state)}))
 
 
-class Sums:
-    """One attempt at a step, over all workers."""
+class Step:
+    """exact/step.py: one process's graphs and sums."""
 
-    def __init__(self, facts: Facts) -> None:
-        self._facts = facts
-        self._parts = [facts.parts((layer,)) for layer in range(len(facts.layers))]
-        self._passes: dict[int, int] = defaultdict(int)
-        self._added: dict[str, list[int]] = defaultdict(list)
-        self._gradients: dict[str, int] = {}
+    def __init__(self, facts: Facts, number: int) -> None:
+        self.number = number
+        self.sums = Counter[str]()
+        self.totals: dict[str, int] = {}
+        """Over all holders."""
+        self._order, self._parts = facts.order, _parts_by_layer(len(facts.layers), facts.ties)
+        self._graphs: dict[tuple[int, int], int] = {}
+        self._postponed: dict[tuple[int, int], int] = {}
+        self._losses: dict[int, tuple[float, float]] = {}
+        self._examples: dict[int, tuple[int, ...]] = {}
 
-    def add(self, step: int, share: Share, states: Mapping[str, State]) -> None:
-        for layer, batch in share:
+    def forward(self, layers: range, batch: int, tensor: int, states: Mapping[str, State]) -> int:
+        if layers[0] == 0:
+            tensor = hash((self.number, batch))
+            self._examples[batch] = tuple(map(self._order.example, self._order.positions(self.number, batch)))
+        for layer in layers:
+            self._graphs[layer, batch] = tensor
             for part in self._parts[layer]:
-                self._passes[batch] += hash((step, batch, layer, states[part][0]))
-                self._added[part].append(batch)
+                tensor = hash((tensor, states[part][0]))
+        if layers[-1] < len(self._parts) - 1:
+            return tensor
+        self._losses[batch] = (float(tensor % 2**32), 1.0)
+        return 0
 
-    def gradient(self, part: str) -> int:
-        if part not in self._gradients:
-            self._gradients[part] = sum([hash((self._passes[batch], 1)) for batch in self._added[part]])
-        return self._gradients[part]
+    def backward(self, layers: range, batch: int, tensor: int, states: Mapping[str, State], split: bool) -> int:
+        for layer in reversed(layers):
+            tensor = self._postponed[layer, batch] = hash((tensor, self._graphs.pop((layer, batch))))
+            for part in self._parts[layer]:
+                tensor = hash((tensor, states[part][0]))
+        if not split:
+            self.second_half(layers, batch)
+        return tensor
 
-    def tally(self, step: int, share: Share, gradients: Mapping[str, int], fits: bool) -> Tally:
-        order, last = self._facts.order, len(self._parts) - 1
-        losses = {batch: (float(self._passes[batch] % 2**32), 1.0) for layer, batch in share if layer == last}
-        examples = {b: tuple(map(order.example, order.positions(step, b))) for layer, b in share if layer == 0}
-        return Tally(losses, examples, {part: float(g % 2**32) for part, g in gradients.items()}, fits, True, None)
+    def second_half(self, layers: range, batch: int) -> None:
+        for layer in layers:
+            gradient = self._postponed.pop((layer, batch))
+            for part in self._parts[layer]:
+                self.sums[part] += gradient
+
+    def tally(self, fits: bool) -> Tally:
+        norms = {part: float(total % 2**32) for part, total in self.totals.items()}
+        return Tally(dict(self._losses), dict(self._examples), norms, fits, True, None)
+
+
+@cache
+def _parts_by_layer(layers: int, ties: tuple[Tie, ...]) -> list[list[str]]:
+    return [[str(layer), *(tie.name for tie in ties if layer in tie.layers)] for layer in range(layers)]
 
 
 @dataclass(frozen=True)
@@ -95,18 +117,30 @@ class Truth:
     verdict: Verdict | None
 
 
-@cache
-def reference(shape: Shape) -> list[Truth]:
-    facts = shape.facts(_LONGEST)
-    states, verdict, found = {part: built(part) for part in facts.parts()}, None, []
-    everything = [(layer, batch) for layer in range(shape.layers) for batch in range(shape.micro_batches)]
-    for step in range(1, _LONGEST + 2):
-        digests = {part: digests_of(part, state) for part, state in states.items()}
-        found.append(Truth(digests, model_hash(digests), verdict))
-        sums = Sums(facts)
-        sums.add(step, everything, states)
-        gradients = {part: sums.gradient(part) for part in states}
-        verdict = judge(step, [sums.tally(step, everything, gradients, True)], facts.clip_norm)
-        assert verdict is not None
-        states = {part: updated(state, gradients[part], verdict) for part, state in states.items()}
-    return found
+class Reference:
+    """The same arithmetic in a plain loop, as far as it is asked for."""
+
+    def __init__(self, shape: Shape) -> None:
+        self._facts = shape.facts(1)
+        self._states = {part: built(part) for part in self._facts.parts()}
+        self._found = [self._truth(None)]
+
+    def __getitem__(self, number: int) -> Truth:
+        facts, layers = self._facts, range(len(self._facts.layers))
+        while len(self._found) <= number:
+            step = Step(facts, len(self._found))
+            for batch in range(facts.order.micro_batches):
+                step.backward(layers, batch, step.forward(layers, batch, 0, self._states), self._states, False)
+            step.totals = dict(step.sums)
+            verdict = judge(step.number, [step.tally(True)], facts.clip_norm)
+            assert verdict is not None
+            self._states = {part: updated(state, step.totals[part], verdict) for part, state in self._states.items()}
+            self._found.append(self._truth(verdict))
+        return self._found[number]
+
+    def _truth(self, verdict: Verdict | None) -> Truth:
+        digests = {part: digests_of(part, state) for part, state in self._states.items()}
+        return Truth(digests, model_hash(digests), verdict)
+
+
+reference = cache(Reference)

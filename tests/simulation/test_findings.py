@@ -8,7 +8,7 @@ from tests.simulation.store import Files
 from tests.simulation.symbols import Shape, reference
 from tests.simulation.world import World
 from unbroken import events
-from unbroken.coordinator import machine
+from unbroken.coordinator import phases
 from unbroken.coordinator.effects import Effect, Emit, FindSave
 from unbroken.coordinator.election import Claim
 from unbroken.coordinator.machine import Charter, Coordinator
@@ -50,7 +50,7 @@ class Desk:
 
     def arrive(self, worker: str, holding: m.Holding, team: str = "") -> None:
         earlier = [Candidate(name, _MEMORY) for name in team]
-        layout = Planner(_SHAPE.facts(9), _WISHES).plan(earlier) if team else None
+        layout = Planner(_SHAPE.facts(9), _WISHES).plan(earlier).layout if team else None
         self.say(worker, m.Inventory(None, None, m.News(), layout), holding)
 
     def events(self) -> list[type]:
@@ -87,7 +87,7 @@ def test_a_coordinator_that_met_a_newcomer_first_still_waits_for_the_holders() -
 def test_a_heartbeat_during_a_pause_does_not_go_through_all_workers(monkeypatch: pytest.MonkeyPatch) -> None:
     desk = Desk()
     desk.arrive("a", m.Holding())
-    monkeypatch.setattr(machine, "agree", lambda *_, **__: pytest.fail("every worker's holding was looked at"))
+    monkeypatch.setattr(phases, "agree", lambda *_, **__: pytest.fail("every worker's holding was looked at"))
     desk.arrive("a", m.Holding())
 
 

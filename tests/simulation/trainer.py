@@ -1,25 +1,25 @@
-"""worker/trainer.py, task for task, on symbolic state."""
+"""worker/trainer.py and worker/transfer.py, task for task, on symbolic state."""
 
+from collections.abc import Mapping
 from functools import partial
 from typing import TYPE_CHECKING
 
+from tests.simulation.mail import Abandoned
+from tests.simulation.seat import Attempt, Seat
 from tests.simulation.seating import Seating
 from tests.simulation.symbols import State, built, digests_of, updated
 from tests.simulation.world import Activity
 from tests.simulation.writer import read_parts
 from unbroken.errors import UnbrokenError
+from unbroken.exact.verdict import Verdict
 from unbroken.saves.contract import StoreError
 from unbroken.wire import messages as m
-from unbroken.worker.member import Apply, Check, Compute, Load, Outcome, Snapshot, Task
+from unbroken.worker.member import Apply, CatchUp, Check, Compute, Load, Outcome, Snapshot, Task, Teach
 
 if TYPE_CHECKING:
     from tests.simulation.worker import Worker
 
 _MOMENT = 0.02
-
-
-class Abandoned(Exception):
-    pass
 
 
 class Corrupt(Exception):
@@ -30,11 +30,14 @@ class Trainer:
     def __init__(self, worker: "Worker") -> None:
         self.states: dict[str, State] = {}
         self.holding = m.Holding()
-        self.missums = self.miscomputes = False
-        """Its next sum or update goes wrong, which only its replicas can show."""
+        self.missums = self.miscomputes = self.misbuilds = False
+        """Its next sum, update or first build goes wrong, which only its replicas can show."""
+        self.seat: Seat | None = None
         self._worker, self._me, self._world, self._run = worker, worker.name, worker.world, worker.run
-        self._seating: Seating | None = None
-        self._step: tuple[m.Turn, dict[str, int]] | None = None
+        self._mail = worker.mail
+        self._attempt: Attempt | None = None
+        self._applied: Mapping[str, int] | None = None
+        self._unhashed = False
 
     def perform(self, task: Task) -> Activity[Outcome]:
         vote = problem = None
@@ -49,8 +52,10 @@ class Trainer:
         except StoreError as error:
             problem = m.Problem("broken", str(error), task.turn.generation)
         except UnbrokenError as error:
+            self._attempt = None
             problem = m.Problem("failed", str(error), task.turn.generation, error.status)
-        return Outcome(self.holding, vote, problem)
+        progress = self._attempt.progress() if self._attempt and isinstance(task, Check) else None
+        return Outcome(self.holding, vote, problem, progress)
 
     def check(self) -> None:
         for part, digests in self.holding.digests.items():
@@ -60,83 +65,123 @@ class Trainer:
     def check_before_update(self) -> None:
         self.check()
 
+    def check_lesson(self, order: m.Learn) -> None:
+        if self.holding != order.state:
+            raise Corrupt("its state did not have the agreed hash as it caught up")
+
+    def keeps(self, order: m.Assign) -> bool:
+        return order.repair is not None and self._me in order.repair.keepers
+
+    def flip(self, weights_only: bool = False) -> None:
+        """Not between a layer's first build and its first hash. That takes a witness, so `misbuilds` does it."""
+        if self.states and not self._unhashed:
+            draw = self._world.random
+            part, bits = draw.choice(sorted(self.states)), draw.getrandbits(48) | 1
+            weights, moment = self.states[part]
+            flipped = [(weights ^ bits, moment), (weights, moment ^ bits)]
+            self.states[part] = flipped[0] if weights_only else draw.choice(flipped)
+
     def _dispatch(self, task: Task) -> Activity[m.Vote | None]:
         match task:
-            case Compute() if self._seating:
-                return (yield from self._compute(self._seating, task))
-            case Apply() if self._step:
-                if task.turn.generation != (decided_in := task.decision.attempt.generation):
-                    same = m.reign_of(task.turn.generation) == m.reign_of(decided_in)
-                    self._world.paths["rolled forward by " + ("a halt" if same else "another coordinator")] += 1
-                yield from self._apply(*self._step, task.decision)
+            case Compute() if self.seat:
+                return (yield from self._compute(self.seat, task))
+            case Apply() if self._attempt:
+                yield from self._commit(self._attempt, task)
             case Check(discard=True):
                 self._world.note(self._me, "outvoted state dropped")
                 self._forget()
             case Check():
-                self._seating = None
+                self.seat = self._applied = None
                 yield self._world.about(_MOMENT)
                 self.check()
             case Load():
                 yield from self._load(task.order)
-            case Snapshot() if self._seating:
-                self._worker.writer.save(task.turn, self.holding.step, self.states, self._seating)
+            case Teach() if self.seat:
+                yield from self._teach(task)
+            case CatchUp():
+                yield from self._catch_up(task.order)
+            case Snapshot() if self.seat:
+                self._worker.writer.save(task.turn, self.holding.step, self.states, self.seat.seating)
                 self.check()
         return None
 
-    def _compute(self, seating: Seating, task: Compute) -> Activity[m.Vote]:
-        worker, generation, step = self._worker, task.turn.generation, self.holding.step + 1
-        parts, share = self._run.facts.parts(seating.layers[self._me]), seating.shares[self._me]
-        self._keep(parts)
-        self._step = None
-        self._stay(generation)
-        busy = self._world.about(self._run.scenario.step_seconds)
-        while busy > _MOMENT:  # A generation's end is noticed between two calls.
-            yield (call := min(busy, 0.5))
-            busy -= call
-            self._stay(generation)
-        yield from worker.call(generation)
-        while not worker.in_touch():
-            yield from self._wait(generation)
-        attempt = seating.attempt(task.turn)
-        attempt.sums.add(step, share, self.states)
-        attempt.awaited.remove(self._me)
-        attempt.waiting.append(worker.training.wake)
-        for wake in () if attempt.awaited else attempt.waiting:
-            wake()
-        while attempt.awaited or not worker.in_touch():
-            yield from self._wait(generation)
+    def _compute(self, seat: Seat, task: Compute) -> Activity[m.Vote]:
+        self._keep(seat.parts)
+        self._applied = None
+        try:
+            busy = yield from seat.compute(task.turn, self.holding.step + 1, task.regrid)
+        finally:
+            self._attempt = seat.attempt
+        assert self._attempt is not None
         yield self._world.about(_MOMENT)
-        error = self._world.random.getrandbits(30) if self.missums and self._has_replicas() else 0
-        gradients, self.missums = {part: attempt.sums.gradient(part) + error for part in parts}, False
-        tally = attempt.sums.tally(step, share, gradients, fits=task.regrid or step != self._run.scenario.regrid_at)
+        step = self._attempt.step
+        if self.missums and self._has_replicas(seat.seating):
+            step.totals[seat.parts[0]] += 1 + self._world.random.getrandbits(30)
+        self.missums = False
+        tally = step.tally(fits=task.regrid or step.number != self._run.scenario.regrid_at)
         self.check()
-        self._step = (task.turn, gradients)
         self._run.checks.voted(self._me, task.turn)
-        return m.Vote(tally, 1.0)
+        return m.Vote(tally, busy, self._attempt.balance % 2**64)
 
-    def _apply(self, attempt: m.Turn, gradients: dict[str, int], decision: m.Decision) -> Activity[None]:
-        self._step = None
+    def _commit(self, attempt: Attempt, task: Apply) -> Activity[None]:
+        if task.turn.generation != (decided_in := task.decision.attempt.generation):
+            same = m.reign_of(task.turn.generation) == m.reign_of(decided_in)
+            self._world.paths["rolled forward by " + ("a halt" if same else "another coordinator")] += 1
+        wrong = self.miscomputes and self.seat is not None and self._has_replicas(self.seat.seating)
+        self.miscomputes = False
+        yield from self._apply(attempt.step.number, attempt.step.totals, task.decision.verdict, wrong)
+        self._run.checks.applied(self._me, task.decision.attempt, None if wrong else self.holding)
+
+    def _apply(self, step: int, totals: Mapping[str, int], verdict: Verdict, wrong: bool = False) -> Activity[None]:
         yield self._world.about(_MOMENT)
         self.check_before_update()
-        self.states = {p: updated(state, gradients[p], decision.verdict) for p, state in self.states.items()}
-        wrong, self.miscomputes = self.miscomputes and self._has_replicas(), False
+        self._attempt, self._applied = None, totals
+        self.states = {part: updated(state, totals[part], verdict) for part, state in self.states.items()}
         if wrong:
             self.flip()
-        self.holding = m.Holding(self.holding.step + 1, {p: digests_of(p, s) for p, s in self.states.items()})
-        self._run.checks.applied(self._me, attempt, None if wrong else self.holding)
+        self._hash(step)
 
-    def flip(self) -> None:
-        """Not in a layer that was only just built: that has no hash yet to be compared with."""
-        if self.states and self.holding != m.Holding():
-            draw = self._world.random
-            part, bits = draw.choice(sorted(self.states)), draw.getrandbits(48) | 1
-            weights, moment = self.states[part]
-            self.states[part] = draw.choice([(weights ^ bits, moment), (weights, moment ^ bits)])
+    def _teach(self, task: Teach) -> Activity[None]:
+        generation = task.turn.generation
+        for pupil in task.pupils:
+            for part in (part for part, giver in pupil.givers.items() if giver == self._me):
+                yield from self._worker.reach("teaching")
+                if pupil.fresh:
+                    self._mail.send(generation, pupil.id, ("state", part), self.states[part])
+                elif self._applied:
+                    self._mail.send(generation, pupil.id, ("update", self.holding.step, part), self._applied[part])
+
+    def _catch_up(self, order: m.Learn) -> Activity[None]:
+        parts, generation = self._run.facts.parts(order.layers), order.turn.generation
+        if order.state is None:
+            self._mail.connect(generation, order.givers)
+            self.seat = self._applied = self._attempt = None
+            self.holding, self.states = m.Holding(), {part: self.states.get(part, built(part)) for part in parts}
+            yield self._world.about(5 * _MOMENT)
+            yield from self._worker.reach("learning")
+            return
+        letters = {}
+        for part in parts:
+            key = ("update", order.verdict.step, part) if order.verdict else ("state", part)
+            letters[part] = yield from self._mail.take(generation, key)
+        self.states |= {} if order.verdict else letters
+        yield self._world.about(_MOMENT) + self._worker.lag
+        yield from self._worker.reach("learning")
+        if order.verdict:
+            yield from self._apply(order.verdict.step, letters, order.verdict)
+        else:
+            self._hash(order.state.step)
+        self.check_lesson(order)
+        self._run.checks.loaded(self._me, self.holding)
+        self._world.paths["pupil applied an update" if order.verdict else "pupil took the state"] += 1
 
     def _load(self, order: m.Assign) -> Activity[None]:
         generation, seating = order.turn.generation, self._run.seating(order)
-        self._stay(generation)
-        self._step = None
+        self._mail.check(generation)
+        if self._attempt and self.keeps(order):
+            self._attempt.generation = generation
+        else:
+            self._attempt = None
         layers = seating.layers.get(self._me, ())
         needed = self._run.facts.parts(layers)
         giving = [move for move in seating.moves[self._me] if move.giver == self._me]
@@ -144,50 +189,48 @@ class Trainer:
         wanted = {*needed, *(move.part for move in giving)}
         self._keep([p for p, d in self.holding.digests.items() if p in wanted and order.digests.get(p) == d])
         held = self.holding = m.Holding(order.step, self.holding.digests)
-        self._worker.watch(seating.peers[self._me])
+        self._mail.connect(generation, seating.peers[self._me])
         missing = [part for part in needed if part not in held.digests]
         try:
             self.states |= {part: built(part) for part in missing}
+            if self.misbuilds and layers and not order.digests and self._has_replicas(seating):
+                self._world.note(self._me, "layer built wrong")
+                self.misbuilds, self.states[str(layers[0])] = False, (1, 0)
+            self._unhashed = not order.digests
             for move in giving:
-                self._run.workers[move.taker].receive(generation, move.part, self.states[move.part])
-            yield self._world.about(5 * _MOMENT)
+                yield from self._worker.reach("giving")
+                self._mail.send(generation, move.taker, ("state", move.part), self.states[move.part])
+            yield self._world.about(5 * _MOMENT if missing else _MOMENT)
             yield from self._fetch(order, missing, givers)
             loaded = {part: digests_of(part, self.states[part]) for part in missing}
             if any(digests != order.digests.get(part, digests) for part, digests in loaded.items()):
                 raise Corrupt("a part did not have the agreed hash once it was loaded")
             self.holding = m.Holding(order.step, held.digests | loaded)
         finally:
+            self._unhashed = False
             self._keep(list(self.holding.digests))
         self._run.checks.loaded(self._me, self.holding)
-        self._seating = seating if layers else None
+        self.seat = Seat(self._worker, seating, order, self._attempt) if layers else None
 
     def _fetch(self, order: m.Assign, missing: list[str], givers: dict[str, str]) -> Activity[None]:
-        worker = self._worker
         for part in (part for part in missing if part in givers):
-            while part not in worker.letters or not worker.in_touch():
-                yield from self._wait(order.turn.generation)
-            self.states[part] = worker.letters.pop(part)
+            self.states[part] = yield from self._mail.take(order.turn.generation, ("state", part))
             self._world.paths["part taken from a peer"] += 1
         if (unheld := [part for part in missing if part not in givers]) and order.digests:
-            states = yield from self._run.storage.run(worker, partial(read_parts, order.step, unheld))
-            self._stay(order.turn.generation)
+            states = yield from self._run.storage.run(self._worker, partial(read_parts, order.step, unheld))
+            self._mail.check(order.turn.generation)
             self.states |= states
 
-    def _has_replicas(self) -> bool:
-        return self._seating is not None and all(len(self._seating.holders[part]) > 1 for part in self.states)
+    def _has_replicas(self, seating: Seating) -> bool:
+        return len(seating.layout.pools[seating.stages[self._me]]) > 1
 
-    def _wait(self, generation: int) -> Activity[None]:
-        self._stay(generation)
-        yield None
-        self._stay(generation)
-
-    def _stay(self, generation: int) -> None:
-        if generation != self._worker.generation:
-            raise Abandoned
+    def _hash(self, step: int) -> None:
+        self.holding = m.Holding(step, {part: digests_of(part, state) for part, state in self.states.items()})
 
     def _keep(self, parts: list[str]) -> None:
         self.holding = m.Holding(self.holding.step, {part: self.holding.digests[part] for part in parts})
         self.states = {part: self.states[part] for part in parts}
 
     def _forget(self) -> None:
-        self._seating, self._step, self.holding, self.states = None, None, m.Holding(), {}
+        self.seat = self._applied = self._attempt = None
+        self.holding, self.states = m.Holding(), {}

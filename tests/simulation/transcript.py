@@ -18,12 +18,17 @@ def describe(thing: object) -> str:
             decided = [f"step {d.verdict.step} of {describe(d.attempt)}" for d in thing.decisions]
             return f"Halt {describe(thing.turn)}{_listed('decided', decided)}{_listed('discard', thing.discard)}"
         case m.Assign():
+            kept = _listed("repair, kept by", sorted(thing.repair.keepers)) if thing.repair else ""
             pools = " | ".join(map(_few, thing.layout.pools))
-            return f"Assign {describe(thing.turn)} at step {thing.step} [{pools}], {len(thing.transfers)} transfers"
+            return (
+                f"Assign {describe(thing.turn)} at step {thing.step} [{pools}], {len(thing.transfers)} transfers{kept}"
+            )
         case m.Work():
             apply = f" apply {thing.decision.verdict.step}" if thing.decision else ""
             flags = "".join(f" {name}" for name in ("save", "compute", "regrid") if getattr(thing, name))
-            return f"Work {describe(thing.turn)}{apply}{flags}"
+            return f"Work {describe(thing.turn)}{apply}{flags}{_listed('pupils', [p.id for p in thing.pupils])}"
+        case m.Learn():
+            return f"Learn {describe(thing.turn)} " + (f"step {thing.state.step}" if thing.state else str(thing.layers))
         case Emit(event):
             return f"EVENT {describe(event)}"
         case events.LaidOut():

@@ -19,6 +19,9 @@ class Vigil:
         """What backward jumps of its clock may have hidden from it."""
         self._leader = leader
         self._heard: dict[str, tuple[int, float, float]] = {}
+        self._in_touch: dict[str, float] = {}
+        """When a report last showed that the worker hears us too."""
+        self._aside: set[str] = set()
         self._lagging: dict[tuple[str, m.Turn], float] = {}
         self._complaints: dict[tuple[str, str, int], float] = {}
 
@@ -26,6 +29,8 @@ class Vigil:
         known = self._heard.get(report.peer.id)
         if known is None or report.serial > known[0]:
             self._heard[report.peer.id] = (report.serial, self._leader.awake, self.lost_time)
+            if known is None or report.deaf < DEADLINE / 10:
+                self._in_touch[report.peer.id] = self._leader.awake
 
     def tick(self) -> None:
         machine, now = self._leader.machine, self._leader.awake
@@ -45,9 +50,20 @@ class Vigil:
             if now - self.lost_time - since > 2 * DEADLINE and self._leader.run.checks.in_layout(self._leader, peer):
                 raise Violation("deadline", f"{worker} has long said that it cannot hear {peer}, and both are in")
 
+    def look_aside(self) -> None:
+        roster, run = self._leader.machine.roster, self._leader.run
+        if roster.aside == self._aside:
+            return
+        for worker in sorted(roster.aside - self._aside):
+            run.world.note(worker, "set aside")
+            if run.faults.spared_workers() and run.workers[worker].line is self._leader:
+                raise Violation("healthy", f"{worker} was set aside, but no fault has touched a worker")
+        run.world.paths["back from a hiccup"] += len((self._aside - roster.aside) & roster.live.keys())
+        self._aside = set(roster.aside)
+
     def _check_deaf(self) -> None:
         machine, now = self._leader.machine, self._leader.awake - self.lost_time
-        turns = [(worker, machine.roster.live[worker].turn) for worker in sorted(machine._unanswered)]
+        turns = [(worker, machine.roster.live[worker].turn) for worker in sorted(machine.team.unanswered)]
         self._lagging = {key: self._lagging.get(key, now) for key in turns if key[1] != machine.order.turn}
         for (worker, _), since in self._lagging.items():
             # A bad network can make it seem silent instead, and then the wait starts from its last report.
@@ -55,5 +71,5 @@ class Vigil:
                 raise Violation("deadline", f"{worker} has long taken no order, and is still waited for")
 
     def evicted(self, event: Evicted) -> None:
-        if event.reason.startswith("silent") and self._leader.awake - self._heard[event.worker][1] < DEADLINE / 3:
+        if event.reason.startswith("silent for") and self._leader.awake - self._in_touch[event.worker] < DEADLINE / 3:
             raise Violation("healthy", f"{event.worker} was evicted as silent, but had only just reported")

@@ -1,0 +1,84 @@
+"""worker/mail.py: letters between workers, and the pings that tell whether a peer is in reach."""
+
+from collections.abc import Hashable, Iterable
+from typing import TYPE_CHECKING, Any
+
+from tests.simulation.world import DEADLINE, Activity
+
+if TYPE_CHECKING:
+    from tests.simulation.worker import Worker
+
+_UNHEARD = 0.6 * DEADLINE
+
+
+class Abandoned(Exception):
+    pass
+
+
+class Mail:
+    def __init__(self, worker: "Worker") -> None:
+        self.generation = 0
+        self.letters: dict[Hashable, Any] = {}
+        self.lost = False
+        self.peers: list[Worker] = []
+        self.probed: list[Worker] = []
+        self.unheard: tuple[str, ...] = ()
+        self.reached: tuple[str, ...] = ()
+        self._worker, self._network = worker, worker.run.network
+        self._heard: dict[str, float] = {}
+        self._held_up: list[tuple[str, Hashable, Any]] = []
+
+    def begin(self, generation: int) -> None:
+        if generation != self.generation:
+            self.generation, self.letters, self.lost, self._held_up = generation, {}, False, []
+
+    def check(self, generation: int) -> None:
+        if generation != self.generation:
+            raise Abandoned
+
+    def connect(self, generation: int, peers: Iterable[str]) -> None:
+        self.check(generation)
+        now, known = self._worker.clock.now, {peer.name for peer in self.peers}
+        for peer in peers:
+            self._heard[peer] = max(self._heard[peer] if peer in known else now, now - _UNHEARD / 2)
+        self.peers, self.probed = [self._worker.run.workers[peer] for peer in sorted(peers)], []
+        self.unheard = self.reached = ()
+
+    def send(self, generation: int, name: str, key: Hashable, letter: Any) -> None:
+        """A cut holds a letter up, as TCP would."""
+        self.check(generation)
+        taker = self._worker.run.workers[name]
+        if self._network.cuts and taker is not self._worker and not self._network.reaches(self._worker, taker):
+            self._held_up.append((name, key, letter))
+        elif taker.mail.generation == generation and not taker.mail.lost:
+            taker.mail.letters[key] = letter
+            taker.training.wake()
+
+    def wait(self, generation: int) -> Activity[None]:
+        self.check(generation)
+        yield None
+        self.check(generation)
+
+    def take(self, generation: int, key: Hashable) -> Activity[Any]:
+        self.check(generation)
+        while key not in self.letters:
+            yield from self.wait(generation)
+        return self.letters.pop(key)
+
+    def in_touch(self) -> bool:
+        network = self._network
+        return not self.lost and (not network.cuts or all(network.reaches(p, self._worker) for p in self.peers))
+
+    def ping(self, now: float) -> None:
+        heard, held_up, self._held_up = self._heard, self._held_up, []
+        for letter in held_up:
+            self.send(self.generation, *letter)
+        for peer in self.peers + self.probed:
+            if peer.running and (not self._network.cuts or self._is_pinged_by(peer)):
+                heard[peer.name] = now
+        self.unheard = tuple([peer.name for peer in self.peers if now - heard[peer.name] >= _UNHEARD])
+        self.reached = tuple([p.name for p in self.probed if now - heard.get(p.name, -DEADLINE) < _UNHEARD / 2])
+
+    def _is_pinged_by(self, peer: "Worker") -> bool:
+        reaches, me = self._network.reaches, self._worker
+        return reaches(peer, me) and (me in peer.mail.peers or me in peer.mail.probed or reaches(me, peer))
