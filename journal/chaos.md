@@ -46,10 +46,17 @@ so we did not try it. A doubt writes nothing while all is well. The median wait,
   elected. A wait now ends when no host or no etcd is left. Judged again, none of that storm's 711 waits is late, and the
   3.63 s above still is.
 
+## Result
+
+With those checks, at a21d29a: 1,114 faults in 12 runs, six at a time, in 8.3 minutes on 8 cores, with no violation and no
+hang (`benchmarks/results/storm.txt`). The longest wait was 0.91 s, or 2.94 s with a new coordinator. Of 130 long-lived
+processes, none gained a thread or more than 3 descriptors.
+
 ## Still open
 
 - With a 1 s deadline, replacing a frozen or cut-off coordinator takes longer than the deadline. The check allows the
   lease on top, and prints that wait by itself.
-- In 1,000 faults, one healthy worker was still evicted just after a cut healed, and two were late for a new coordinator.
+- In the first storm, one healthy worker was still evicted just after a cut healed, and two were late for a new coordinator.
   Each was back within 0.2 s.
-- Growth is watched for three minutes at most, which would miss a slow leak.
+- Growth is watched for under five minutes, which would miss a slow leak. One worker ended 12.2 MiB above its early peak,
+  where 16 is allowed and the first storm's most was 2.1. We did not find out why.
