@@ -1,6 +1,7 @@
 """The etcd client against real members that die and freeze, and the private etcd of a local run."""
 
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -15,6 +16,7 @@ from pathlib import Path
 import psutil
 import pytest
 
+from tests.harness import JOBS, unbroken
 from tests.servers import EtcdCluster, eventually
 from unbroken.coordinator.election import Claim, Election
 from unbroken.coordinator.tenure import Tenure
@@ -231,3 +233,11 @@ def test_a_living_coordinator_clears_a_doubt_and_so_foils_a_candidate(etcd: Etcd
     assert doubted.claim == Claim(1, "somewhere:1", doubted=True)
     assert tenure.rival() == 0 and election.look().claim == claim
     assert not Tenure(election, Claim(2, "elsewhere:1"), deadline=600).win(doubted.revision)
+
+
+def test_a_run_whose_etcd_cannot_start_says_so(tmp_path: Path) -> None:
+    shutil.copy("/bin/ls", tmp_path / "etcd")  # It refuses etcd's flags.
+    path = {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    flags = ("--dir", tmp_path / "run", "--deadline", 1)
+    errors = unbroken("run", JOBS / "trapped.py", *flags, status=1, env=path).errors
+    assert "keeps dying" in errors and "--data-dir" in errors and "Traceback" not in errors

@@ -1,6 +1,8 @@
 """The ways in which a command ends badly. Each has a message for the user and an exit status."""
 
+import os
 import traceback
+from collections.abc import Callable
 from pathlib import Path
 
 
@@ -27,6 +29,15 @@ class Damaged(UnbrokenError):
 def error_for(status: int, message: str) -> UnbrokenError:
     """The error that another process reported."""
     return Refused(message) if status == Refused.status else JobFailed(message)
+
+
+def vital(work: Callable[[], object]) -> None:
+    """Runs a thread that its process cannot do without. The exit status tells the host that the fault was ours."""
+    try:
+        work()
+    except BaseException:
+        traceback.print_exc()
+        os._exit(os.EX_SOFTWARE)
 
 
 def user_traceback(error: BaseException) -> str:

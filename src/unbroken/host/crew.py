@@ -18,6 +18,7 @@ _SHORT_LIFE = 10.0
 _HUNG = 2
 """Deadlines after which a worker in one call is killed, if it may be restarted."""
 _FROM_OUTSIDE = (0, -signal.SIGKILL)
+_OUR_CODE = "an error in Unbroken's own code, whose traceback is on standard error,"
 
 
 @dataclass
@@ -92,8 +93,9 @@ class Crew:
             board.close()
             slot.wait = min(2 * slot.wait, _LONGEST_WAIT) if now - slot.started < _SHORT_LIFE else _FIRST_WAIT
             slot.child, slot.board, slot.due = None, None, now + slot.wait
-            crashed = call.name and status not in _FROM_OUTSIDE
-            return [Incident(slot.name, call.name, call.generation, 0, not self._may_restart(slot))] if crashed else []
+            name = _OUR_CODE if status == os.EX_SOFTWARE else call.name
+            crashed = name and status not in _FROM_OUTSIDE
+            return [Incident(slot.name, name, call.generation, 0, not self._may_restart(slot))] if crashed else []
         overrun = board.overrun(now, self._settings.deadline)
         was, slot.overrun = slot.overrun, overrun
         if overrun <= was:

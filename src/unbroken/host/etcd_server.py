@@ -7,6 +7,7 @@ import shutil
 import socket
 import subprocess
 import tempfile
+import time
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -16,6 +17,8 @@ from unbroken.errors import UnbrokenError
 from unbroken.host.linux import die_with_parent
 
 FOLDER_PREFIX = "unbroken-etcd-"
+_SHORT_LIFE, _TRIES = 5.0, 10
+"""An etcd that dies within so many seconds, so many times in a row, is not going to start."""
 
 
 def etcd_binary() -> str:
@@ -56,9 +59,13 @@ class EtcdServer:
             self.endpoint = f"{address}:{client}"
             self._peer_url = f"http://127.0.0.1:{peer}"
             self._data = _scratch_folder(held) / "data"
+            self._log = self._data.with_name("log")
             self._process = self._start()
             self._held = held.pop_all()
         self._stopped = False
+        self._started, self._early_deaths = time.monotonic(), 0
+        self.trouble = ""
+        """Set while etcd keeps dying as it starts."""
 
     @property
     def pid(self) -> int:
@@ -66,9 +73,22 @@ class EtcdServer:
 
     def revive(self) -> None:
         """If etcd has died, start an empty one at the same endpoint."""
-        if not self._stopped and self._process.poll() is not None:
-            shutil.rmtree(self._data, ignore_errors=True)
-            self._process = self._start()
+        now = time.monotonic()
+        if now - self._started > _SHORT_LIFE and self._process.poll() is None:
+            self._early_deaths, self.trouble = 0, ""
+        if self._stopped or (status := self._process.poll()) is None:
+            return
+        if self.trouble and now - self._started < _SHORT_LIFE:
+            return
+        self._early_deaths += 1
+        if self._early_deaths >= _TRIES:
+            said = self._log.read_text(errors="replace").strip()[-500:] or "nothing"
+            self.trouble = (
+                f"{self._program[-1]} keeps dying as it starts, with status {status}. Check the free space in "
+                f"{tempfile.gettempdir()} and the limits on memory, or put another etcd on PATH. It said: {said}"
+            )
+        shutil.rmtree(self._data, ignore_errors=True)
+        self._process, self._started = self._start(), now
 
     def stop(self) -> None:
         self._stopped = True
@@ -91,17 +111,20 @@ class EtcdServer:
             "--auto-compaction-retention=1h",
             # By default it maps 10 GB, which fails under a limit on address space. It holds a few keys.
             f"--quota-backend-bytes={64 << 20}",
+            "--logger=zap",
+            "--log-level=error",
         ]
-        return subprocess.Popen(
-            command,
-            # Not ours, since etcd would obey ETCD_* and proxy variables. These two keep its address space small.
-            env={"GOMAXPROCS": "2", "MALLOC_ARENA_MAX": "1"},
-            stdin=subprocess.DEVNULL,
-            stdout=subprocess.DEVNULL,
-            stderr=subprocess.DEVNULL,
-            process_group=0,
-            preexec_fn=partial(die_with_parent, os.getpid()),
-        )
+        with self._log.open("wb") as log:
+            return subprocess.Popen(
+                command,
+                # Not ours, since etcd would obey ETCD_* and proxy variables. These two keep its address space small.
+                env={"GOMAXPROCS": "2", "MALLOC_ARENA_MAX": "1"},
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.DEVNULL,
+                stderr=log,
+                process_group=0,
+                preexec_fn=partial(die_with_parent, os.getpid()),
+            )
 
 
 def _scratch_folder(held: ExitStack) -> Path:

@@ -14,7 +14,7 @@ import zmq
 
 from unbroken import events
 from unbroken.coordinator.election import Candidacy, Election
-from unbroken.errors import Refused, error_for
+from unbroken.errors import Refused, UnbrokenError, error_for
 from unbroken.host import admission
 from unbroken.host.crew import Crew
 from unbroken.host.etcd_server import EtcdServer
@@ -192,6 +192,9 @@ class _Host:
         now = self._clock.advance(time.monotonic())
         if self._server is not None:
             self._server.revive()
+            # A run that has a coordinator trains on without etcd.
+            if self._server.trouble and liaison.may_stand and liaison.silence > 2 * self._deadline:
+                raise UnbrokenError(f"The run cannot elect a coordinator: {self._server.trouble}")
         incidents = self._crew.tend(now)
         for event in liaison.tend(now, ready):
             self._take(event)

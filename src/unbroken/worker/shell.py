@@ -7,12 +7,12 @@ import signal
 import socket
 import threading
 import time
-import traceback
 from functools import partial
 from typing import NoReturn
 
 import zmq
 
+from unbroken.errors import vital
 from unbroken.exact.facts import Facts
 from unbroken.job import Job
 from unbroken.saves.store import open_store
@@ -49,7 +49,11 @@ def work(
     trainer = Trainer(job, facts, settings, mail, Board(board), shell.store, shell.writer)
     signal.signal(signal.SIGTERM, lambda *_: None)
     signal.set_wakeup_fd(shell.signals)  # Handlers run on this thread, which may be busy for long.
-    threading.Thread(target=shell.run, name="network", daemon=True).start()
+    threading.Thread(target=vital, args=(shell.serve,), name="network", daemon=True).start()
+    vital(partial(_train, trainer, shell))
+
+
+def _train(trainer: Trainer, shell: "_Shell") -> NoReturn:
     while True:
         task = shell.tasks.get()
         shell.inbox.post(partial(shell.member.finished, task, trainer.perform(task)))
@@ -80,14 +84,7 @@ class _Shell:
         for source in (*mail.inboxes, self.inbox.bell, self._signalled, host.fileno()):
             self._poller.register(source, zmq.POLLIN)
 
-    def run(self) -> NoReturn:
-        try:
-            self._serve()
-        except BaseException:
-            traceback.print_exc()
-            os._exit(1)
-
-    def _serve(self) -> NoReturn:
+    def serve(self) -> NoReturn:
         clock, beat, ping, health = Stopwatch(self._deadline), 0.0, 0.0, None
         while True:
             ready = dict(self._poller.poll(math.ceil(1000 * self._deadline / _TICKS)))

@@ -64,6 +64,7 @@ class Trainer:
 
     def perform(self, task: Task) -> Outcome:
         self._task, generation = task, task.turn.generation
+        self._board.write(generation, "")
         vote = problem = None
         try:
             vote = self._dispatch(task)

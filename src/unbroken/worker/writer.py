@@ -9,7 +9,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from typing import IO
 
-from unbroken.errors import UnbrokenError
+from unbroken.errors import UnbrokenError, vital
 from unbroken.exact.parts import State
 from unbroken.saves.logs import Evidence, evidence_log
 from unbroken.saves.manifest import folder
@@ -42,7 +42,7 @@ class Writer:
         self._traces: deque[StepTrace] = deque()
         self._next: _Copy | None = None
         self._closing = False
-        self._thread = threading.Thread(target=self._run, name="writer", daemon=True)
+        self._thread = threading.Thread(target=vital, args=(self._run,), name="writer", daemon=True)
         self._thread.start()
 
     def testify(self, evidence: Evidence) -> None:
