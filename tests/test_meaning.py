@@ -21,6 +21,7 @@ EDGES = [
     "a batch of several epochs",
     "nothing to train",
     "no gradient crosses",
+    "an output with no derivative",
     "a sparse table read densely",
     "an optimizer that remembers",
     "an optimizer that picks",

@@ -80,13 +80,13 @@ def test_any_order_and_grouping_give_the_same_close_sum(seed: int, count: int, s
     holders[0].cells.copy_(sum(holder.cells for holder in holders).to(whole.total_type))
     holders[0].settle([max(holder.slots[0].peak for holder in holders)])
     other = holders[0].slots[0]
-    assert torch.equal(other.gradient(0.3), slot.gradient(0.3)) and other.norm() == slot.norm()
+    assert torch.equal(other.gradient(0.3), slot.gradient(0.3)) and other.norm == slot.norm
 
     truth = sum(gradient.to(torch.complex128) for gradient in gradients)
     rounding = 2 * count * 2.0 ** -grid.shift(slot.grid, count)
     error = (slot.gradient(1.0).to(torch.complex128) - truth).abs()
     assert (error <= rounding + 2.0**-50 * 2.0**slot.peak * count + truth.abs() * torch.finfo(dtype).eps).all()
-    assert slot.norm() == pytest.approx(truth.norm().item(), rel=2e-7)
+    assert slot.norm == pytest.approx(truth.norm().item(), rel=2e-7)
 
 
 def test_a_total_is_rounded_to_float32_once_wherever_it_lies_in_a_vector() -> None:

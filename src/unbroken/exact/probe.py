@@ -1,6 +1,7 @@
 """Tries one layer by itself: measures it, hashes what it computes, and refuses what cannot be made exact."""
 
 import gc
+import re
 import time
 import weakref
 from contextlib import suppress
@@ -27,6 +28,7 @@ from unbroken.exact.verdict import Verdict
 
 _LONG_PASS = 0.05
 """Seconds beyond which two passes are enough to time a layer."""
+_NO_DERIVATIVE = re.compile(r"derivative for .* is not implemented|NotImplementedError")
 
 Samples = tuple[Tensors, Tensors]
 """What passes between two layers for the first two micro-batches of step 1."""
@@ -62,14 +64,15 @@ def probe_layer(model: Model, index: int, samples: Samples) -> tuple[Probe, Samp
         check_optimizer(model, part)
     bucket = Bucket(parts, 1, model.device)
     initial = _hashes(model)
-    passes = [_one_pass(Step(model, [bucket], 1), model, bucket, index, inputs)]
+    first, skipped = _first_pass(model, bucket, index, inputs)
+    passes = [first]
     _refuse_changes(model, index, initial)
     # A running maximum, or a scale taken from the first input, shows only between different inputs.
     remembers = _other_forward(model, index, other_inputs)[1] != other_digest
-    split = _split_pass(model, bucket, index, inputs)
+    split = _split_pass(model, bucket, index, inputs, skipped)
     for _ in range(1 if passes[0].forward + passes[0].backward > _LONG_PASS else 2):
         step = Step(model, [bucket], 1)
-        passes.append(_one_pass(step, model, bucket, index, inputs))
+        passes.append(_one_pass(step, model, bucket, index, inputs, skipped))
     if remembers or len({one.digest for one in passes}) > 1:
         raise Refused(
             f"{name} cannot be made exact: run twice on the same input, it gave different results. It, or the "
@@ -166,13 +169,39 @@ def _refuse_changes(model: Model, index: int, initial: dict[str, str]) -> None:
         )
 
 
-def _one_pass(step: Step, model: Model, bucket: Bucket, index: int, inputs: Tensors, split: bool = False) -> _Pass:
+def _first_pass(model: Model, bucket: Bucket, index: int, inputs: Tensors) -> tuple[_Pass, set[int]]:
+    """Also the outputs that have no derivative. That is no fault, as long as the later layers ask for none."""
+
+    def attempt(skipped: set[int]) -> _Pass:
+        return _one_pass(Step(model, [bucket], 1), model, bucket, index, inputs, skipped)
+
+    def has_derivative(skipped: set[int]) -> _Pass | None:
+        try:
+            return attempt(skipped)
+        except JobFailed as error:
+            if _NO_DERIVATIVE.search(str(error)):
+                return None
+            raise
+
+    if whole := has_derivative(set()):
+        return whole, set()
+    places = set(range(len(Step(model, [], 1).forward(range(index, index + 1), 0, inputs))))
+    skipped = {place for place in places if not has_derivative(places - {place})}
+    return attempt(skipped), skipped
+
+
+def _one_pass(
+    step: Step, model: Model, bucket: Bucket, index: int, inputs: Tensors, skipped: set[int], split: bool = False
+) -> _Pass:
     layers, start = range(index, index + 1), time.perf_counter()
     outputs, storages = _watched_forward(step, layers, inputs)
     forward = time.perf_counter() - start
     kept = _copies(outputs)
     seed_everything(index, model.device)
-    gradients = tuple(_noise(t) if t is not None and t.requires_grad else None for t in outputs)
+    gradients = tuple(
+        _noise(t) if t is not None and t.requires_grad and place not in skipped else None
+        for place, t in enumerate(outputs)
+    )
     start = time.perf_counter()
     results = (*kept, *step.backward(layers, 0, gradients, layers if split else ()), bucket.cells)
     middle = time.perf_counter()
@@ -184,11 +213,10 @@ def _one_pass(step: Step, model: Model, bucket: Bucket, index: int, inputs: Tens
     return _Pass(kept, _digest(results, step), activations, forward, backward, second_half)
 
 
-def _split_pass(model: Model, bucket: Bucket, index: int, inputs: Tensors) -> _Pass | None:
+def _split_pass(model: Model, bucket: Bucket, index: int, inputs: Tensors, skipped: set[int]) -> _Pass | None:
     try:
-        return _one_pass(Step(model, [bucket], 1), model, bucket, index, inputs, split=True)
+        return _one_pass(Step(model, [bucket], 1), model, bucket, index, inputs, skipped, split=True)
     except JobFailed:
-        model.layers[index].zero_grad()
         return None
 
 

@@ -52,6 +52,8 @@ class Step:
         self._checksums: dict[tuple[int, int], Tensor] = {}
         for bucket in buckets:
             bucket.clear(regrid)
+        for parameter in self._slots:
+            parameter.grad = None  # A backward pass that raised may have left one.
 
     def forward(self, layers: range, micro_batch: int, inputs: Tensors = ()) -> Tensors:
         """The first layer loads its own inputs. The last ends in the loss, and passes nothing on."""

@@ -44,6 +44,19 @@ class Cast(nn.Module):
         return x.to(self.dtype)
 
 
+class Aside(nn.Linear):
+    """Its second output has no derivative."""
+
+    def forward(self, x: Tensor) -> tuple[Tensor, Tensor]:
+        y = super().forward(x)
+        return y, torch.special.zeta(y.abs() + 2, 1.0)
+
+
+class Shift(nn.Module):
+    def forward(self, x: Tensor, by: Tensor) -> Tensor:
+        return x + by.detach()
+
+
 class Anchored(torch.optim.SGD):
     """Pulls each weight towards the value that it had when the optimizer was made."""
 
@@ -96,6 +109,7 @@ def job(edge: str, steps: int = 20) -> Job:
         "a batch of several epochs": {"global_batch": 17, "clip_norm": float("inf")},
         "nothing to train": {"layers": [nn.Tanh, lambda: linear().requires_grad_(False), nn.Identity]},
         "no gradient crosses": {"layers": [linear, Sign, lambda: nn.Embedding(2, 3)]},
+        "an output with no derivative": {"layers": [linear, lambda: Aside(3, 3), Shift, linear]},
         "a sparse table read densely": {"layers": [nn.Tanh, Sign, lambda: ReadsItsTable(3, 3, sparse=True)]},
         "a sparse table of one's own": {"layers": [Sign, LooksUp], "optimizer": torch.optim.SparseAdam},
         "eight bits between layers": {"layers": [linear, lambda: Cast(torch.float8_e5m2), lambda: Cast(torch.float32)]},
