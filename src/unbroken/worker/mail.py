@@ -92,8 +92,8 @@ class Mail:
             self.check(generation)
             watched = set(peers) - {self.me}
             for peer in watched:
-                if addresses[peer] in self._sockets and not self._sent[peer] and not self._lately(peer, _UNHEARD / 2):
-                    self._hang_up(addresses[peer])  # After a cut, TCP's back-off would keep it dead for a while yet.
+                if peer in self._sockets and not self._sent[peer] and not self._lately(peer, _UNHEARD / 2):
+                    self._hang_up(peer)  # After a cut, TCP's back-off would keep it dead for a while yet.
                 heard = self._heard.get(peer, self._now) if peer in self._watched else self._now
                 self._heard[peer] = max(heard, self._now - _UNHEARD / 2 * self._deadline)
                 self._socket(peer, addresses[peer])
@@ -170,7 +170,9 @@ class Mail:
             targets = {peer: self._addresses[peer] for peer in self._watched} | dict(self._probed)
             for peer, address in targets.items():
                 self._ping(peer, address, answer_to=self.address)
-            self._heard = {peer: heard for peer, heard in self._heard.items() if peer in targets}
+            self._heard = {
+                peer: heard for peer, heard in self._heard.items() if peer in targets or peer in self._sockets
+            }
             for peer, used in list(self._used.items()):
                 if self._now - used > _IDLE * self._deadline and peer not in targets and peer not in self._addresses:
                     self._hang_up(peer)
