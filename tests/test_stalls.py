@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.servers import eventually
-from tests.trial import DEADLINE, Trial, boss, evicted_in_time, evictions, pids, pools, settled
+from tests.trial import DEADLINE, LATENESS, Trial, boss, evicted_in_time, evictions, pids, pools, settled
 
 TWO_STAGES = ("--stages", 2, "--max-stages", 2)
 FOREVER = 3600
@@ -78,10 +78,14 @@ def test_a_step_longer_than_the_deadline_evicts_nobody(tmp_path: Path, action: s
         run = trial.run(3)
         alone = min(pools(settled(run, 3)), key=len)[0]
         trial.arm("forward", action, int(DEADLINE / 2), only=alone, again=True)
-        run.wait_for("step", lambda step: step["seconds"] > 1.5 * DEADLINE)
+        long = run.wait_for("step", lambda step: step["seconds"] > 1.5 * DEADLINE)
         trial.disarm("forward")
         trial.finish(run)
-        assert len(run.all("layout")) == 1
+        # Once its speed is known, the slow worker may be relieved, but only between steps.
+        assert [event["event"] for event in run.events[: run.events.index(long)]].count("layout") == 1
+        assert not any(layout["repaired"] for layout in run.all("layout"))
+        begun = [(entry.pid, entry.step) for entry in trial.diary("begin")]
+        assert len(begun) == len(set(begun)), "a step was begun twice"
         assert not run.all("evicted")
 
 
@@ -105,6 +109,31 @@ def test_such_a_call_fails_the_job_even_without_restarts(tmp_path: Path, action:
         settled(run, 3)
         trial.arm("backward", action, FOREVER, again=True)
         assert "the backward pass of layer 3" in run.wait(1).errors
+
+
+@pytest.mark.parametrize("phase", ["copying", "saving", "voted"])
+def test_an_error_of_our_own_in_any_thread_fails_the_run(tmp_path: Path, phase: str) -> None:
+    with Trial(tmp_path, "--max-stages", 1, "--save-every", 2) as trial:
+        trial.arm(phase, "raise", again=True)
+        errors = trial.run(2).wait(1).errors
+        assert "ZeroDivisionError" in errors and "Unbroken's own code" in errors
+
+
+def test_a_quiet_worker_is_gone_round_and_evicted_only_if_it_stays_quiet(tmp_path: Path) -> None:
+    deadline = 10
+    with Trial(tmp_path, *TWO_STAGES, "--max-restarts", 0, deadline=deadline) as trial:
+        run = trial.run(4)
+        everyone = pids(settled(run, 4))
+        for hiccup in (True, False):
+            frozen = trial.arm("very-last-backward", "freeze").fired()
+            settled(run, 3, without=[frozen.pid])
+            assert not run.all("evicted")
+            if not hiccup:
+                assert run.wait_for("evicted")["time"] - frozen.time < deadline + LATENESS
+            os.kill(frozen.pid, signal.SIGCONT)
+            assert pids(settled(run, 4)) == everyone
+        trial.finish(run)
+        assert evictions(run).keys() == {frozen.pid} and len(run.all("evicted")) == 1
 
 
 def test_a_frozen_coordinator_is_replaced_and_does_no_harm_when_it_wakes(tmp_path: Path) -> None:

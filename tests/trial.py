@@ -4,16 +4,17 @@ import functools
 import itertools
 import json
 import tempfile
-from collections.abc import Collection, Sequence
-from contextlib import ExitStack
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Self
+from typing import NamedTuple, Self
 
 from tests.harness import JOBS, Bits, Command, Event, bits_of, sets, unbroken
 from tests.servers import eventually
 
 JOB = JOBS / "trapped.py"
+VARIED = JOBS / "varied.py"
 DEADLINE = 4.0
 """Long enough that two busy cores starve nobody for all of it."""
 LATENESS = 0.25
@@ -21,9 +22,9 @@ LATENESS = 0.25
 
 
 @functools.cache
-def reference(seed: int) -> Bits:
+def reference(job: Path, *arguments: str) -> Bits:
     with tempfile.TemporaryDirectory() as folder:
-        return unbroken("reference", JOB, "--dir", folder, "--json", *sets(seed=seed)).bits()
+        return unbroken("reference", job, "--dir", folder, "--json", *arguments).bits()
 
 
 def pids(layout: Event) -> set[int]:
@@ -90,14 +91,26 @@ class Trap:
         return eventually(self.firings, f"trap {self.name} to fire")[0]
 
 
+class Entry(NamedTuple):
+    """A line of the workers' diary."""
+
+    pid: int
+    what: str
+    step: int
+    details: tuple[int, ...]
+    """A pass's first layer and micro-batch, or the generation in which a step was begun."""
+
+
 class Trial:
-    def __init__(self, folder: Path, *flags: object, deadline: float = DEADLINE, seed: int = 0) -> None:
-        """`flags` are for every host."""
+    def __init__(
+        self, folder: Path, *flags: object, deadline: float = DEADLINE, job: Path = JOB, seed: int = 0, **given: object
+    ) -> None:
+        """`flags` are for every host, and what else is `given` is for the job."""
         self.directory, self._traps = folder / "run", folder / "traps"
         self._traps.mkdir(parents=True)
-        self._seed, self._numbers, self._held = seed, itertools.count(), ExitStack()
+        self._job, self._numbers, self._held = (job, *sets(seed=seed, **given)), itertools.count(), ExitStack()
         self._armed: list[Trap] = []
-        self._flags = [JOB, "--dir", self.directory, "--json", "--deadline", deadline, *sets(seed=seed), *flags]
+        self._flags = [*self._job, "--dir", self.directory, "--json", "--deadline", deadline, *flags]
 
     def __enter__(self) -> Self:
         return self
@@ -111,7 +124,7 @@ class Trial:
     def join(self, etcd: str, workers: int, *flags: object, prefix: Sequence[str] = ()) -> Command:
         return self._start("join", *self._flags, "--etcd", etcd, "--workers", workers, *flags, prefix=prefix)
 
-    def arm(self, phase: str, action: str, argument: int = 0, only: int | None = None, again: bool = False) -> Trap:
+    def arm(self, phase: str, action: str, argument: float = 0, only: int | None = None, again: bool = False) -> Trap:
         """See traps.py for phases and actions. It fires once, in `only` that worker or in the first to get there."""
         trap = Trap(self._traps, f"{phase}.{next(self._numbers)}")
         draft = self._traps / "draft"
@@ -125,10 +138,36 @@ class Trial:
     def disarm(self, phase: str) -> None:
         (self._traps / phase).unlink()
 
+    def diary(self, *kinds: str) -> list[Entry]:
+        path = self._traps / "diary"
+        lines = (line.split() for line in (path.read_text() if path.exists() else "").split("\n")[:-1])
+        return [Entry(int(p), what, int(n), tuple(map(int, rest))) for p, what, n, *rest in lines if what in kinds]
+
+    @contextmanager
+    def before_a_step(self, host: Command, workers: int) -> Iterator[tuple[int, Event]]:
+        """Holds a layout of so many workers at the start of a step, so that all traps are armed for the same one."""
+
+        def layout_at(step: int) -> Event | None:
+            begun = {entry.pid: entry.details[0] for entry in self.diary("begin") if entry.step == step}
+            layout = host.all("layout")[-1]
+            return layout if all(begun.get(pid) == layout["generation"] for pid in pids(layout)) else None
+
+        while True:
+            settled(host, workers)
+            step = self.diary("begin")[-1].step + 1
+            (gate := self._traps / f"gate {step}").touch()
+            in_time = self.diary("begin")[-1].step < step
+            layout = eventually(lambda: layout_at(step), f"step {step} to begin") if in_time else None  # noqa: B023
+            if layout and len(pids(layout)) == workers:
+                break
+            gate.unlink()
+        yield step, layout
+        gate.unlink()
+
     def finish(self, *hosts: Command) -> None:
         """Lets the run end, and checks that its faults struck and changed no bit."""
         (self._traps / "hurry").touch()
-        expected = reference(self._seed)
+        expected = reference(*self._job)
         for host in hosts:
             host.wait()
             assert host.bits().items() <= expected.items()

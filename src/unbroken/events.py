@@ -29,11 +29,13 @@ class Started(_Event, frozen=True, tag="started"):
     """Whether --from-save chose `from_step`."""
 
 
-class LaidOut(_Event, frozen=True, tag="layout"):
+class LaidOut(_Event, frozen=True, tag="layout", omit_defaults=False):
     generation: int
     coordinator: Process
     workers: tuple[Placement, ...]
     schedule: str
+    repaired: bool = False
+    """Whether its first step takes up one that a fault interrupted."""
 
 
 class Stepped(_Event, frozen=True, tag="step"):

@@ -2,6 +2,7 @@
 
 A job file calls `install`, which wraps one function for each phase. A test arms a trap by writing a file named
 after the phase. The first worker to get there renames the file, which disarms it and is the proof that it fired.
+Workers also keep a diary of their passes and transfers, and wait at the start of a step that has a gate.
 """
 
 import ctypes
@@ -35,9 +36,25 @@ def _is_vote(_: object, report: Any) -> bool:
     return type(report.answer).__name__ == "Vote"
 
 
+def _last(kind: str, span: int | None = None) -> Point:
+    """Before a pass of the last micro-batch, when most of a step's work is done."""
+
+    def when(attempt: Any, one: Any, *_: object) -> bool:
+        last = one.micro_batch == attempt.step._order.micro_batches - 1
+        return last and one.kind.name == kind and span in (None, one.span)
+
+    return Point("unbroken.worker.attempt:Attempt", "run", when)
+
+
 PHASES = {
     "forward": Point("torch.nn:Linear", "forward"),
     "backward": Point("torch.autograd", "backward"),
+    "last-forward": _last("FORWARD", span=1),
+    "last-backward": _last("BACKWARD"),
+    "very-last-backward": _last("BACKWARD", span=0),
+    "second-half": _last("WEIGHTS"),
+    "repairing": Point("unbroken.worker.seat:Seat", "compute", lambda seat, *_: seat._repair),
+    "tallying": Point("unbroken.exact.step:Step", "tally"),
     "all-reduce": Point("unbroken.worker.exchange:Exchange", "_give", lambda _, key, *__: "out" in key),
     "gloo-forming": Point("unbroken.worker.group:Group", "learn"),
     "gloo-all-reduce": Point("unbroken.worker.group:Group", "all_reduce", after=True),
@@ -51,8 +68,19 @@ PHASES = {
     "loading": Point("unbroken.worker.trainer:Trainer", "_load"),
     "giving": Point("unbroken.worker.transfer:Courier", "give_state"),
     "joining": Point("unbroken.exact.parts:Part", "load", after=True),
+    "building": Point("unbroken.exact.model:Model", "build"),
+    "teaching": Point("unbroken.worker.transfer:Courier", "give_update"),
+    "keeping-up": Point("unbroken.worker.transfer:Courier", "take_update", after=True),
 }
 _EACH_STEP = Point("unbroken.worker.seat:Seat", "compute")
+_DIARY: dict[Point, Callable[..., tuple[object, ...]]] = {
+    _EACH_STEP: lambda _, turn, step, regrid, *__: ("regrid" if regrid else "begin", step, turn.generation),
+    Point("unbroken.exact.step:Step", "forward"): lambda s, layers, m, *_: ("forward", s.number, layers[0], m),
+    Point("unbroken.exact.step:Step", "backward"): lambda s, layers, m, *_: ("backward", s.number, layers[0], m),
+    Point("unbroken.exact.step:Step", "second_half"): lambda s, layers, m: ("half", s.number, layers[0], m),
+    PHASES["giving"]: lambda *_: ("give", 0),
+    PHASES["keeping-up"]: lambda _, __, verdict, *___: ("update", verdict.step),
+}
 
 
 def _corrupt(tensor_of: Callable[[Any, torch.Tensor], torch.Tensor]) -> None:
@@ -68,7 +96,29 @@ def _reset_connections(_: int) -> None:
             ctypes.CDLL(None).connect(connection.fd, bytes(16), 16)
 
 
-ACTIONS: dict[str, Callable[[int], object]] = {
+def _await_halt(_: int) -> None:
+    mail = next(found for found in gc.get_objects() if type(found).__name__ == "Mail")
+    generation = mail.generation
+    while mail.generation == generation:
+        time.sleep(0.01)
+
+
+def _await_steps(count: int) -> None:
+    """Lasts until the other workers have begun so many more steps."""
+
+    def latest() -> int:
+        lines = Path(os.environ["TRAPS"], "diary").read_text().split("\n")[:-1]
+        return max(int(line.split()[2]) for line in lines)
+
+    end = latest() + count
+    while latest() < end:
+        time.sleep(0.05)
+
+
+ACTIONS: dict[str, Callable[[Any], object]] = {
+    "await a halt": _await_halt,
+    "await steps": _await_steps,
+    "raise": lambda _: 1 // 0,
     "kill": lambda pid: os.kill(pid or os.getpid(), signal.SIGKILL),
     "freeze": lambda pid: os.kill(pid or os.getpid(), signal.SIGSTOP),
     "sleep": time.sleep,
@@ -87,6 +137,20 @@ def install(steps: int) -> None:
     for phase, point in PHASES.items():
         _wrap(point, functools.partial(_spring, folder / phase))
     _wrap(_EACH_STEP, functools.partial(_dawdle, folder / "hurry", steps))
+    _wrap(_EACH_STEP, functools.partial(_wait_at, folder / "gate"))
+    diary = os.open(folder / "diary", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+    for point, words in _DIARY.items():
+        _wrap(point, functools.partial(_note, diary, words))
+
+
+def _note(diary: int, words: Callable[..., tuple[object, ...]], *arguments: object) -> None:
+    os.write(diary, " ".join(map(str, (os.getpid(), *words(*arguments)))).encode() + b"\n")
+
+
+def _wait_at(gate: Path, seat: Any, turn: Any, step: int, *_: object) -> None:
+    while gate.with_name(f"{gate.name} {step}").exists():
+        seat._mail.check(turn.generation)
+        time.sleep(0.01)
 
 
 def _wrap(point: Point, act: Callable[..., None]) -> None:

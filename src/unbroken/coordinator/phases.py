@@ -163,8 +163,10 @@ class Phases:
         self.restore.finish()
         self.dismiss(self.roster.leaving - self.team.members)
         out.lost.clear()
-        places = self.placement.describe(layout)
-        self.laid_out = events.LaidOut(out.wall, order.turn.generation, self.charter.process, places, layout.schedule)
+        places, repaired = self.placement.describe(layout), order.repair is not None
+        self.laid_out = events.LaidOut(
+            out.wall, order.turn.generation, self.charter.process, places, layout.schedule, repaired
+        )
         out.emit(self.laid_out)
         self.paused, self._step_began = None, self.roster.now
         return self._work(None)

@@ -9,6 +9,7 @@ from unbroken.coordinator.repair import Mended, mend
 from unbroken.coordinator.roster import Roster
 from unbroken.coordinator.school import School
 from unbroken.coordinator.speeds import Speeds
+from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout
 from unbroken.plan.planner import Candidate, Planner
 from unbroken.wire import messages as m
@@ -30,6 +31,7 @@ class Placement:
         self.school = School(charter.facts)
         self.halt_wanted = False
         self._charter, self._facts, self._roster = charter, charter.facts, roster
+        self._costs = Costs(charter.facts)
         self._awaited: set[str] = set()
         """Newcomers that cannot catch up in the background. The next halt takes them in."""
         self._proposal: Layout | None = None
@@ -91,7 +93,15 @@ class Placement:
             for report in (reports[worker] for worker in pool if worker in reports):
                 if isinstance(report.answer, m.Inventory) and current_parts(report.holding, state).issuperset(parts):
                     offers[report.peer.id] = report.answer.progress
-        return mend(self._facts, self.layout, state.step + 1, offers, {w: self.speeds.of(w) for w in offers})
+        mended = mend(self._facts, self.layout, state.step + 1, offers, {w: self.speeds.of(w) for w in offers})
+        return mended if mended and self._fits(mended.layout) else None
+
+    def _fits(self, layout: Layout) -> bool:
+        """A smaller pool has larger quotas, which fill more of the same windows."""
+        return all(
+            self._costs.stage_memory(layout, stage) <= min(self._roster.live[worker].peer.memory for worker in pool)
+            for stage, pool in enumerate(layout.pools)
+        )
 
     # While the workers compute.
 

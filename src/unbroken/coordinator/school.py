@@ -40,13 +40,15 @@ class School:
         self._facts, self._costs = facts, Costs(facts)
         self._lessons: dict[int, tuple[m.Holding, Verdict]] = {}
         self._broken_off: Counter[str] = Counter()
+        self._dropped: set[str] = set()
+        """In this generation. Their turns and letters are out of step, so they cannot start another course in it."""
 
     def enrol(
         self, peer: m.Peer, layers: tuple[int, ...], layout: Layout, peers: Mapping[str, m.Peer], generation: int
     ) -> m.Learn | None:
         """None if this newcomer cannot be taught in the background."""
-        givers, lag = self._givers(layers, layout, peers)
-        if lag < 2 or self._broken_off[peer.id] >= _TRIES:
+        givers, lag = self._givers(peer, layers, layout, peers)
+        if lag < 2 or peer.id in self._dropped or self._broken_off[peer.id] >= _TRIES:
             return None
         addresses = {giver: peers[giver].address for giver in sorted(set(givers.values()))}
         order = m.Learn(m.Turn(generation, _FIRST_TURN), layers, addresses, None, None)
@@ -87,15 +89,15 @@ class School:
         return any(course.reached < step for course in self._fed())
 
     def drop(self, worker: str) -> None:
-        """Its letters of this generation are out of step, so it cannot start another course in it."""
         if self.courses.pop(worker, None):
+            self._dropped.add(worker)
             self._broken_off[worker] += _TRIES
 
     def close(self, step: int) -> set[str]:
         """Ends every course with the generation. Returns the pupils that have reached `step`."""
         current = {worker for worker, course in self.courses.items() if course.reached == step}
         self._broken_off.update(course.peer.id for course in self._fed() if course.peer.id not in current)
-        self.courses, self._lessons = {}, {}
+        self.courses, self._lessons, self._dropped = {}, {}, set()
         return current
 
     def forget_all_but(self, workers: set[str]) -> None:
@@ -116,16 +118,23 @@ class School:
         return course.order
 
     def _givers(
-        self, layers: tuple[int, ...], layout: Layout, peers: Mapping[str, m.Peer]
+        self, pupil: m.Peer, layers: tuple[int, ...], layout: Layout, peers: Mapping[str, m.Peer]
     ) -> tuple[dict[str, str], int]:
-        """The least busy holder of each part, and for how many updates they all have room beside its state."""
+        """The least busy holder of each part, and for how many updates they and the pupil all have room."""
         parts: dict[str, tuple[tuple[int, ...], Cost]] = {str(i): ((i,), self._facts.layers[i].cost) for i in layers}
         parts |= {tie.name: (tie.layers, tie.cost) for tie in self._facts.ties if set(tie.layers) & set(layers)}
-        busy = Counter(giver for course in self.courses.values() for giver in course.givers.values())
+        busy = Counter(giver for course in self.courses.values() for giver in set(course.givers.values()))
         givers, states, updates = {}, Counter[str](), Counter[str]()
         for part, (users, cost) in parts.items():
             giver = givers[part] = min(layout.holders(users), key=lambda holder: (states[holder], busy[holder]))
             states[giver] += cost.state
             updates[giver] += 1 + cost.gradient
-        rooms = {w: peers[w].memory - self._costs.stage_memory(layout, layout.stage_of(w)) for w in states}
-        return givers, min(_LONGEST_LAG, *((rooms[w] - states[w]) // updates[w] for w in states))
+        lags = [(self._room(peers[w], layout) // (1 + busy[w]) - states[w]) // updates[w] for w in states]
+        # The updates that it has yet to apply wait in its memory.
+        room = pupil.memory - int(self._costs.worker_memory((i, i + 1, 0) for i in layers)) - states.total()
+        return givers, min(_LONGEST_LAG, room // updates.total(), *lags)
+
+    def _room(self, giver: m.Peer, layout: Layout) -> int:
+        stage = layout.stage_of(giver.id)
+        room, repairs = giver.memory - self._costs.stage_memory(layout, stage), self._costs.repair_memory(layout, stage)
+        return room - repairs if room >= repairs else room

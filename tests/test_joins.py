@@ -1,0 +1,82 @@
+"""A newcomer catches up while the others train, and nothing that befalls it or its givers changes a bit."""
+
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from tests.servers import eventually
+from tests.trial import VARIED, Trial, evictions, pids, settled
+
+STEPS = 7
+
+
+@pytest.mark.parametrize("shape", [(1, "1f1b", "torch"), (2, "zb-v", "zeromq")], ids=str)
+def test_steps_go_on_while_a_newcomer_builds_and_loads(tmp_path: Path, shape: tuple[int, str, str]) -> None:
+    """Its traps last until the others have made so many steps, so to wait for it would be to wait for ever."""
+    stages, schedule, exchange = shape
+    flags = ("--stages", stages, "--max-stages", stages, "--schedule", schedule, "--exchange", exchange)
+    with Trial(tmp_path, *flags, deadline=60, job=VARIED, spikes=True) as trial:
+        run = trial.run(5)
+        with trial.before_a_step(run, 5) as (_, layout):
+            building, joining = (trial.arm(phase, "await steps", STEPS) for phase in ("building", "joining"))
+            given, dead = len(trial.diary("give")), min(pids(layout))
+            os.kill(dead, signal.SIGKILL)
+        (pupil,) = pids(settled(run, 5, without=[dead])) - pids(layout)
+        assert building.fired().pid == joining.fired().pid == pupil
+        updates = {entry.step for entry in trial.diary("update") if entry.pid == pupil}
+        assert len(updates) >= STEPS - 1
+        assert updates & {entry.step for entry in trial.diary("regrid")}
+        assert len({entry.pid for entry in trial.diary("give")[given:]}) > 1
+        trial.finish(run)
+        assert evictions(run).keys() == {dead}
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        [("building", "kill"), ("joining", "kill"), ("keeping-up", "kill"), ("keeping-up", "corrupt optimizer")],
+        [("giving", "kill"), ("teaching", "kill"), ("teaching", "corrupt weights")],
+        [("building", "freeze"), ("keeping-up", "freeze"), ("giving", "freeze"), ("teaching", "freeze")],
+    ],
+    ids=["pupil", "giver", "freezes"],
+)
+def test_a_fault_during_a_join(tmp_path: Path, faults: list[tuple[str, str]]) -> None:
+    with Trial(tmp_path, "--max-stages", 1, job=VARIED, steps=200, micro_batches=4) as trial:
+        run = trial.run(4)
+        for phase, action in faults:
+            with trial.before_a_step(run, 4) as (_, layout):
+                since, trap, first = len(run.events), trial.arm(phase, action), min(pids(layout))
+                os.kill(first, signal.SIGKILL)
+            struck = trap.fired().pid
+            if action == "freeze":
+                at = trial.diary("begin")[-1].step
+                run.wait_for("step", lambda event: event["step"] > at + 2)  # noqa: B023
+                os.kill(struck, signal.SIGCONT)
+            if "corrupt" in action:
+                run.wait_for("evicted", lambda event: "corrupt" in event["reason"], since)
+            dead = {first, struck} if action == "kill" else {first}
+            assert pids(settled(run, 4, without=dead, since=since)) >= pids(layout) - dead
+            assert evictions(run, since).keys() <= {first, struck}
+        trial.finish(run)
+        assert not run.all("restored")
+
+
+def test_a_pupil_that_was_evicted_joins_although_another_is_still_building(tmp_path: Path) -> None:
+    """The generation does not end in between, so it cannot begin its course again."""
+    with Trial(tmp_path, "--max-stages", 1, job=VARIED, steps=200, micro_batches=4) as trial:
+        run = trial.run(3)
+        settled(run, 3)
+        etcd = run.wait_for("started")["etcd"]
+        slow = trial.arm("building", "await a halt")
+        hosts = [trial.join(etcd, 1)]
+        slow.fired()
+        trap = trial.arm("joining", "freeze")
+        hosts.append(trial.join(etcd, 1))
+        frozen = trap.fired().pid
+        run.wait_for("evicted")
+        os.kill(frozen, signal.SIGCONT)
+        eventually(lambda: frozen in pids(run.all("layout")[-1]), "it to join")
+        settled(run, 5)
+        trial.finish(run, *hosts)

@@ -1,0 +1,170 @@
+"""For any job and workers: plans are whole and fit, schedules end, and so does a step after any repairs."""
+
+import random
+from collections import Counter
+from typing import get_args
+
+import msgspec
+from hypothesis import assume, given, settings
+from hypothesis import strategies as st
+
+from unbroken.coordinator.repair import mend
+from unbroken.exact.facts import Cost, Facts, LayerFacts
+from unbroken.exact.order import DataOrder
+from unbroken.plan.costs import Costs
+from unbroken.plan.drafts import stage_of_span
+from unbroken.plan.layout import Layout, Routes, Schedule, Span, share_out
+from unbroken.plan.planner import Candidate, Planner
+from unbroken.plan.schedule import Agenda, Kind, Pass, lanes, successor, timeline
+from unbroken.plan.wishes import Wishes
+from unbroken.wire.messages import Progress
+
+MIB = 1 << 20
+SEEDS = st.integers(0, 2**32)
+
+
+def any_facts(draw: random.Random, layers: int, micro_batches: int) -> Facts:
+    def layer() -> LayerFacts:
+        size, seconds = draw.randrange(10 * MIB), draw.uniform(0.001, 0.02)
+        cost, deferrable = Cost(3 * size, size, 2 * size), draw.choice([0, seconds])
+        return LayerFacts("Block", cost, draw.randrange(8 * MIB), draw.randrange(MIB), seconds, 2 * seconds, deferrable)
+
+    order = DataOrder(1000, micro_batches, 1, 0, False)
+    return Facts(tuple(layer() for _ in range(layers)), (), order, 10, None, {}, 100 * MIB)
+
+
+def any_layout(draw: random.Random) -> Layout:
+    """Also such as no planner would choose."""
+    stages, batches, schedule = draw.randint(1, 4), draw.randint(1, 16), draw.choice(get_args(Schedule))
+    spans = []
+    for index in range(stages * draw.randint(1, 3)):
+        window = batches if schedule == "gpipe" else draw.randint(1, 4)
+        spans.append(Span(index, index + 1, stage_of_span(index, stages), window, draw.choice([0, 1, 5])))
+    pools = tuple(tuple(f"{stage}.{place}" for place in range(draw.randint(1, 6))) for stage in range(stages))
+    quotas = tuple(share_out(batches, [draw.uniform(0.1, 1) for _ in pool]) for pool in pools)
+    return Layout(tuple(spans), pools, quotas, schedule)
+
+
+def every_pass(layout: Layout) -> Counter[Pass]:
+    batches, kinds = range(sum(layout.quotas[0])), (Kind.FORWARD, Kind.BACKWARD)
+    return Counter(Pass(span, m, kind) for span in range(len(layout.spans)) for m in batches for kind in kinds)
+
+
+def held(passes: list[Pass], span: int) -> list[int]:
+    """The micro-batches whose activations a worker has."""
+    forwards = [one for one in passes if (one.span, one.kind) == (span, Kind.FORWARD)]
+    return [one.micro_batch for one in forwards if one._replace(kind=Kind.BACKWARD) not in passes]
+
+
+def play(draw: random.Random, layout: Layout, routes: Routes, done: dict[str, list[Pass]], most: int) -> bool:
+    """Runs up to `most` passes in any order, and adds them to `done`. True if the step has ended."""
+    agendas = {}
+    for worker, own in lanes(layout, routes, range(len(routes))).items():
+        split = filter(Agenda(layout, own).splits, done[worker])
+        halves = [half for one in split if (half := one._replace(kind=Kind.WEIGHTS)) not in done[worker]]
+        agendas[worker] = Agenda(layout, own, set(done[worker]), halves)
+    arrived = {successor(one, len(routes)) for passes in done.values() for one in passes}
+    for _ in range(most):
+        workers = draw.sample(sorted(agendas), len(agendas))
+        worker, one = next(((w, one) for w in workers if (one := agendas[w].take(arrived))), ("", None))
+        if one is None:
+            assert all(agenda.finished for agenda in agendas.values()), "deadlock"
+            return True
+        done[worker].append(one)
+        arrived.add(successor(one, len(routes)))
+        assert len(held(done[worker], one.span)) <= 2 * layout.spans[one.span].window, "as `repair_memory` has it"
+    return False
+
+
+@settings(deadline=None, max_examples=200)
+@given(SEEDS)
+def test_any_layout_runs_each_pass_once_in_order_and_within_its_window(seed: int) -> None:
+    draw = random.Random(seed)
+    layout = any_layout(draw)
+    played = timeline(layout, lambda *_: draw.choice([0.1, 1, 10]), latency=draw.choice([0, 3]))
+    times = {timed.what: timed for own in played.values() for timed in own}
+    wholes = [timed.what for own in played.values() for timed in own if timed.what.kind != Kind.WEIGHTS]
+    assert Counter(wholes) == every_pass(layout)
+    for one, timed in times.items():
+        following = successor(one, len(layout.spans))
+        assert following is None or times[following].start >= timed.end
+    for own in played.values():
+        passes = [timed.what for timed in own]
+        for count, one in enumerate(passes, start=1):
+            assert len(held(passes[:count], one.span)) <= layout.spans[one.span].window
+
+
+@settings(deadline=None, max_examples=300)
+@given(SEEDS)
+def test_after_any_repairs_each_pass_counts_once(seed: int) -> None:
+    draw = random.Random(seed)
+    layout = any_layout(draw)
+    facts, routes = any_facts(draw, len(layout.spans), sum(layout.quotas[0])), layout.routes()
+    done: dict[str, list[Pass]] = {worker: [] for worker in layout.workers}
+    for generation in range(draw.randint(1, 5)):
+        play(draw, layout, routes, done, draw.randint(0, every_pass(layout).total()))
+        offers = {
+            worker: Progress(1, generation, layout.cuts, tuple(one for one in passes if one.kind != Kind.WEIGHTS))
+            if draw.random() < 0.9
+            else None
+            for worker, passes in done.items()
+            if draw.random() < 0.85
+        }
+        if not (mended := mend(facts, layout, 1, offers, {worker: draw.uniform(0.5, 1) for worker in offers})):
+            break
+        layout, routes = mended.layout, mended.repair.routes(mended.layout)
+        done = {worker: done[worker] if worker in mended.repair.keepers else [] for worker in layout.workers}
+        standing = {one for passes in done.values() for one in passes}
+        assert all(mended.repair.is_done(one) == (one in standing) for one in every_pass(layout))
+    assert play(draw, layout, routes, done, 10**6)
+    assert Counter(one for passes in done.values() for one in passes if one.kind != Kind.WEIGHTS) == every_pass(layout)
+
+
+def test_only_offers_of_this_step_and_of_one_generation_stand() -> None:
+    layout = Layout((Span(0, 1, 0, 1),), (("a", "b", "c", "d", "e"),), ((1,) * 5,), "1f1b")
+
+    def offer(micro_batch: int, step: int = 1, generation: int = 2) -> Progress:
+        return Progress(step, generation, layout.cuts, tuple(Pass(0, micro_batch, Kind(kind)) for kind in (0, 1)))
+
+    offers = {"a": offer(0), "b": offer(1), "c": offer(1, generation=1), "d": offer(3, step=2), "e": None}
+    mended = mend(any_facts(random.Random(0), 1, 5), layout, 1, offers, dict.fromkeys(offers, 1.0))
+    assert mended and mended.repair.keepers == {"a", "b"}
+
+
+@settings(deadline=None, max_examples=150)
+@given(SEEDS, st.sampled_from(["auto", *get_args(Schedule)]))
+def test_a_plan_is_whole_and_fits_as_workers_come_and_go(seed: int, schedule: Schedule) -> None:
+    draw = random.Random(seed)
+    facts = any_facts(draw, draw.randint(1, 14), draw.randint(1, 24))
+    least = draw.randint(1, min(3, len(facts.layers)))
+    wishes, memory = Wishes(least, draw.choice([None, least + 1]), schedule), draw.randint(250, 900) * MIB
+    planner, costs, layout = Planner(facts, wishes), Costs(facts), None
+    everyone = [Candidate(f"w{i}", memory * draw.randint(1, 2), speed=draw.choice([1, 1, 0.5, 0.1])) for i in range(12)]
+    for _ in range(3):
+        workers = planner.usable(draw.sample(everyone, draw.randint(1, 12)))
+        assume(workers or layout)
+        if not workers:
+            continue
+        plan = planner.plan(workers, layout, hurry=draw.random() < 0.5)
+        layout, memories = plan.layout, {worker.id: worker.memory for worker in workers}
+        assert [index for span in layout.spans for index in span.layers] == list(range(len(facts.layers)))
+        assert all(span.layers for span in layout.spans)
+        assert least <= len(layout.pools) <= (wishes.max_stages or len(facts.layers))
+        assert set(Counter(layout.workers).values()) == {1} and set(layout.workers) <= memories.keys()
+        for stage, pool in enumerate(layout.pools):
+            assert sum(layout.quotas[stage]) == facts.order.micro_batches
+            assert costs.stage_memory(layout, stage) <= min(memories[worker] for worker in pool)
+        assert planner.predict(layout, workers) == plan.seconds
+        timeline(layout, lambda *_: 1.0)
+
+
+def test_a_slow_worker_gets_less_and_a_very_slow_one_nothing() -> None:
+    facts = any_facts(random.Random(0), 1, 24)
+    facts = msgspec.structs.replace(facts, layers=facts.layers * 4)
+
+    def quotas(speed: float) -> dict[str, int]:
+        workers = [Candidate(name, 1 << 40, speed=speed if name == "slow" else 1.0) for name in ("a", "b", "slow")]
+        layout = Planner(facts, Wishes(max_stages=1)).plan(workers).layout
+        return dict(zip(layout.workers, layout.quotas[0], strict=True))
+
+    assert [quotas(speed).get("slow") for speed in (1.0, 0.5, 0.01)] == [8, 4, None]
