@@ -124,8 +124,12 @@ def test_a_coordinator_that_reaches_etcd_but_few_workers_is_replaced(tmp_path: P
 
 @pytest.mark.parametrize(
     ("exchange", "phases"),
-    [("zeromq", ["forward", "all-reduce", "voted", "decided"]), ("torch", ["gloo-all-reduce", "forward"])],
-    ids=["zeromq", "torch"],
+    [
+        ("zeromq", ["forward", "all-reduce", "voted", "decided"]),
+        ("torch", ["gloo-all-reduce", "forward"]),
+        ("torch-grid", ["gloo-all-to-all", "forward"]),
+    ],
+    ids=["zeromq", "torch", "torch-grid"],
 )
 def test_connections_that_are_reset_end_no_process(tmp_path: Path, exchange: str, phases: list[str]) -> None:
     with Trial(tmp_path, "--stages", 2, "--max-stages", 2, "--exchange", exchange) as trial:

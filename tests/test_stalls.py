@@ -16,8 +16,12 @@ FOREVER = 3600
 
 @pytest.mark.parametrize(
     ("exchange", "phases"),
-    [("zeromq", ["forward", "all-reduce", "voted", "applying", "saving"]), ("torch", ["gloo-all-reduce"])],
-    ids=["zeromq", "torch"],
+    [
+        ("zeromq", ["forward", "all-reduce", "voted", "applying", "saving"]),
+        ("torch", ["gloo-all-reduce"]),
+        ("torch-grid", ["gloo-all-to-all"]),
+    ],
+    ids=["zeromq", "torch", "torch-grid"],
 )
 def test_a_frozen_worker_is_evicted_and_comes_back_when_it_wakes(
     tmp_path: Path, exchange: str, phases: list[str]
