@@ -27,8 +27,10 @@ class Faults:
         self._arm()
 
     def spared_workers(self) -> bool:
-        # A coordinator that wakes to closed connections needs etcd to tell it that its workers have only left.
-        blind = "freeze_coordinator" in self.struck and ("etcd_away" in self.struck or "empty_etcd" in self.struck)
+        # Without etcd, hosts cannot find a new coordinator, and a frozen one cannot learn that it was replaced.
+        blind = "etcd_away" in self.struck and (
+            "kill_coordinator" in self.struck or "freeze_coordinator" in self.struck
+        )
         return self.struck.keys() <= set(HARMLESS) and not blind
 
     def were_graceful(self) -> bool:

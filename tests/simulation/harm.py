@@ -48,7 +48,7 @@ class Harm:
             if sum(host.size for host in others) >= self._run.scenario.wishes.stages:
                 one, rest = frozenset([leader.host]), frozenset(host.name for host in others)
                 self._run.network.cuts += self._draw.choice(([Cut(one, rest)], [Cut(rest, one)]))
-                self.maimed.add(leader.host)
+                self.maimed |= one | rest  # Either side may be the one that goes on.
                 return
         for worker in self._workers():
             self.maimed.add(worker.name)

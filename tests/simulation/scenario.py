@@ -14,7 +14,16 @@ HARMLESS = (
     *("etcd_away", "empty_etcd", "slow_worker"),
 )
 """These are no reason to evict anyone."""
-CORRUPTING = ("flip_bit", "miscompute", "missum", "poison", "corrupt_pupil", "corrupt_giver", "flip_among_three")
+CORRUPTING = (
+    "flip_bit",
+    "misbuild",
+    "miscompute",
+    "missum",
+    "poison",
+    "corrupt_pupil",
+    "corrupt_giver",
+    "flip_among_three",
+)
 GRACEFUL = ("leave", "stop_all", "join")
 _REPAIRS = ("kill_in_pass", "kill_in_exchange", "kill_in_repair", "failover_in_repair", "rival_in_repair", "poison")
 _LESSONS = ("kill_pupil", "freeze_pupil", "cut_pupil", "slow_pupil", "corrupt_pupil", "kill_giver", "corrupt_giver")

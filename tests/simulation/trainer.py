@@ -195,6 +195,7 @@ class Trainer:
             self.states |= {part: built(part) for part in missing}
             if self.misbuilds and layers and not order.digests and self._has_replicas(seating):
                 self._world.note(self._me, "layer built wrong")
+                self._run.faults.struck["misbuild"] += 1
                 self.misbuilds, self.states[str(layers[0])] = False, (1, 0)
             self._unhashed = not order.digests
             for move in giving:

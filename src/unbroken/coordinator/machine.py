@@ -46,6 +46,7 @@ class Coordinator(Phases):
         before, now, deadline = self.roster.now, self._clock.advance(reading), self.charter.deadline
         if now - before > _LATE_TICK * deadline:
             self.muster.arrival += now - before  # Nobody could arrive while we were frozen.
+            self.roster.woke = now
         self.roster.now, self.out.wall = now, wall
         if self.ended or now - self._checked < _CHECKS * deadline:
             return

@@ -267,7 +267,8 @@ class Phases:
     # When things go wrong.
 
     def note_corruption(self, workers: Iterable[str], what: str, generation: int) -> None:
-        self.failure = None
+        # The others may have taken tensors that came from a corrupt state, so their passes are not worth keeping.
+        self.failure, self._may_repair = None, False
         for worker in workers:
             self.out.announce_loss(worker, f"corrupt: {what}")
         self.saving.abandon_if_unagreed()
@@ -281,7 +282,6 @@ class Phases:
 
     def _distrust(self, what: str) -> None:
         """Computes the step again from its start."""
-        self._may_repair = False
         self.note_corruption([], what, self.team.order.turn.generation)
         self.halt()
 

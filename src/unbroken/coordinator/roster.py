@@ -42,6 +42,8 @@ class _Entry:
 class Roster:
     def __init__(self, deadline: float) -> None:
         self.now = 0.0
+        self.woke = 0.0
+        """When our own last pause ended. Nobody is taken to be quiet for that."""
         self.live: dict[str, Report] = {}
         """The latest report of each worker that is in."""
         self.leaving: set[str] = set()
@@ -125,7 +127,7 @@ class Roster:
         """Those that have missed a few heartbeats. If false alarms are common, it takes more."""
         self._hiccups = [then for then in self._hiccups if self.now - then < _HICCUPS * self._deadline]
         patience = max(_MISSED_BEATS * heartbeat, _LEAST_QUIET_SECONDS) * 2 ** min(len(self._hiccups) // 3, 8)
-        return {worker for worker in workers if self.now - self._entries[worker].heard > patience}
+        return {worker for worker in workers if self.now - max(self._entries[worker].heard, self.woke) > patience}
 
     def cut_off(self, team: Collection[str], spare: Callable[[str], int]) -> dict[str, str]:
         """As few of a team as we can find whose eviction mends every cut. Ties go against the most `spare`."""
@@ -147,4 +149,5 @@ class Roster:
         doublings = 0 if needed else min(len(entry.evictions) - 1, 8)
         wait = min(_FIRST_WAIT * 3**doublings, _LONGEST_WAIT) * self._deadline
         unreached = (entry.must_reach & self.live.keys()) - set(entry.report.reached)
-        return self.now - entry.evictions[-1] >= wait and not entry.report.stuck and not unreached
+        unwell = entry.report.stuck or entry.report.deaf > _QUIET * self._deadline
+        return self.now - entry.evictions[-1] >= wait and not unwell and not unreached
