@@ -1,0 +1,182 @@
+"""One host's part in a series of runs on a cluster. Start it on every host, with the same plan. Cuts need root.
+
+python benchmarks/rack.py rack PLAN.jsonl --index 3 --hosts w0,...,w63,c0,c1,store --etcd store:2379 \\
+    --dir s3://runs/monday --out logs
+
+The hosts are the workers, then any that only coordinate, and last the one with etcd and the store, which checks and
+records each run. rack_plan.py says what a plan holds. Gather all hosts' logs, and give them to rack_report.py.
+"""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+from argparse import ArgumentParser, Namespace
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from dataclasses import replace
+from pathlib import Path
+
+import msgspec
+from ideal import measure_ideal
+from machine import commit, processor
+from rack_host import Join, strike
+from rack_plan import Run, end_of, faults_of, read_plan
+from settings import ROOT, add_setting_flags, chosen_setting
+
+from unbroken.wire.etcd import Etcd, EtcdAway
+
+_HEAD_START = 3.0
+"""Seconds, for the hosts that only coordinate, so that one of them is elected."""
+_PATIENCE = 45.0
+"""For a host that does not come to the start of a run."""
+_STALLED = 120.0
+"""A run with no step for so long is given up."""
+
+
+class Host:
+    def __init__(self, flags: Namespace) -> None:
+        self._flags, self._setting, self._index = flags, chosen_setting(flags), flags.index
+        self._addresses = [socket.gethostbyname(name) for name in flags.hosts.split(",")]
+        self._works, self._records = flags.index < self._setting.workers, flags.index == len(self._addresses) - 1
+        self._etcd = Etcd(flags.etcd, timeout=0.5)
+        self._folder = flags.out / flags.dir.rpartition("/")[2]
+        self._folder.mkdir(parents=True, exist_ok=True)
+
+    def follow(self, plan: list[Run]) -> None:
+        self._log("", "host", name=socket.gethostname(), processor=processor(), works=self._works)
+        with ThreadPoolExecutor(1) as clerk:
+            for number, run in enumerate(plan):
+                label = f"{number:02}-{run.name}"
+                self._meet(label)
+                if run.name != "ideal":
+                    self._train(label, run)
+                    if self._records:
+                        clerk.submit(self._record, label, run)
+                elif self._works:
+                    ideal = measure_ideal(self._setting, sorted(os.sched_getaffinity(0))[:1], run.steps, 1)
+                    self._log(label, "ideal", rate=ideal.total)
+
+    def _meet(self, label: str) -> None:
+        """The wait for latecomers begins when half are here."""
+        end, here = float("inf"), 0
+        while here < len(self._addresses) and time.monotonic() < end:
+            with suppress(EtcdAway):
+                self._etcd.swap(self._key(label, f"here/{self._index}"), 0, b"1", 0)
+                here = len(self._etcd.under(self._key(label, "here/")))
+            end = min(end, time.monotonic() + _PATIENCE) if 2 * here > len(self._addresses) else end
+            time.sleep(0.4)
+
+    def _train(self, label: str, run: Run) -> None:
+        with ExitStack() as held:
+            errors = held.enter_context((self._folder / f"errors-{self._index}.txt").open("a"))
+            join = Join(self._command(label, run), self._variables(run), errors)
+            held.callback(join.kill)
+            time.sleep(_HEAD_START * self._works)
+            if not self._records:
+                self._log(label, "start")
+                join.start()
+            self._endure(label, run, join)
+            self._note(label, "over")
+            for _ in range(30):
+                time.sleep(0.1 * join.running)
+            self._log(label, "end", status=join.status)
+
+    def _endure(self, label: str, run: Run, join: Join) -> None:
+        """Until the run is over. A host that is down learns that from etcd."""
+        waiting, origin = faults_of(run, self._setting.workers), None
+        lasting: list[tuple[float, int, ExitStack]] = []
+        step, moved, asked, number = 0, time.time(), 0.0, 0
+        try:
+            while not join.over and (self._records or time.time() - moved < _STALLED):
+                now = time.time()
+                if join.step > step or lasting:
+                    step, moved = join.step, now
+                if origin is None and waiting and step >= run.warm_up:
+                    origin = self._note(label, "origin")
+                if now - asked > 1 and (lasting or not join.running):
+                    asked, origin = now, origin or self._read(label, "origin")
+                    join.over |= self._read(label, "over") is not None
+                while origin and waiting and origin + waiting[0].at <= time.time():
+                    fault, undo, number = waiting.pop(0), ExitStack(), number + 1
+                    lasting.append((origin + end_of(fault), number, undo))
+                    if strike(fault, join, self._index, self._addresses, undo):
+                        self._log(label, "fault", number=number, kind=fault.kind, direction=fault.direction)
+                        undo.callback(self._log, label, "mended", number=number)
+                for entry in [entry for entry in lasting if entry[0] <= now]:
+                    lasting.remove(entry)
+                    entry[2].close()
+                time.sleep(0.05)
+        finally:
+            join.over = True
+            for _, _, undo in lasting:
+                undo.close()
+
+    def _record(self, label: str, run: Run) -> None:
+        def ask(command: str, *words: str) -> subprocess.CompletedProcess[str]:
+            line = [sys.executable, "-m", "unbroken", command, f"{self._flags.dir}/{label}", *words]
+            return subprocess.run(line, env=self._variables(run), capture_output=True, text=True, check=False)
+
+        (self._folder / f"{label}.history").write_text(ask("history").stdout)
+        traces = {}
+        for step in next((f.partition("=")[2].split(",") for f in run.flags if f.startswith("--trace=")), ()):
+            traces[step] = ask("trace", "--step", step, "--out", str(self._folder / f"{label}-{step}.trace")).stdout
+        verdict = ask("verify")
+        facts = {"verified": verdict.returncode == 0, "verdict": verdict.stdout + verdict.stderr, "traces": traces}
+        self._log(label, "record", plan=msgspec.to_builtins(run), commit=commit(_tree(run)), **facts)
+
+    def _command(self, label: str, run: Run) -> list[str]:
+        setting = replace(self._setting, job=str(_tree(run) / self._setting.job)).having(f"steps={run.steps}")
+        place = ["--dir", f"{self._flags.dir}/{label}", "--etcd", self._flags.etcd, "--workers", str(int(self._works))]
+        words = [*setting.job_words(), *place, *setting.flags(), "--json", *self._flags.flag, *run.flags]
+        return [sys.executable, "-m", "unbroken", "join", *words]
+
+    def _variables(self, run: Run) -> dict[str, str]:
+        return {**os.environ, "PYTHONPATH": f"{_tree(run) / 'src'}:{os.environ.get('PYTHONPATH', '')}"}
+
+    def _note(self, label: str, what: str) -> float | None:
+        """Returns the time at which the first host noted it."""
+        with suppress(EtcdAway):
+            self._etcd.swap(self._key(label, what), 0, str(time.time()).encode(), 0)
+        return self._read(label, what)
+
+    def _read(self, label: str, what: str) -> float | None:
+        with suppress(EtcdAway):
+            entry = self._etcd.get(self._key(label, what))
+            return float(entry.value) if entry else None
+        return None
+
+    def _key(self, label: str, what: str) -> str:
+        return f"/rack/{self._flags.dir}/{label}/{what}"
+
+    def _log(self, label: str, what: str, **facts: object) -> None:
+        line = json.dumps({"run": label, "what": what, "host": self._index, "time": time.time(), **facts})
+        with (self._folder / f"host-{self._index}.jsonl").open("a") as file:
+            print(line, file=file)
+
+
+def _tree(run: Run) -> Path:
+    return ROOT.parent / run.tree if run.tree else ROOT
+
+
+def main() -> None:
+    parser = ArgumentParser(description=__doc__.splitlines()[0])
+    add_setting_flags(parser)
+    add = parser.add_argument
+    add("plan", type=Path, help="one run a line")
+    add("--index", type=int, required=True, help="this host's place in --hosts, from 0")
+    add("--hosts", required=True, metavar="A,B,C")
+    add("--etcd", required=True, metavar="A:PORT")
+    add("--dir", required=True, help="a new one for each series. Every run gets a folder in it")
+    add("--out", type=Path, required=True, help="a folder for this host's logs")
+    add("--flag", action="append", default=[], metavar="=--NAME=VALUE", help="of `unbroken join`, for every run")
+    flags = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    Host(flags).follow(read_plan(flags.plan))
+
+
+if __name__ == "__main__":
+    main()

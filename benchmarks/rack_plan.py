@@ -1,0 +1,52 @@
+"""What the hosts of a cluster are to measure: a list of runs, each with its faults worked out in advance."""
+
+import random
+from itertools import islice
+from pathlib import Path
+
+import msgspec
+from settings import DEADLINE
+
+from unbroken.chaos.faults import Fault, storm
+
+
+class Run(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """One line of a plan."""
+
+    name: str
+    """A run named `ideal` measures plain PyTorch, for `steps` seconds."""
+    steps: int
+    warm_up: int = 4
+    """Steps that are not timed. The faults' clock starts at the last of them."""
+    flags: tuple[str, ...] = ()
+    tree: str = ""
+    """A checkout to run in place of this one, by the name of its folder, which lies beside ours."""
+    faults: tuple[Fault, ...] = ()
+    """A `slow` with no hosts strikes a whole stage."""
+    seed: int | None = None
+    """Of a storm."""
+    gap: float = 15.0
+    count: int = 10
+    """Of the storm's faults."""
+
+
+def read_plan(path: Path) -> list[Run]:
+    return msgspec.json.Decoder(Run).decode_lines(path.read_bytes())
+
+
+def faults_of(run: Run, workers: int) -> list[Fault]:
+    """The same on every host. As in `unbroken chaos`, a healthy host stands in for one that is struck already."""
+    if run.seed is None:
+        return list(run.faults)
+    dice, faults = random.Random(run.seed), []
+    for fault in islice(storm(run.seed, workers, run.gap, DEADLINE), run.count):
+        ailing = {host for earlier in faults if end_of(earlier) >= fault.at for host in earlier.hosts}
+        others = sorted(set(range(workers)) - ailing - set(fault.hosts))
+        named = [host for host in fault.hosts if host not in ailing]
+        hosts = named + dice.sample(others, min(len(fault.hosts) - len(named), len(others)))
+        faults.append(msgspec.structs.replace(fault, hosts=tuple(sorted(hosts))))
+    return faults
+
+
+def end_of(fault: Fault) -> float:
+    return float("inf") if fault.forever else fault.at + (4 * DEADLINE if fault.seconds is None else fault.seconds)
