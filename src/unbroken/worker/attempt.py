@@ -25,8 +25,11 @@ class Attempt:
         tensors from a lost worker that are not what its replacement computed."""
         self._layout, self._repairable = layout, repairable
 
-    def run(self, one: Pass, inputs: Tensors, split: Container[int]) -> tuple[Pass, Tensors] | None:
-        """Returns the pass that waits for this one, and its inputs."""
+    def run(self, one: Pass, inputs: Tensors, split: Container[int] | None) -> tuple[Pass, Tensors] | None:
+        """Returns the pass that waits for this one, and its inputs.
+
+        `split` is None for a whole pass. It can be empty, since each host measures for itself what is worth splitting.
+        """
         layers = self._layout.spans[one.span].layers
         if one.kind == Kind.WEIGHTS:
             self.step.second_half(layers, one.micro_batch)
@@ -37,8 +40,8 @@ class Attempt:
             outputs = self.step.forward(layers, one.micro_batch, inputs)
         else:
             self.balance -= _hash(one, inputs)
-            outputs = self.step.backward(layers, one.micro_batch, inputs, split)
-            self.halves += [one._replace(kind=Kind.WEIGHTS)] if split else []
+            outputs = self.step.backward(layers, one.micro_batch, inputs, split or ())
+            self.halves += [one._replace(kind=Kind.WEIGHTS)] if split is not None else []
         self.done.add(one)
         if (following := successor(one, len(self._layout.spans))) is None:
             return None

@@ -129,7 +129,7 @@ class Seat:
         start, began, summed = time.perf_counter(), time.time(), attempt.step.summing
         takes = one.kind == Kind.BACKWARD or (one.kind == Kind.FORWARD and one.span > 0)
         inputs = self._mail.take(self._generation, post.key(one), self._model.device).tensors if takes else ()
-        if made := attempt.run(one, inputs, self._splittable if split else ()):
+        if made := attempt.run(one, inputs, self._splittable if split else None):
             post.send(*made)
         seconds, summing = time.perf_counter() - start, attempt.step.summing - summed
         trace.add("compute", f"{one.kind.name.lower()} {one.span}.{one.micro_batch}", began, seconds)
