@@ -32,7 +32,12 @@ def report(logs: Path, series: str) -> Iterator[Line]:
         head = {"series": series, "run": label}
         if rates := [round(line["rate"]) for line in own["ideal"]]:
             processors = Counter(line["processor"] for line in workers.values())
-            yield head | {"time": round(own["ideal"][0]["time"]), "ideal": sum(rates), "rates": rates, "processors": processors}
+            yield head | {
+                "time": round(own["ideal"][0]["time"]),
+                "ideal": sum(rates),
+                "rates": rates,
+                "processors": processors,
+            }
         elif own["record"]:
             history = next(logs.glob(f"**/{series}/{label}.history")).read_bytes()
             yield head | _figures(own, msgspec.json.Decoder(events.Event).decode_lines(history), workers)
