@@ -56,11 +56,64 @@ Step 1 starts from a grid of 0, and was 7, 10 and 8 bits above it. So a model wi
 is likely to compute its first step twice. Spikes of 1e12 and 1e25, up and down, are in `tests/jobs/exact/text.py`. They
 agree with a plain PyTorch loop, and give the same bits on every layout.
 
-## What we did not choose
+## The race against a float32 tree
 
-A fixed tree of float32 additions over micro-batch numbers also ignores the layout, and needs 4 bytes a parameter
-where we need 8. But a worker must then hold and send one partial sum for each subtree that it owns, which ties the
-dealing of micro-batches to the tree, and no stock all-reduce can do the sum. We did not build it.
+A fixed tree of float32 additions over micro-batch numbers also ignores the layout. Commit `edf6754` has it, as
+`--sum fp32-tree`, with `benchmarks/sum_race.py` and tests that `run` has the bits of `reference` on uneven pools, with a
+tie, and after a death. It is in the history and not in the tree.
+
+A worker adds two siblings as soon as it has both, and sends one partial sum for each of the largest subtrees that it
+owns. They merge again at each hop of the butterfly. To give it its best chance, micro-batches that take one route
+through the stages get numbers in a row, so no schedule changes, and each row of the butterfly is of neighbours.
+
+**CPU.** `sum_race.py cpu`: four blocks (793,088 parameters) in one process, in turns, on a shared machine. Thread CPU
+time for a micro-batch, with clearing and packing: the median and range in ms, and its share of the passes and the sum.
+
+| | desk, 7 rounds | share | rack, 5 rounds | share |
+|---|---|---|---|---|
+| int64, unfused | 5.82 (4.63-7.44) | 13.6% | 5.68 (5.59-7.01) | 5.1% |
+| int64, fused | 1.72 (1.44-2.10) | 4.6% | 1.74 (1.67-1.84) | 1.6% |
+| float32 tree | 1.39 (1.04-1.52) | 3.2% | 1.32 (1.18-1.40) | 1.2% |
+
+**Bytes for a parameter.** `sum_race.py pools` counts them from the real dealing, tree and butterfly. Each cell has the mean
+and the worst worker. The 12 are in 4 stages with 48 micro-batches, and the 64 in 8 stages with 256. The tree holds its
+totals and its partial sums. The int64 sum always holds 8, or 12 if steps can be repaired.
+
+| workers | partial sums | tree sends | int64 sends | tree holds |
+|---|---|---|---|---|
+| 12, numbered as dealt | 16 / 16 | 45.3 / 45.3 | 8 / 8 | 68 / 68 |
+| 12 | 1 / 1 | 5.3 / 5.3 | 8 / 8 | 20 / 20 |
+| 11 | 1.2 / 2 | 5.5 / 6 | 7.6 / 8 | 24.4 / 32 |
+| 12, one 2x slow | 1.4 / 3 | 6.4 / 10.7 | 8 / 8 | 23 / 28 |
+| 12, speeds 0.5 to 1 | 2.9 / 4 | 10.4 / 13.3 | 8 / 8 | 26 / 32 |
+| 64, numbered as dealt | 32 / 32 | 115.5 / 115.5 | 10.5 / 10.5 | 132 / 132 |
+| 64 | 1 / 1 | 7 / 7 | 10.5 / 10.5 | 24 / 24 |
+| 63 | 1.2 / 4 | 7.7 / 17.1 | 10.5 / 10.5 | 29.3 / 64 |
+| 64, one 2x slow | 1.1 / 3 | 7.5 / 14 | 10.5 / 10.5 | 27.1 / 48 |
+| 64, speeds 0.5 to 1 | 5 / 11 | 20.9 / 42 | 10.5 / 10.5 | 44.6 / 64 |
+| 64, a death repaired (not built) | 1.3 / 4 | 7.9 / 17.1 | 10.5 / 10.5 | 24 / 24 |
+
+The even rows are the tree's best case, as quotas of 16 and 32 are powers of two. On desk, activations hide the
+difference in memory: in one run each under zb-v without repair, the largest worker peaked at 696 MiB with the tree and 698
+with int64, and at 801 and 751 with 11 workers.
+
+**Repair inside a step** is possible with the tree, but we did not build it. The numbering depends on the quotas, so an
+interrupted step's would have to outlive its layout, and be told to workers that were not there. The exchange would
+have to leave the partial sums intact, and the survivors would send up to four of them. With integers, any survivor
+adds any micro-batch to the one sum that it has.
+
+**In a whole run.**
+
+> **TO BE FILLED IN: desk and rack, on quiet machines, on even and uneven pools.**
+>
+> Check out `edf6754` twice, and build the C kernel in one. Time `--no-repair` in both, and `--sum fp32-tree`, all
+> with one `--schedule`. A revision that `benchmarks/desk.py` unpacks by itself has no kernel, so it is unfused.
+
+**We keep int64, fused.** Against the unfused sum the tree would have won on CPU. Against the fused one it saves 0.3 to 0.4 ms
+a micro-batch, and a third of the bytes on an even pool. But a step waits for its worst worker, who sends 1.6 times as much with one
+of 64 dead, and 4 times with uneven speeds. No stock collective can do the sum, so it has no way to NCCL. And we had guessed that
+the tree needs half the memory. It needs 2.5 to 8 times as much, because a subtree of 32 leaves holds up to five
+partial sums while it grows. In its favour, it has no grid, and never computes a step twice.
 
 ## Limits, and a wrong guess
 
