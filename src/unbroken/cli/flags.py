@@ -7,6 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import get_args
 
+from unbroken.errors import Refused
 from unbroken.exact.arithmetic import Arithmetic, JobFile
 from unbroken.plan.layout import Schedule
 from unbroken.plan.wishes import Wishes
@@ -41,6 +42,7 @@ def add_job_flags(parser: ArgumentParser) -> None:
         default="native",
         help="portable gives the same bits on unlike processors; fixed at a run's first start (default: native)",
     )
+    add("--sum", choices=["int64", "fp32-tree"], default="int64", help="of gradients; fixed likewise (default: int64)")
     add(
         "--threads",
         type=at_least(1),
@@ -119,7 +121,9 @@ def add_cluster_flags(parser: ArgumentParser) -> None:
 
 
 def job_file(flags: Namespace) -> JobFile:
-    return JobFile(str(Path(flags.job).absolute()), tuple(flags.set), Arithmetic(flags.arithmetic, flags.threads))
+    return JobFile(
+        str(Path(flags.job).absolute()), tuple(flags.set), Arithmetic(flags.arithmetic, flags.threads, flags.sum)
+    )
 
 
 def directory(flags: Namespace) -> str:
@@ -128,6 +132,8 @@ def directory(flags: Namespace) -> str:
 
 
 def host_settings(flags: Namespace, memory: int) -> Settings:
+    if flags.sum == "fp32-tree" and flags.exchange != "zeromq":
+        raise Refused("No stock collective can sum along the tree. Use --exchange zeromq with --sum fp32-tree.")
     return Settings(
         job=job_file(flags),
         directory=directory(flags),
@@ -145,7 +151,7 @@ def host_settings(flags: Namespace, memory: int) -> Settings:
         ports=flags.ports,
         stop_timeout=flags.stop_timeout,
         trace=flags.trace,
-        repair=not flags.no_repair,
+        repair=not flags.no_repair and flags.sum == "int64",
     )
 
 

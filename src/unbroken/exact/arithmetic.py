@@ -7,6 +7,8 @@ from typing import Literal
 
 import msgspec
 
+SUM_VARIABLE = "UNBROKEN_SUM"
+
 
 class Arithmetic(msgspec.Struct, frozen=True):
     """Fixed for the life of a run, since either field can change the bits."""
@@ -15,6 +17,7 @@ class Arithmetic(msgspec.Struct, frozen=True):
     # every x86-64 processor with AVX2.
     mode: Literal["native", "portable"] = "native"
     threads: int = 1
+    sum: Literal["int64", "fp32-tree"] = "int64"
 
 
 class JobFile(msgspec.Struct, frozen=True):
@@ -38,6 +41,7 @@ def environment(arithmetic: Arithmetic) -> dict[str, str]:
         "OMP_DYNAMIC": "FALSE",
         "MKL_DYNAMIC": "FALSE",
         "PYTHONHASHSEED": "0",
+        SUM_VARIABLE: arithmetic.sum,
     }
     return common | _portable_environment() if arithmetic.mode == "portable" else common
 

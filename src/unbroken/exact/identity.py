@@ -53,7 +53,7 @@ class Survey(msgspec.Struct, frozen=True):
 def job_differences(run: JobIdentity, ours: JobIdentity) -> Iterator[str]:
     if run.format != ours.format:
         yield "it was started by a version of Unbroken whose arithmetic differs; go on with that version"
-    flags = {"mode": "--arithmetic", "threads": "--threads", "size": "the length of the data set"}
+    flags = {"mode": "--arithmetic", "threads": "--threads", "sum": "--sum", "size": "the length of the data set"}
     for theirs, mine in ((run.arithmetic, ours.arithmetic), (run.order, ours.order)):
         for name, was, now in _unequal(msgspec.structs.asdict(theirs), msgspec.structs.asdict(mine)):
             yield f"{flags.get(name, name)} is {was} in the run and {now} here"

@@ -7,7 +7,7 @@ from unbroken.exact.batches import data_order
 from unbroken.exact.digests import Digests
 from unbroken.exact.model import Model, describe_part
 from unbroken.exact.step import Step
-from unbroken.exact.summation import Bucket
+from unbroken.exact.tree import make_bucket
 from unbroken.exact.verdict import Verdict, judge, unrepeatable
 
 
@@ -18,7 +18,7 @@ def train(model: Model) -> Iterator[tuple[Step, dict[str, Digests], dict[str, Di
     for index in layers:
         model.build(index, at_start=True)
     micro_batches = data_order(job).micro_batches
-    bucket = Bucket(list(model.parts.values()), micro_batches, model.device)
+    bucket = make_bucket(list(model.parts.values()), micro_batches, model.device)
     after = model.digests()
     for number in range(1, job.steps + 1):
         for regrid in (False, True):
@@ -26,7 +26,9 @@ def train(model: Model) -> Iterator[tuple[Step, dict[str, Digests], dict[str, Di
             for micro_batch in range(micro_batches):
                 step.forward(layers, micro_batch)
                 step.backward(layers, micro_batch)
-            bucket.settle(bucket.local_peaks())
+            peaks = bucket.local_peaks()
+            bucket.sum_alone()
+            bucket.settle(peaks)
             if verdict := judge(number, [step.tally()], job.clip_norm):
                 _check_unchanged(model, after, number)
                 step.apply(verdict)

@@ -59,7 +59,7 @@ class Slot:
         if gradient.is_complex():
             gradient = torch.view_as_real(gradient.resolve_conj())
         values = gradient.reshape(-1).to(self._precision)
-        shift = grid.shift(self.grid, self._contributions)
+        shift = self._shift()
         if self._array is not None and abs(shift) <= _WIDEST_SHIFT:
             magnitude: Tensor | float = fused_add(self._array, values.contiguous().numpy(force=True), 2.0**shift)
         else:
@@ -81,7 +81,7 @@ class Slot:
         squares = (
             math.fsum(block.square_().sum().item() for block in self._totals()) if grid.fits(self.grid, peak) else 0
         )
-        self.norm = math.ldexp(math.sqrt(squares), -grid.shift(self.grid, self._contributions))
+        self.norm = math.ldexp(math.sqrt(squares), -self._shift())
 
     def copy_of_totals(self) -> Tensor:
         return self._all_totals.to(torch.float32 if self._precision == torch.float32 else torch.int64, copy=True)
@@ -96,7 +96,7 @@ class Slot:
         if self.peak == grid.NO_GRADIENT:
             return None
         parameter = self.trainable.parameter
-        scale = math.ldexp(factor, -grid.shift(self.grid, self._contributions))
+        scale = math.ldexp(factor, -self._shift())
         values = parameter.new_empty(self._size, dtype=parameter.dtype.to_real())
         for out, block in zip(values.split(_BLOCK), self._totals(), strict=True):
             out.copy_(block.mul_(scale))
@@ -105,6 +105,9 @@ class Slot:
             rows = self._total_rows.nonzero().T
             return torch.sparse_coo_tensor(rows, gradient[rows[0]], parameter.shape, check_invariants=False)
         return gradient if gradient.stride() == parameter.stride() else torch.empty_like(parameter).copy_(gradient)
+
+    def _shift(self) -> int:
+        return grid.shift(self.grid, self._contributions)
 
     def _totals(self) -> Iterator[Tensor]:
         # Rounded to the parameter's precision first, so that an exchange may return the total in that form.
@@ -130,6 +133,9 @@ class Bucket:
         self.cells.zero_()
         for slot in self.slots:
             slot.clear(regrid)
+
+    def sum_alone(self) -> None:
+        """In place of an exchange, where nobody else holds these parts."""
 
     def local_peaks(self) -> list[int]:
         return [slot.local_peak() for slot in self.slots]

@@ -30,11 +30,15 @@ class Hop:
     """The cells that it answers for after this hop."""
 
 
+def row_count(members: int) -> int:
+    return 1 if members <= _WIDEST else math.ceil(members / min(_WIDEST, math.isqrt(members)))
+
+
 def hops(members: Sequence[str], me: str, cells: range) -> list[Hop]:
     """One member's way in. After the last hop, its `kept` cells hold the sum over all members."""
     if len(members) == 1:
         return []
-    count = 1 if len(members) <= _WIDEST else math.ceil(len(members) / min(_WIDEST, math.isqrt(len(members))))
+    count = row_count(len(members))
     rows = [members[row::count] for row in range(count)]
     width = len(rows[-1])
     edges = [cells.start + len(cells) * column // width for column in range(width + 1)]

@@ -1,6 +1,6 @@
 """One worker's work on one step. It outlives a generation, so that a fault need not waste it."""
 
-from collections.abc import Container
+from collections.abc import Container, Sequence
 
 from unbroken.exact.digests import keyed
 from unbroken.exact.step import Step
@@ -11,7 +11,9 @@ from unbroken.wire.messages import Progress
 
 
 class Attempt:
-    def __init__(self, step: Step, layout: Layout, generation: int, repairable: bool) -> None:
+    def __init__(self, step: Step, layout: Layout, generation: int, repairable: bool, numbers: Sequence[int]) -> None:
+        """`numbers` has the micro-batch that fills each place of the schedule."""
+        self._numbers = numbers
         self.step = step
         self.generation = generation
         """The last in which the coordinator counted these passes as ours."""
@@ -29,15 +31,15 @@ class Attempt:
         """Returns the pass that waits for this one, and its inputs."""
         layers = self._layout.spans[one.span].layers
         if one.kind == Kind.WEIGHTS:
-            self.step.second_half(layers, one.micro_batch)
+            self.step.second_half(layers, self._numbers[one.micro_batch])
             self.halves.remove(one)
             return None
         if one.kind == Kind.FORWARD:
             self.balance -= _hash(one, inputs) if one.span else 0
-            outputs = self.step.forward(layers, one.micro_batch, inputs)
+            outputs = self.step.forward(layers, self._numbers[one.micro_batch], inputs)
         else:
             self.balance -= _hash(one, inputs)
-            outputs = self.step.backward(layers, one.micro_batch, inputs, split)
+            outputs = self.step.backward(layers, self._numbers[one.micro_batch], inputs, split)
             self.halves += [one._replace(kind=Kind.WEIGHTS)] if split else []
         self.done.add(one)
         if (following := successor(one, len(self._layout.spans))) is None:

@@ -58,6 +58,10 @@ class Exchange:
                 # Added into the letter, so that our own sums stay as they are.
                 sums = (yield from self._take((*key, "in", depth, piece.peer))).add_(sums)
         bucket.totals[offset : offset + len(sums)].copy_(sums)
+        yield from self._return(key, way)
+
+    def _return(self, key: Key, way: Sequence[Hop]) -> Iterator[Key]:
+        bucket = self.bucket
         for depth, hop in reversed(list(enumerate(way))):
             self._give((*key, "out", depth), hop.takes, bucket.totals, 0, bucket.total_type)
             for piece in hop.gives:

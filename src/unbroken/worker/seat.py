@@ -7,8 +7,8 @@ from dataclasses import dataclass
 from unbroken.exact.facts import Facts
 from unbroken.exact.model import Model
 from unbroken.exact.step import Step
-from unbroken.exact.summation import Bucket
 from unbroken.exact.tensors import Tensors
+from unbroken.exact.tree import make_bucket
 from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout
 from unbroken.plan.schedule import Agenda, Kind, Pass, lanes
@@ -18,6 +18,7 @@ from unbroken.worker.attempt import Attempt
 from unbroken.worker.mail import Key, Mail
 from unbroken.worker.torch_exchange import Shelf, make_exchange
 from unbroken.worker.trace import Trace
+from unbroken.worker.tree_exchange import numbering
 
 
 @dataclass(frozen=True)
@@ -55,10 +56,14 @@ class Seat:
         self._splittable = {index for index, layer in enumerate(facts.layers) if layer.deferrable}
         self._spans = [index for index, span in enumerate(layout.spans) if span.stage == self.stage]
         self._routes = layout.routes()
+        tree = settings.job.arithmetic.sum == "fp32-tree"
+        self._numbers = numbering(self._routes, layout.pools) if tree else range(facts.order.micro_batches)
         self._lanes = lanes(layout, self._routes, self._spans)[mail.me]
         batches, parts = facts.order.micro_batches, [[model.parts[p] for p in share.parts] for share in self.shares]
         buckets = (
-            earlier.step.buckets if earlier else [Bucket(p, batches, model.device, self._repairable) for p in parts]
+            earlier.step.buckets
+            if earlier
+            else [make_bucket(p, batches, model.device, self._repairable) for p in parts]
         )
         self._exchanges = [
             make_exchange(settings, mail, shelf, self._generation, share.parts[0], share.holders, bucket)
@@ -88,7 +93,7 @@ class Seat:
             with trace("update", "clear"):
                 step = Step(self._model, [exchange.bucket for exchange in self._exchanges], number, regrid)
             # New grids are known only to those that were there, so such an attempt cannot be handed on.
-            self.attempt = Attempt(step, self.layout, self._generation, self._repairable and not regrid)
+            self.attempt = Attempt(step, self.layout, self._generation, self._repairable and not regrid, self._numbers)
         routes = repair.routes(self.layout) if repair else self._routes
         own = lanes(self.layout, routes, self._spans)[self._mail.me] if repair else self._lanes
         agenda = Agenda(self.layout, own, self.attempt.done, self.attempt.halves)

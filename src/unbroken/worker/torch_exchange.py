@@ -10,11 +10,13 @@ import msgspec
 from torch import Tensor
 
 from unbroken.exact.summation import Bucket
+from unbroken.exact.tree import TreeBucket
 from unbroken.plan.butterfly import Hop, hops
 from unbroken.wire.settings import Settings
 from unbroken.worker.exchange import Exchange
 from unbroken.worker.group import Group
 from unbroken.worker.mail import Abandoned, Key, Mail
+from unbroken.worker.tree_exchange import TreeExchange
 
 _GROUP_PATIENCE = 12
 """Deadlines after which torch.distributed gives up by itself. A dead peer is noticed long before, by others."""
@@ -186,6 +188,8 @@ class TorchGridExchange(TorchExchange):
 def make_exchange(
     settings: Settings, mail: Mail, shelf: Shelf, generation: int, name: str, members: Sequence[str], bucket: Bucket
 ) -> Exchange:
+    if isinstance(bucket, TreeBucket):
+        return TreeExchange(mail, generation, name, members, bucket)
     if settings.exchange == "zeromq":
         return Exchange(mail, generation, name, members, bucket)
     kind = TorchExchange if settings.exchange == "torch" else TorchGridExchange

@@ -8,6 +8,7 @@ import torch
 from unbroken.exact.model import Model
 from unbroken.exact.step import Step
 from unbroken.exact.summation import Bucket
+from unbroken.exact.tree import make_bucket
 from unbroken.exact.verdict import Verdict
 from unbroken.worker.mail import Mail
 
@@ -40,7 +41,7 @@ class Courier:
     def take_update(self, parts: Iterable[str], verdict: Verdict, micro_batches: int) -> Step:
         """The step as if we had computed it, ready to be applied."""
         model = self._model
-        buckets: Mapping[str, Bucket] = {p: Bucket([model.parts[p]], micro_batches, model.device) for p in parts}
+        buckets: Mapping[str, Bucket] = {p: make_bucket([model.parts[p]], micro_batches, model.device) for p in parts}
         step = Step(model, list(buckets.values()), verdict.step)
         for part, bucket in buckets.items():
             letter = self._mail.take(self._generation, ("update", verdict.step, part), model.device)
