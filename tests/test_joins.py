@@ -20,9 +20,12 @@ def test_steps_go_on_while_a_newcomer_builds_and_loads(tmp_path: Path, shape: tu
     with Trial(tmp_path, *flags, deadline=60, job=VARIED, spikes=True) as trial:
         run = trial.run(5)
         with trial.before_a_step(run, 5) as (_, layout):
-            building, joining = (trial.arm(phase, "await steps", STEPS) for phase in ("building", "joining"))
-            given, dead = len(trial.diary("give")), min(pids(layout))
-            os.kill(dead, signal.SIGKILL)
+            building, joining = (
+                trial.arm(phase, "await steps", STEPS, spare=pids(layout)) for phase in ("building", "joining")
+            )
+            os.kill(dead := min(pids(layout)), signal.SIGKILL)
+        building.fired()
+        given = len(trial.diary("give"))
         (pupil,) = pids(settled(run, 5, without=[dead])) - pids(layout)
         assert building.fired().pid == joining.fired().pid == pupil
         updates = {entry.step for entry in trial.diary("update") if entry.pid == pupil}

@@ -10,6 +10,7 @@ import sys
 import traceback
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -17,7 +18,10 @@ import pytest
 
 from tests.servers import S3Server
 from unbroken.errors import Damaged, Refused
+from unbroken.events import Restored
 from unbroken.saves import drafts
+from unbroken.saves.directory import DirectoryStore
+from unbroken.saves.logs import history_log, read_history
 from unbroken.saves.s3 import S3Store
 from unbroken.saves.store import Store, StoreError, open_store
 
@@ -100,6 +104,26 @@ def test_one_of_many_creators_wins(store: Store) -> None:
             won = list(threads.map(partial(store.create, path), values))
             assert won.count(True) == 1
             assert store.get(path) == values[won.index(True)]
+
+
+def test_a_write_that_timed_out_and_lands_late_takes_nothing_from_a_log(tmp_path: Path) -> None:
+    late = []
+
+    class Slow(DirectoryStore):
+        def put(self, path: str, data: bytes) -> None:
+            if not late:
+                late.append(partial(super().put, path, data))
+                raise StoreError("It timed out.")
+            super().put(path, data)
+
+    store, events = Slow(str(tmp_path)), [Restored(0, step) for step in range(3)]
+    log = history_log(store, 1)
+    for event in events:
+        log.append(event)
+        with suppress(StoreError):
+            log.flush()
+    late[0]()
+    assert list(read_history(store)) == events
 
 
 def test_a_reader_sees_whole_objects(store: Store) -> None:

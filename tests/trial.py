@@ -124,12 +124,29 @@ class Trial:
     def join(self, etcd: str, workers: int, *flags: object, prefix: Sequence[str] = ()) -> Command:
         return self._start("join", *self._flags, "--etcd", etcd, "--workers", workers, *flags, prefix=prefix)
 
-    def arm(self, phase: str, action: str, argument: float = 0, only: int | None = None, again: bool = False) -> Trap:
+    def arm(
+        self,
+        phase: str,
+        action: str,
+        argument: float = 0,
+        only: int | None = None,
+        again: bool = False,
+        spare: Collection[int] = (),
+    ) -> Trap:
         """See traps.py for phases and actions. It fires once, in `only` that worker or in the first to get there."""
         trap = Trap(self._traps, f"{phase}.{next(self._numbers)}")
         draft = self._traps / "draft"
         draft.write_text(
-            json.dumps({"name": trap.name, "action": action, "argument": argument, "only": only, "again": again})
+            json.dumps(
+                {
+                    "name": trap.name,
+                    "action": action,
+                    "argument": argument,
+                    "only": only,
+                    "again": again,
+                    "spare": list(spare),
+                }
+            )
         )
         draft.rename(self._traps / phase)
         self._armed.append(trap)

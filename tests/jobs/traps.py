@@ -170,7 +170,7 @@ def _wrap(point: Point, act: Callable[..., None]) -> None:
 def _spring(armed: Path, *_: object) -> None:
     with suppress(FileNotFoundError):
         trap, now = json.loads(armed.read_text()), time.time()
-        if trap["only"] not in (None, os.getpid()):
+        if trap["only"] not in (None, os.getpid()) or os.getpid() in trap["spare"]:
             return
         fired = armed.with_name(f"{trap['name']} {os.getpid()} {now}")
         if trap["again"]:

@@ -39,18 +39,27 @@ class Log:
         self._segment = 0
         self._written = b""
         self._pending: list[bytes] = []
+        self._in_doubt = False
 
     def append(self, entry: msgspec.Struct) -> None:
         self._pending.append(msgspec.json.encode(entry) + b"\n")
 
     def flush(self) -> None:
         """If the store fails, the entries stay for the next try."""
-        if not self._pending:
-            return
-        data = self._written + b"".join(self._pending)
-        self._store.put(f"{self._name}-{self._segment:06}.jsonl", data)
-        self._pending.clear()
-        self._segment, self._written = (self._segment + 1, b"") if len(data) > _SEGMENT_BYTES else (self._segment, data)
+        if self._in_doubt:
+            # A write that failed may still land, at any time. So that segment never gets other contents.
+            self._put(last=True)
+        if self._pending:
+            self._written += b"".join(self._pending)
+            self._pending.clear()
+            self._put(last=len(self._written) > _SEGMENT_BYTES)
+
+    def _put(self, last: bool) -> None:
+        self._in_doubt = True
+        self._store.put(f"{self._name}-{self._segment:06}.jsonl", self._written)
+        self._in_doubt = False
+        if last:
+            self._segment, self._written = self._segment + 1, b""
 
 
 def history_log(store: Store, generation: int) -> Log:
