@@ -65,6 +65,8 @@ def values_of(kind: inspect.Type) -> st.SearchStrategy[Any]:
             return st.frozensets(values_of(kind.item_type), max_size=2)
         case inspect.DictType():
             return st.dictionaries(values_of(kind.key_type), values_of(kind.value_type), max_size=2)
+        case inspect.EnumType():
+            return st.sampled_from(kind.cls)
         case inspect.LiteralType():
             return st.sampled_from(kind.values)
     simple = {

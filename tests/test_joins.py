@@ -66,6 +66,32 @@ def test_a_fault_during_a_join(tmp_path: Path, faults: list[tuple[str, str]]) ->
         assert not run.all("restored")
 
 
+def test_a_fault_while_the_others_wait_for_a_pupil_that_failed(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--max-stages", 1, job=VARIED, micro_batches=4) as trial:
+        run = trial.run(4)
+        for action in ("kill", "corrupt weights"):
+            with trial.before_a_step(run, 4) as (_, layout):
+                trial.arm("keeping-up", "corrupt weights")
+                trap = trial.arm("giving-in-a-halt", action)
+                os.kill(first := min(pids(layout)), signal.SIGKILL)
+            giver = trap.fired().pid
+            eventually(lambda: giver in evictions(run), "the giver's fault to be found")  # noqa: B023
+            settled(run, 4, without=[first, giver] if action == "kill" else [first])
+        trial.finish(run)
+        assert not run.all("restored")
+
+
+def test_a_builder_that_holds_the_gil_holds_nobody_up(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--max-stages", 1, deadline=10, job=VARIED, micro_batches=4) as trial:
+        run = trial.run(3)
+        with trial.before_a_step(run, 3) as (_, layout):
+            trial.arm("building", "hold the GIL", 2)
+            os.kill(dead := min(pids(layout)), signal.SIGKILL)
+        settled(run, 3, without=[dead])
+        assert trial.diary("update"), "it did not catch up in the background"
+        trial.finish(run)
+
+
 def test_a_pupil_that_was_evicted_joins_although_another_is_still_building(tmp_path: Path) -> None:
     """The generation does not end in between, so it cannot begin its course again."""
     with Trial(tmp_path, "--max-stages", 1, job=VARIED, steps=200, micro_batches=4) as trial:

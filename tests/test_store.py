@@ -98,12 +98,16 @@ def test_a_path_stays_inside(store: Store, path: str) -> None:
 
 
 def test_one_of_many_creators_wins(store: Store) -> None:
-    values = [bytes([index]) * 50_000 for index in range(4)]
-    with ThreadPoolExecutor(len(values)) as threads:
-        for path in [f"race/{turn}/manifest" for turn in range(3)]:
+    values = [bytes([index]) * 50_000 for index in range(8)]
+
+    def race(path: str) -> None:
+        with ThreadPoolExecutor(len(values)) as threads:
             won = list(threads.map(partial(store.create, path), values))
-            assert won.count(True) == 1
-            assert store.get(path) == values[won.index(True)]
+        assert won.count(True) == 1
+        assert store.get(path) == values[won.index(True)]
+
+    with ThreadPoolExecutor(5) as rounds:  # At once, since SeaweedFS makes each loser wait a second.
+        list(rounds.map(race, [f"race/{turn}/manifest" for turn in range(5)]))
 
 
 def test_a_write_that_timed_out_and_lands_late_takes_nothing_from_a_log(tmp_path: Path) -> None:

@@ -200,7 +200,7 @@ class Coordinator(Phases):
     def _go_round_the_quiet(self) -> None:
         """Does not wait out the deadline for workers that the rest can do without."""
         members, school, beat = self.team.members, self.placement.school, self.placement.heartbeat()
-        for pupil in self.roster.quiet(school.courses, beat):
+        for pupil in self.roster.quiet(school.fed(), beat):
             school.drop(pupil)
         quiet = self.roster.quiet(members, beat)
         if not quiet or 2 * len(quiet) > len(members):  # Then we are more likely to be the trouble.

@@ -85,6 +85,10 @@ class School:
         lags = [(step - max(course.reached, (course.first or 0) - 2), course.lag) for course in self._fed()]
         return bool(lags) and (all(lag <= 1 for lag, _ in lags) or any(lag > most for lag, most in lags))
 
+    def fed(self) -> list[str]:
+        """Those that cost their givers something. One that is still building does not."""
+        return [course.peer.id for course in self._fed()]
+
     def behind(self, step: int) -> bool:
         return any(course.reached < step for course in self._fed())
 
