@@ -106,7 +106,12 @@ class Checks:
         if order.repair:
             kept = leader.machine.roster.live[min(order.repair.keepers)].answer.progress
             earlier = self._orders[kept.generation]
+            answers = (report.answer for report in leader.machine.team.reports().values())
+            offers = [a.progress for a in answers if isinstance(a, m.Inventory) and a.progress and a.progress.done]
             paths["repair"] += 1
+            paths["repair offered work of two generations"] += (
+                len({o.generation for o in offers if o.step == kept.step}) > 1
+            )
             paths["repair of a repair"] += earlier.repair is not None and earlier.step == order.step
             paths["repair of another coordinator's step"] += m.reign_of(kept.generation) != m.reign_of(generation)
             paths["repair with some work dropped"] += len(order.repair.keepers) < len(layout.workers)

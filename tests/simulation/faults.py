@@ -27,11 +27,10 @@ class Faults:
         self._arm()
 
     def spared_workers(self) -> bool:
-        # Without etcd, hosts cannot find a new coordinator, and a frozen one cannot learn that it was replaced.
-        blind = "etcd_away" in self.struck and (
-            "kill_coordinator" in self.struck or "freeze_coordinator" in self.struck
-        )
-        return self.struck.keys() <= set(HARMLESS) and not blind
+        # A failover needs etcd: without it hosts cannot find the new coordinator, or follow two of them.
+        kinds = self.struck.keys()
+        blind = kinds & {"etcd_away", "empty_etcd"} and kinds & {"kill_coordinator", "freeze_coordinator"}
+        return kinds <= set(HARMLESS) and not blind
 
     def were_graceful(self) -> bool:
         return self.struck.keys() <= set(GRACEFUL)

@@ -156,6 +156,19 @@ class Harm:
     def rival_in_repair(self) -> None:
         self._in_repair(lambda _: self.rival())
 
+    def return_in_repair(self) -> None:
+        """A worker that was gone round wakes with its old work, just as a coordinator that knows nothing takes over."""
+
+        def fail_over(sleeper: Worker, _: Worker) -> None:
+            self._draw.choice((self.kill_coordinator, self.rival))()
+            self._thaw(sleeper)
+
+        def doze(worker: Worker) -> None:
+            self._freeze([worker])
+            self._run.traps.append(Trap("repair", partial(fail_over, worker)))
+
+        self._run.traps.append(Trap("pass", doze))
+
     def poison(self) -> None:
         """A worker sends tensors that come from corrupt weights, and dies before it can find that out."""
 
@@ -178,6 +191,9 @@ class Harm:
             self._cut([pupil.name], [other.name for other in self._one([*pupil.mail.peers, *self._leaders()])])
 
         self._in_lesson("learning", cut)
+
+    def reset_pupil(self) -> None:
+        self._in_lesson("learning", lambda pupil: pupil.line and pupil.line.hang_up(pupil))
 
     def slow_pupil(self) -> None:
         self._in_lesson("learning", lambda pupil: self._set(pupil, "lag", self._draw.choice((0.2, 1.5)), 0.0))

@@ -134,6 +134,11 @@ def _never_content(real: Any, placement: Placement, team: Any) -> bool:
     return not placement.school.courses
 
 
+def _trust_the_deaf(real: Any, roster: Roster, report: m.Report, needed: bool) -> bool:
+    roster.lags = _nothing
+    return real(roster, msgspec.structs.replace(report, deaf=0.0), needed)
+
+
 def _nothing(*_: object) -> dict[str, str]:
     return {}
 
@@ -151,7 +156,7 @@ BUGS = {
     "replicas' hashes not compared": Bug(phases, "agree", _trust_first, "exact"),
     "a paused coordinator blames its workers": Bug(Stopwatch, "advance", _wall_clock, "healthy"),
     "the silent are never evicted": Bug(Roster, "stalled", _nothing, "deadline"),
-    "a worker that hears nothing is waited for": Bug(Roster, "lags", _nothing, "deadline"),
+    "a worker that hears nothing is waited for": Bug(Roster, "hear", _trust_the_deaf, "deadline"),
     "cuts between workers ignored": Bug(Roster, "cut_off", _nothing, "deadline"),
     "a failover drops unrecorded steps": Bug(Ledger, "learn", _forget_steps, "history"),
     "the evicted never return": Bug(Roster, "_may_return", _nothing, "liveness"),

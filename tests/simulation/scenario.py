@@ -25,8 +25,14 @@ CORRUPTING = (
     "flip_among_three",
 )
 GRACEFUL = ("leave", "stop_all", "join")
-_REPAIRS = ("kill_in_pass", "kill_in_exchange", "kill_in_repair", "failover_in_repair", "rival_in_repair", "poison")
-_LESSONS = ("kill_pupil", "freeze_pupil", "cut_pupil", "slow_pupil", "corrupt_pupil", "kill_giver", "corrupt_giver")
+_REPAIRS = (
+    *("kill_in_pass", "kill_in_exchange", "kill_in_repair"),
+    *("failover_in_repair", "rival_in_repair", "return_in_repair", "poison"),
+)
+_LESSONS = (
+    *("kill_pupil", "freeze_pupil", "cut_pupil", "reset_pupil", "slow_pupil", "corrupt_pupil"),
+    *("kill_giver", "corrupt_giver"),
+)
 KINDS = (
     *(*HARMLESS, *GRACEFUL, *_REPAIRS, *_LESSONS),
     *("rival", "forget_terms", "hiccup"),
