@@ -3,6 +3,7 @@
 from collections import defaultdict
 from typing import TYPE_CHECKING
 
+from tests.simulation.scenario import CORRUPTING
 from tests.simulation.symbols import reference
 from tests.simulation.world import Violation
 from unbroken import events
@@ -50,6 +51,7 @@ class Checks:
         self._voters: dict[m.Turn, set[str]] = defaultdict(set)
         self._orders: dict[int, m.Assign] = {}
         self._taught: set[str] = set()
+        self._balances: dict[m.Turn, int] = defaultdict(int)
         self._decided: set[m.Turn] = set()
         self._files.changed = self._stored
 
@@ -65,8 +67,13 @@ class Checks:
         if after < before or not (opens or after == (before.generation, before.number + 1)):
             raise Violation("fencing", f"{worker} went from turn {tuple(before)} to {tuple(after)}")
 
-    def voted(self, worker: str, attempt: m.Turn) -> None:
+    def voted(self, worker: str, attempt: m.Turn, balance: int) -> None:
         self._voters[attempt].add(worker)
+        self._balances[attempt] += balance
+        if len(self._voters[attempt]) == len(self._run.seatings[attempt.generation].layers) and self._balances[attempt]:
+            self._paths["balance off: tensors of a corrupt state"] += 1
+            if self._run.faults.struck.keys().isdisjoint(CORRUPTING):
+                raise Violation("balance", "nothing was corrupt, yet the tensors taken are not those that were made")
 
     def applied(self, worker: str, attempt: m.Turn, holding: m.Holding | None) -> None:
         if attempt not in self._decided:

@@ -165,7 +165,7 @@ class Harm:
 
         def doze(worker: Worker) -> None:
             self._freeze([worker])
-            self._run.traps.append(Trap("repair", partial(fail_over, worker)))
+            self._run.traps.append(Trap("repaired", partial(fail_over, worker)))
 
         self._run.traps.append(Trap("pass", doze))
 

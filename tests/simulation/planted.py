@@ -160,7 +160,7 @@ BUGS = {
     "cuts between workers ignored": Bug(Roster, "cut_off", _nothing, "deadline"),
     "a failover drops unrecorded steps": Bug(Ledger, "learn", _forget_steps, "history"),
     "the evicted never return": Bug(Roster, "_may_return", _nothing, "liveness"),
-    "keepers of two generations mixed": Bug(repair, "_keepers", _mix_generations, "replicas"),
+    "keepers of two generations mixed": Bug(repair, "_keepers", _mix_generations, "crash"),
     "the balance is not checked": Bug(Coordinator, "hear", _ignore_balance, "replicas"),
     "a lost share is not dealt again": Bug(m.Repair, "routes", _drop_a_lost_share, "replicas"),
     "a sum is kept that the repair does not count": Bug(Trainer, "keeps", _keep_regardless, "replicas"),

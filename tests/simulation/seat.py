@@ -77,6 +77,8 @@ class Seat:
         for following, tensor in self.attempt.sent.items():
             self._world.paths["kept tensor sent again"] += post.send(following, tensor)
         busy = yield from self._work_off(agenda, self.attempt, post)
+        if repair:
+            yield from worker.reach("repaired")
         yield from self._exchange(turn, self.attempt.step)
         return busy
 

@@ -120,7 +120,7 @@ class Trainer:
         self.missums = False
         tally = step.tally(fits=task.regrid or step.number != self._run.scenario.regrid_at)
         self.check()
-        self._run.checks.voted(self._me, task.turn)
+        self._run.checks.voted(self._me, task.turn, self._attempt.balance)
         return m.Vote(tally, busy, self._attempt.balance % 2**64)
 
     def _commit(self, attempt: Attempt, task: Apply) -> Activity[None]:
