@@ -13,7 +13,7 @@ from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE, Process
 from unbroken import events
 from unbroken.coordinator.effects import Effect, Emit, FindSave, Resign, Seal, Send
-from unbroken.coordinator.election import Claim, lease_seconds
+from unbroken.coordinator.election import Claim
 from unbroken.coordinator.machine import Charter, Coordinator
 from unbroken.coordinator.tenure import Tenure
 from unbroken.plan.planner import Planner
@@ -120,7 +120,7 @@ class Leader(Process):
         self.vigil.tick()
         self.tenure.weak = self.machine.paused is not None or self.machine.roster.outnumbered()
         if self.world.now >= self._renew_at:
-            self._renew_at = self.world.now + lease_seconds(DEADLINE) / 6
+            self._renew_at = self.world.now + DEADLINE / 10
             if term := self.tenure.rival():
                 return self._resign(term, "resigned for a claim in etcd")
         if self.world.now > self._leave_at and not self.machine.roster.leaving and not self.machine.owes_save():
@@ -151,6 +151,7 @@ class Leader(Process):
         run.checks.effect(self, effect)
         match effect:
             case Send():
+                self.vigil.sent(effect)
                 for worker in map(run.workers.__getitem__, effect.workers):
                     run.network.send(self, worker, worker.take, self, effect.message)
                     run.faults.sent(self, effect)

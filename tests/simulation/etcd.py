@@ -2,7 +2,7 @@
 
 from tests.simulation.network import Network
 from tests.simulation.world import Process, World
-from unbroken.coordinator.election import Claim, Office
+from unbroken.coordinator.election import Claim, Election, Office
 from unbroken.wire.etcd import EtcdAway
 
 
@@ -24,6 +24,8 @@ class Etcd(Process):
 
 class Ballot:
     """What `Election` and its etcd client are to one process."""
+
+    doubt = Election.doubt
 
     def __init__(self, server: Etcd, process: Process) -> None:
         self.etcd = self

@@ -19,7 +19,7 @@ if TYPE_CHECKING:
     from tests.simulation.run import Run
 
 _TICK = DEADLINE / 10
-_LOOK = 0.3 * DEADLINE
+_LOOK, _DOUBT, _UNANSWERED = 0.3 * DEADLINE, 0.4 * DEADLINE, 0.3 * DEADLINE
 
 
 @dataclass
@@ -40,6 +40,7 @@ class Host(Process):
         self.stopping_since: float | None = None
         self._slots = [_Slot(f"{name}-{index}") for index in range(workers)]
         self._ballot = Ballot(run.etcd, self)
+        self._doubt = (0, 0.0)
         self._line: Leader | None = None
         self._followed: Leader | None = None
         self._heard = self._stand_at = self._challenge_at = self._back_off = 0.0
@@ -122,9 +123,20 @@ class Host(Process):
     def _refuses(self, leader: Leader) -> bool:
         return not leader.alive and leader.home.powered and self.run.network.connects(self, leader)
 
+    def _stays_in_doubt(self, office: Office) -> bool:
+        claim, line = office.claim, self._line
+        if line is None or claim.address != line.name or self.awake - self._heard < _DOUBT or claim.weak:
+            return False
+        if not claim.doubted:
+            self.world.paths["claim doubted"] += 1
+            self._ballot.doubt(claim, office.revision, DEADLINE)
+        elif office.revision != self._doubt[0]:
+            self._doubt = office.revision, self.awake
+        return office.revision == self._doubt[0] and self.awake - self._doubt[1] > _UNANSWERED
+
     def _consider(self, office: Office) -> None:
         claim, silence = office.claim, self.awake - self._heard
-        dead = claim is not None and self._refuses(self.run.leaders[claim.address])
+        dead = claim is not None and (self._refuses(self.run.leaders[claim.address]) or self._stays_in_doubt(office))
         if claim is not None:
             self.term = max(self.term, m.term_of(claim.generation))
             if not dead and self.run.leaders[claim.address] is not self._line:

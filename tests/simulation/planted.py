@@ -10,6 +10,7 @@ from tests.simulation.seat import Attempt
 from tests.simulation.trainer import Trainer
 from tests.simulation.writer import Writer
 from unbroken.coordinator import phases, recovery, repair
+from unbroken.coordinator.effects import Outbox
 from unbroken.coordinator.ledger import Ledger
 from unbroken.coordinator.machine import Coordinator
 from unbroken.coordinator.placement import Placement
@@ -139,6 +140,11 @@ def _trust_the_deaf(real: Any, roster: Roster, report: m.Report, needed: bool) -
     return real(roster, msgspec.structs.replace(report, deaf=0.0), needed)
 
 
+def _no_resend(real: Any, outbox: Outbox, workers: Any, message: m.ToWorker) -> None:
+    if not (isinstance(message, m.Work) and isinstance(workers, list)):
+        real(outbox, workers, message)
+
+
 def _nothing(*_: object) -> dict[str, str]:
     return {}
 
@@ -159,6 +165,7 @@ BUGS = {
     "a worker that hears nothing is waited for": Bug(Roster, "hear", _trust_the_deaf, "deadline"),
     "cuts between workers ignored": Bug(Roster, "cut_off", _nothing, "deadline"),
     "a failover drops unrecorded steps": Bug(Ledger, "learn", _forget_steps, "history"),
+    "a lost order is not repeated": Bug(Outbox, "send", _no_resend, "healthy"),
     "the evicted never return": Bug(Roster, "_may_return", _nothing, "liveness"),
     "keepers of two generations mixed": Bug(repair, "_keepers", _mix_generations, "crash"),
     "the balance is not checked": Bug(Coordinator, "hear", _ignore_balance, "replicas"),

@@ -12,13 +12,16 @@ from unbroken.coordinator import phases
 from unbroken.coordinator.effects import Effect, Emit, FindSave
 from unbroken.coordinator.election import Claim
 from unbroken.coordinator.machine import Charter, Coordinator
+from unbroken.coordinator.roster import Roster
 from unbroken.coordinator.tenure import Tenure
 from unbroken.plan.planner import Candidate, Planner
+from unbroken.plan.schedule import Kind, Pass
 from unbroken.plan.wishes import Wishes
 from unbroken.saves import catalogue
 from unbroken.saves.manifest import Manifest, manifest_path
 from unbroken.wire import messages as m
 from unbroken.wire.settings import Cadence
+from unbroken.worker.member import Member
 
 _SHAPE, _WISHES, _MEMORY = Shape(2, False, 4), Wishes(stages=2), 1 << 30
 
@@ -42,7 +45,9 @@ class Desk:
         self.machine.found(None)
         self.machine.effects()
 
-    def say(self, worker: str, answer: m.Inventory | m.Vote | m.Done, holding: m.Holding, deaf: bool = False) -> None:
+    def say(
+        self, worker: str, answer: m.Inventory | m.Vote | m.Done | None, holding: m.Holding, deaf: bool = False
+    ) -> None:
         self._serial += 1
         peer, turn = m.Peer(worker, "host", 1, worker, _MEMORY), m.Turn(0, 0) if deaf else self.machine.order.turn
         self.machine.hear(m.Report(peer, self._serial, turn, answer, holding, None, None, (), (), "", False))
@@ -120,3 +125,52 @@ def test_a_coordinator_whose_claim_lapsed_doubts_its_office_although_no_rival_is
     assert tenure.doubt() == 0
     world.now += 10
     assert (tenure.rival(), tenure.doubt()) == (0, 2)
+
+
+def _working(workers: str) -> Desk:
+    """They compute step 4, and the first half of them hold the first stage."""
+    desk = Desk()
+    parts = {worker: str(2 * place // len(workers)) for place, worker in enumerate(workers)}
+    for worker, part in parts.items():
+        desk.arrive(worker, _state(3, part), team=workers)
+    for worker in workers:
+        desk.say(worker, m.Done(), _state(3, str(desk.machine.order.layout.stage_of(worker))))
+    assert isinstance(desk.machine.order, m.Work)
+    return desk
+
+
+def test_nobody_is_gone_round_for_the_coordinator_s_own_pause() -> None:
+    desk = _working("abcd")
+    desk.machine.tick(0, 0)
+    desk.machine.tick(60, 0)
+    for worker in "abc":
+        desk.say(worker, None, desk.machine.roster.live[worker].holding)
+    desk.machine.tick(60.1, 0)
+    assert isinstance(desk.machine.order, m.Work)
+
+
+def test_an_evicted_worker_stays_out_while_it_hears_nothing() -> None:
+    roster, peer = Roster(5), m.Peer("deaf", "host", 1, "deaf", _MEMORY)
+    member = Member(peer)
+    roster.hear(member.report(), needed=False)
+    roster.evict("deaf", "silent")
+    roster.now = 60
+    assert not roster.hear(member.report(deaf=60), needed=True)
+    assert roster.hear(member.report(deaf=0.1), needed=True)
+
+
+@pytest.mark.parametrize("corrupt", [False, True])
+def test_a_step_is_not_repaired_if_the_lost_worker_was_corrupt(corrupt: bool) -> None:
+    desk = _working("abcdefgh")
+    coordinator, generation = desk.machine, desk.machine.order.turn.generation
+    layout = coordinator.placement.layout
+    if corrupt:
+        coordinator.note_corruption(["a"], "its state changed", generation)
+    coordinator.closed(["a"])
+    for worker in "bcdefgh":
+        stage = layout.stage_of(worker)
+        batches = [batch for batch, owner in enumerate(layout.owners(stage)) if owner == worker]
+        done = tuple(Pass(stage, batch, kind) for batch in batches for kind in (Kind.FORWARD, Kind.BACKWARD))
+        progress = m.Progress(4, generation, layout.cuts, done)
+        desk.say(worker, m.Inventory(None, None, m.News(), layout, progress), _state(3, str(stage)))
+    assert (coordinator.order.repair is None) == corrupt

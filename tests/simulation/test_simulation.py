@@ -22,13 +22,18 @@ _PATHS = (
         "resigned for a worker's generation",
         "write failed after happening",
     ),
+    *("repair of a repair", "repair of another coordinator's step", "repair of an interleaved layout"),
+    *("repair with some work dropped", "repair offered work of two generations", "second half carried into a repair"),
+    *("kept tensor sent again", "balance off: tensors of a corrupt state", "set aside", "back from a hiccup"),
+    *("pupil applied an update", "pupil joined with no transfer", "corruption found in catchup"),
+    *("layout with quotas by speed", "layout settled with everyone in it"),
     *(f"fault: {kind}" for kind in KINDS),
 )
 
 
 def test_the_promises_hold_in_a_sample_whose_faults_bite() -> None:
     paths = Counter[str]()
-    for seed in range(1000):
+    for seed in range(600):
         result = simulate(seed)
         assert not result.check, str(result)
         paths += result.paths

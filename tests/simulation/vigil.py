@@ -6,6 +6,7 @@ Time here is the true time for which the coordinator ran, whatever its own clock
 from typing import TYPE_CHECKING
 
 from tests.simulation.world import DEADLINE, Violation
+from unbroken.coordinator.effects import Send
 from unbroken.events import Evicted
 from unbroken.wire import messages as m
 
@@ -21,6 +22,7 @@ class Vigil:
         self._heard: dict[str, tuple[int, float, float]] = {}
         self._in_touch: dict[str, float] = {}
         """When a report last showed that the worker hears us too."""
+        self._ordered: dict[str, float] = {}
         self._aside: set[str] = set()
         self._lagging: dict[tuple[str, m.Turn], float] = {}
         self._complaints: dict[tuple[str, str, int], float] = {}
@@ -31,6 +33,10 @@ class Vigil:
             self._heard[report.peer.id] = (report.serial, self._leader.awake, self.lost_time)
             if known is None or report.deaf < DEADLINE / 10:
                 self._in_touch[report.peer.id] = self._leader.awake
+
+    def sent(self, effect: Send) -> None:
+        if isinstance(effect.message, m.Order):
+            self._ordered |= dict.fromkeys(effect.workers, self._leader.awake)
 
     def tick(self) -> None:
         machine, now = self._leader.machine, self._leader.awake
@@ -71,5 +77,7 @@ class Vigil:
                 raise Violation("deadline", f"{worker} has long taken no order, and is still waited for")
 
     def evicted(self, event: Evicted) -> None:
+        if "no order reaches" in event.reason and self._ordered[event.worker] < self._heard[event.worker][1]:
+            raise Violation("healthy", f"{event.worker} was evicted as deaf, but its last report got no order")
         if event.reason.startswith("silent for") and self._leader.awake - self._in_touch[event.worker] < DEADLINE / 3:
             raise Violation("healthy", f"{event.worker} was evicted as silent, but had only just reported")
