@@ -117,8 +117,9 @@ def _drop_a_lost_share(real: Any, repair: m.Repair, layout: Any) -> Any:
     return [route[:-1] for route in routes] if not any(done[-1] for done in repair.done) else routes
 
 
-def _keep_regardless(real: Any, trainer: Trainer, order: m.Assign) -> bool:
-    return order.repair is not None
+def _sum_in_place(real: Any, attempt: Attempt) -> Any:
+    dict.update(attempt.step.sums, attempt.step.totals)
+    return real(attempt)
 
 
 def _forget_halves(real: Any, attempt: Attempt) -> Any:
@@ -170,7 +171,7 @@ BUGS = {
     "keepers of two generations mixed": Bug(repair, "_keepers", _mix_generations, "crash"),
     "the balance is not checked": Bug(Coordinator, "hear", _ignore_balance, "replicas"),
     "a lost share is not dealt again": Bug(m.Repair, "routes", _drop_a_lost_share, "replicas"),
-    "a sum is kept that the repair does not count": Bug(Trainer, "keeps", _keep_regardless, "replicas"),
+    "an exchange overwrites the sums that are kept": Bug(Attempt, "progress", _sum_in_place, "replicas"),
     "second halves are dropped at a halt": Bug(Attempt, "progress", _forget_halves, "replicas"),
     "kept tensors are not sent again": Bug(Attempt, "progress", _forget_sent, "liveness"),
     "a pupil's hash is not checked": Bug(Trainer, "check_lesson", _nothing, "replicas"),

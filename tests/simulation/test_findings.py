@@ -174,3 +174,13 @@ def test_a_step_is_not_repaired_if_the_lost_worker_was_corrupt(corrupt: bool) ->
         progress = m.Progress(4, generation, layout.cuts, done)
         desk.say(worker, m.Inventory(None, None, m.News(), layout, progress), _state(3, str(stage)))
     assert (coordinator.order.repair is None) == corrupt
+
+
+def test_a_worker_that_was_gone_round_is_not_evicted_for_the_order_that_it_missed() -> None:
+    roster, member = Roster(5), Member(m.Peer("a", "host", 1, "a", _MEMORY))
+    roster.hear(member.report(), needed=False)
+    roster.lags("a")
+    roster.set_aside(["a"])
+    roster.now = 3.8
+    roster.hear(member.report(), needed=False)
+    assert roster.stalled() == {}

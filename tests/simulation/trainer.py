@@ -69,9 +69,6 @@ class Trainer:
         if self.holding != order.state:
             raise Corrupt("its state did not have the agreed hash as it caught up")
 
-    def keeps(self, order: m.Assign) -> bool:
-        return order.repair is not None and self._me in order.repair.keepers
-
     def flip(self, weights_only: bool = False) -> None:
         """Not between a layer's first build and its first hash. That takes a witness, so `misbuilds` does it."""
         if self.states and not self._unhashed:
@@ -178,7 +175,7 @@ class Trainer:
     def _load(self, order: m.Assign) -> Activity[None]:
         generation, seating = order.turn.generation, self._run.seating(order)
         self._mail.check(generation)
-        if self._attempt and self.keeps(order):
+        if self._attempt and order.repair and self._me in order.repair.keepers:
             self._attempt.generation = generation
         else:
             self._attempt = None

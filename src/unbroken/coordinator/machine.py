@@ -207,7 +207,7 @@ class Coordinator(Phases):
             return
         held = {part for worker in members - quiet for part in self.roster.live[worker].holding.digests}
         if held.issuperset(self.charter.facts.parts()) and self.placement.usable(members - quiet):
-            self.roster.aside |= quiet
+            self.roster.set_aside(quiet)
             for worker in quiet:
                 self.leave_out(worker)
             if not self.team.halted:

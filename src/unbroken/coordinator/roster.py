@@ -83,6 +83,11 @@ class Roster:
         entry = self._entries[worker]
         entry.lagging_since = min(entry.lagging_since, self.now)
 
+    def set_aside(self, workers: Iterable[str]) -> None:
+        for worker in workers:
+            self.aside.add(worker)
+            self._entries[worker].lagging_since = math.inf  # Its order is not repeated any more.
+
     def evict(self, worker: str, reason: str) -> None:
         entry = self._entries[worker]
         entry.reason = reason
