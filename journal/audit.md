@@ -75,3 +75,13 @@ coming back empty. Each fault was made once. Replicas were compared by the hashe
 The destroyed machine's last 15 s of output were lost with it. The loss of power never tears a 4 KiB block, and any fsync
 there keeps all creates and renames, so a missing fsync of a folder may go unseen. Eviction of a coordinator's own worker is
 held only to the limit of two deadlines without a step.
+
+## What was fixed
+
+| finding | fix |
+|---|---|
+| 1 | A new coordinator announces the absent as soon as it stops waiting for them, not with its first layout. |
+| 2 | The guess was right. Now only the return of a worker that had been in the run prolongs the wait. |
+| 3 | A successor writes no status until it has had time to hear the workers, and then says `recovering`. |
+| 4 | `missing` follows the `evicted` events, and drops a worker once a new one on its host is in a layout. |
+| 5 | The warning and docs/cluster.md name the clock. One host that cannot write still holds up every save. |

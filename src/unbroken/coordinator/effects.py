@@ -1,12 +1,13 @@
 """What the coordinator's rules ask their shell to do."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from unbroken.events import Event, Evicted, Failed, Finished, Warned
 from unbroken.saves.manifest import Manifest
 from unbroken.wire.messages import ToWorker
 
+_MOST_MISSING = 1000
 _BETWEEN_WARNINGS = 6
 """Deadlines between two warnings of one kind."""
 
@@ -57,6 +58,8 @@ class Outbox:
         self.ended: Finished | Failed | None = None
         self.lost: set[str] = set()
         """Workers whose loss needs no event, since it has had one after the last layout."""
+        self.missing: dict[str, str] = {}
+        """Lost workers that have neither come back nor been replaced on their host, with the reasons."""
         self._effects: list[Effect] = []
         self._deadline = deadline
         self._warned: dict[str, float] = {}
@@ -79,9 +82,22 @@ class Outbox:
     def announce_loss(self, worker: str, reason: str) -> None:
         if worker not in self.lost:
             self.lost.add(worker)
+            self.missing[worker] = reason
             self.emit(Evicted(self.wall, worker, reason))
+
+    def note_present(self, workers: Sequence[str], before: Sequence[str]) -> None:
+        strangers = set(workers) - set(before) - self.missing.keys()
+        gone = [worker for worker in self.missing if worker not in workers][-_MOST_MISSING:]
+        self.missing = {worker: self.missing[worker] for worker in gone}
+        for stranger in sorted(strangers):
+            self.missing.pop(next((w for w in self.missing if _host_of(w) == _host_of(stranger)), ""), None)
 
     def warn(self, kind: str, message: str, now: float) -> None:
         if now >= self._warned.get(kind, 0):
             self._warned[kind] = now + _BETWEEN_WARNINGS * self._deadline
             self.emit(Warned(self.wall, message))
+
+
+def _host_of(worker: str) -> str:
+    """A worker is named after its host, the host's process, its slot and its restarts."""
+    return worker.rsplit("-", 3)[0]

@@ -45,7 +45,7 @@ class Coordinator(Phases):
         """Call it before other inputs, and at least twenty times a deadline."""
         before, now, deadline = self.roster.now, self._clock.advance(reading), self.charter.deadline
         if now - before > _LATE_TICK * deadline:
-            self.muster.arrival += now - before  # Nobody could arrive while we were frozen.
+            self.muster.overslept(now - before)
             self.roster.woke = now
         self.roster.now, self.out.wall = now, wall
         if self.ended or now - self._checked < _CHECKS * deadline:
@@ -69,7 +69,7 @@ class Coordinator(Phases):
             self.out.send([worker], m.Dismiss())
         elif self.roster.hear(report, needed=self.paused is not None):
             if not known:
-                self.muster.arrival = self.roster.now
+                self.muster.arrived(report)
             # A halt that all have answered waits for time or the store. A look at every worker on every
             # heartbeat would be more than a core can do for a thousand, so that is left to `tick`.
             idle = known and self.team.halted and not self.team.unanswered

@@ -5,6 +5,7 @@ from collections.abc import Set
 from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.roster import CLOSED, Roster
 from unbroken.plan.layout import Layout
+from unbroken.wire.messages import Report
 
 _STRAGGLERS = 0.25
 """The share of the deadline for which the last few are waited for, when the rest hold the whole state."""
@@ -15,19 +16,32 @@ _FINDING_SECONDS = 0.7
 class Muster:
     def __init__(self, charter: Charter, roster: Roster) -> None:
         self.gathering = True
-        self.arrival = 0.0
+        self._arrival = 0.0
         """When the last worker came, or was said to be coming."""
+        self._return = 0.0
+        """When the last came that had been in the run before. Only that is a sign that more of them are near."""
         self._charter, self._roster = charter, roster
         self._expected = 0
 
     def expect(self, workers: int) -> None:
         if workers > self._expected:
-            self.arrival = self._roster.now
+            self._arrival = self._roster.now
         self._expected = workers
+
+    def arrived(self, report: Report) -> None:
+        self._arrival = self._roster.now
+        if report.turn.generation:
+            self._return = self._roster.now
+
+    def overslept(self, seconds: float) -> None:
+        """Nobody could arrive while we were frozen."""
+        self._arrival += seconds
+        self._return += seconds
 
     def should_wait(self, team: Set[str], layout: Layout | None, whole: bool) -> bool:
         """`layout` is the run's last, and `whole` says that the team holds all of the state."""
-        self.gathering = self.gathering and self._roster.now - self.arrival < self._patience(team, layout, whole)
+        since = self._arrival if layout is None else self._return
+        self.gathering = self.gathering and self._roster.now - since < self._patience(team, layout, whole)
         return self.gathering
 
     def _patience(self, team: Set[str], layout: Layout | None, whole: bool) -> float:

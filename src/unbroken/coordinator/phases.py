@@ -97,6 +97,7 @@ class Phases:
             return None
         if self.muster.should_wait(self.team.members, self.placement.layout, whole=state is not None):
             return None
+        self._announce_absent()
         if agreement.dissenters:
             return self._expel(agreement.dissenters)
         if state:
@@ -105,6 +106,11 @@ class Phases:
             return self.end(events.Failed(self.out.wall, self.failure.message, self.failure.status))
         self.saving.abandon_if_unagreed()
         return self._lay_out(state)
+
+    def _announce_absent(self) -> None:
+        for worker in self.placement.layout.workers if self.placement.layout else ():
+            if worker not in self.roster.live:
+                self.out.announce_loss(worker, "it did not report to the new coordinator")
 
     def _open_if_short(self, whole: bool) -> bool:
         """Calls in the outsiders if the team cannot go on alone, or should not. True if there are any to wait for."""
@@ -157,8 +163,8 @@ class Phases:
             return self._expel(agreement.dissenters)
         if self.restore.step == order.step and (order.step or previous):
             out.emit(events.Restored(out.wall, order.step))
-        for worker in (worker for worker in (previous.workers if previous else ()) if worker not in self.roster.live):
-            out.announce_loss(worker, "it did not report to the new coordinator")
+        self._announce_absent()
+        out.note_present(layout.workers, before=previous.workers if previous else ())
         self.state, self.placement.layout, self.team.members = agreement.state, layout, set(layout.workers)
         self.restore.finish()
         self.dismiss(self.roster.leaving - self.team.members)

@@ -122,7 +122,8 @@ class _Shell:
         for source in (self._router, self._monitor, self._inbox.bell, self._host.fileno()):
             poller.register(source, zmq.POLLIN)
         self._tenure.keep(lambda term: self._inbox.post(partial(self._resign, term)))
-        last, status_due = time.monotonic(), 0.0
+        last = time.monotonic()
+        status_due = last + (0 if self._candidacy.started else _STATUS_SECONDS / 2)  # A successor knows nothing yet.
         while not self._outranked and not self._may_leave(last):
             ready = dict(poller.poll(1 if self._roll_calls else math.ceil(1000 * deadline / _TICKS)))
             now = time.monotonic()

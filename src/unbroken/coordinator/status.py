@@ -15,13 +15,13 @@ def describe(machine: Coordinator, time: float, address: str, etcd: str, stopped
         time=time,
         state=state,
         detail=detail,
-        step=max(machine.state.step, machine.ledger.saved),
+        step=machine.state.step or max([machine.ledger.saved, *(r.holding.step for r in machine.roster.live.values())]),
         steps=machine.charter.facts.steps,
         loss=last.loss if last and math.isfinite(last.loss) else None,
         saved=machine.ledger.saved,
         layout=machine.laid_out,
         slow=machine.placement.speeds.slow(),
-        missing=machine.roster.missing(),
+        missing=dict(machine.out.missing),
         host=machine.charter.process.host,
         coordinator=address,
         etcd=etcd,
@@ -37,6 +37,6 @@ def _state(machine: Coordinator, stopped: bool) -> tuple[RunState, str]:
         return "stopped", ""
     if paused := machine.paused:
         return "paused", f"It has {paused.have} workers and needs {paused.need} for one pipeline."
-    if machine.laid_out is None:
+    if machine.placement.layout is None and not machine.ledger.saved:
         return "starting", ""
     return ("training" if isinstance(machine.order, Work) else "recovering"), ""

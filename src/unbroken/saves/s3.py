@@ -108,7 +108,7 @@ class S3Store:
             # Not chained: a server's refusal can quote the request, with its key and token.
             raise StoreError(
                 f"Cannot {verb} {path} in {self._location}: {_reason(error)}. "
-                "Check the server, the bucket and the AWS_* variables."
+                "Check the server, the bucket, the AWS_* variables and this host's clock."
             ) from None
 
 
