@@ -3,7 +3,6 @@
 #define PY_SSIZE_T_CLEAN
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
-#include <math.h>
 #include <stdint.h>
 #include <string.h>
 
@@ -12,6 +11,15 @@
 #else
 #define FOR_EACH_PROCESSOR
 #endif
+
+#define HIGH 0x1.8p84
+#define LOW 0x1.8p52
+
+static inline uint64_t bits_of(double value) {
+    uint64_t bits;
+    memcpy(&bits, &value, sizeof bits);
+    return bits;
+}
 
 FOR_EACH_PROCESSOR
 static float add_rounded(uint64_t *restrict cells, const float *restrict values, Py_ssize_t count, float scale) {
@@ -22,11 +30,11 @@ static float add_rounded(uint64_t *restrict cells, const float *restrict values,
         memcpy(&bits, &values[i], sizeof bits);
         bits &= 0x7FFFFFFF;
         largest = bits > largest ? bits : largest;
-        /* Adding 2^23 rounds a smaller float to an integer, ties to even; a larger one is an integer already.
-         * GCC does not vectorise rintf here. */
-        float scaled = values[i] * scale, magic = copysignf(fabsf(scaled) < 0x1p23f ? 0x1p23f : 0, scaled);
+        /* Before AVX-512 no vector instruction turns floats into 64-bit integers. But adding HIGH leaves the multiples
+         * of 2^32 in a double's last bits, and adding LOW does the same for the rest, rounded with ties to even. */
+        double scaled = values[i] * scale, high = scaled + HIGH, low = (scaled - (high - HIGH)) + LOW;
         /* What overflows here is garbage, but the caller sees it in the result and discards the sum. */
-        cells[i] += (uint64_t)(int64_t)((scaled + magic) - magic);
+        cells[i] += (bits_of(high) << 32) + (bits_of(low) - bits_of(LOW));
     }
     float magnitude;
     memcpy(&magnitude, &largest, sizeof magnitude);

@@ -21,6 +21,7 @@ from unbroken.exact.tensors import dense, memory_of, tensor_digest
 State = dict[str, Tensor]
 """Weights under their names in `nn.Sequential(*layers)`. Every other name starts with `EXTRA`."""
 EXTRA = "@"
+_SCALARS = frozenset([type(None), bool, int, float, str])
 
 
 @dataclass(eq=False)
@@ -114,8 +115,8 @@ def _storable(tensor: Tensor) -> Tensor:
 
 def _settings(group: Mapping[str, object]) -> dict[str, object]:
     """What cannot be saved, such as a function, is taken for a constant that the job's `optimizer` sets again."""
-    settings = {}
-    for key in group.keys() - {"params"}:
+    settings = {key: value for key, value in group.items() if type(value) in _SCALARS}
+    for key in group.keys() - settings.keys() - {"params"}:
         with suppress(Refused):
             _flatten(group[key], key, {})
             settings[key] = group[key]
@@ -125,7 +126,12 @@ def _settings(group: Mapping[str, object]) -> dict[str, object]:
 def _flatten(value: object, name: str, tensors: State) -> Any:
     """`value` as JSON, with its tensors moved into `tensors`."""
     match value:
-        case None | bool() | int() | float() | str():
+        case _ if type(value) in _SCALARS:  # Only faster: the state is flattened for each hash, three times a step.
+            return value
+        case Tensor(dtype=torch.float32, layout=torch.strided) if value.is_contiguous() and not value.is_neg():
+            tensors[name] = value.detach()
+            return {"tensor": name, "strides": value.stride(), "cpu": value.is_cpu}
+        case int() | float() | str():
             return value
         case Tensor() if value.is_sparse:
             pieces = _flatten([value._indices(), value._values()], name, tensors)

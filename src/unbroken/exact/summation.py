@@ -35,10 +35,14 @@ class Slot:
         self._size = cells.numel() - trainable.rows
         self._values, self._rows = cells.split([self._size, trainable.rows])
         self._all_totals = totals
-        self._total_values, self._total_rows = totals.split([self._size, trainable.rows])
+        total_values, self._total_rows = totals.split([self._size, trainable.rows])
+        self._total_blocks = total_values.split(_BLOCK)
         self._precision = torch.promote_types(trainable.parameter.dtype.to_real(), torch.float32)
         fusable = fused_add is not None and cells.is_cpu and self._precision == torch.float32
         self._array = self._values.numpy() if fusable else None
+        self._plain = fusable and trainable.parameter.dtype == torch.float32 and not trainable.rows
+        self._scale = 0.0
+        """Set for each step in which gradients can go straight to the fused kernel."""
         self._magnitudes: list[tuple[Tensor | float, int, int]] = []
 
     def clear(self, regrid: bool) -> None:
@@ -46,9 +50,19 @@ class Slot:
             self.grid = self.trainable.grid
         elif not grid.fits(self.grid, self.peak):
             self.grid = self.peak
+        shift = grid.shift(self.grid, self._contributions)
+        self._scale = 2.0**shift if self._plain and abs(shift) <= _WIDEST_SHIFT else 0.0
         self._magnitudes.clear()
 
     def add(self, gradient: Tensor, layer: int, micro_batch: int) -> None:
+        if self._scale and gradient.layout is torch.strided and gradient.is_contiguous():
+            magnitude = fused_add(self._array, gradient.numpy(force=True), self._scale)
+            self._magnitudes.append((magnitude, layer, micro_batch))
+        else:
+            self._magnitudes.append((self._add_any(gradient), layer, micro_batch))
+
+    def _add_any(self, gradient: Tensor) -> Tensor | float:
+        """Returns the gradient's largest magnitude."""
         if gradient.is_sparse:
             gradient = gradient.coalesce()
             if self.trainable.rows:
@@ -61,13 +75,11 @@ class Slot:
         values = gradient.reshape(-1).to(self._precision)
         shift = grid.shift(self.grid, self._contributions)
         if self._array is not None and abs(shift) <= _WIDEST_SHIFT:
-            magnitude: Tensor | float = fused_add(self._array, values.contiguous().numpy(force=True), 2.0**shift)
-        else:
-            # Left as a tensor until the step ends, so that an accelerator is not made to wait for it.
-            magnitude = torch.stack(torch.aminmax(values)).abs().max() if self._size else 0.0
-            for cells, block in zip(self._values.split(_BLOCK), values.split(_BLOCK), strict=True):
-                cells.add_(_times_power_of_two(block, shift).round_().to(torch.int64))
-        self._magnitudes.append((magnitude, layer, micro_batch))
+            return fused_add(self._array, values.contiguous().numpy(force=True), 2.0**shift)
+        for cells, block in zip(self._values.split(_BLOCK), values.split(_BLOCK), strict=True):
+            cells.add_(_times_power_of_two(block, shift).round_().to(torch.int64))
+        # Left as a tensor until the step ends, so that an accelerator is not made to wait for it.
+        return torch.stack(torch.aminmax(values)).abs().max() if self._size else 0.0
 
     def local_peak(self) -> int:
         return max((grid.peak_of(float(value)) for value, _, _ in self._magnitudes), default=grid.NO_GRADIENT)
@@ -108,7 +120,7 @@ class Slot:
 
     def _totals(self) -> Iterator[Tensor]:
         # Rounded to the parameter's precision first, so that an exchange may return the total in that form.
-        return (block.to(self._precision).to(torch.float64) for block in self._total_values.split(_BLOCK))
+        return (block.to(self._precision).to(torch.float64) for block in self._total_blocks)
 
 
 class Bucket:

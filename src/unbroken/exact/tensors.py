@@ -25,15 +25,22 @@ def is_dense(shape: Sequence[int], strides: Sequence[int]) -> bool:
 def dense(tensor: Tensor) -> Tensor:
     """The same values and order of dimensions in one block of memory, which is what a socket delivers."""
     tensor = tensor.detach().resolve_conj().resolve_neg()
-    return tensor if is_dense(tensor.shape, tensor.stride()) else tensor.clone()
+    return tensor if tensor.is_contiguous() or is_dense(tensor.shape, tensor.stride()) else tensor.clone()
 
 
 def memory_of(tensor: Tensor) -> Any:
     """A buffer over a dense tensor's bytes, as they lie in memory. No copy is made on the CPU."""
+    if _is_plain(tensor):
+        return tensor.numpy(force=True).reshape(-1).view("uint8")
     block = tensor.detach().as_strided((tensor.numel(),), (1,))
     return block.cpu().view(torch.uint8).numpy()
 
 
 def tensor_digest(tensor: Tensor) -> str:
     """Of the elements in row-major order, which is how a save holds them."""
-    return digest(memory_of(dense(tensor).contiguous()))
+    return digest(tensor.numpy(force=True) if _is_plain(tensor) else memory_of(dense(tensor).contiguous()))
+
+
+def _is_plain(tensor: Tensor) -> bool:
+    """The usual case, which is worth a short cut: a step hashes and sends hundreds of small tensors."""
+    return tensor.dtype is torch.float32 and tensor.is_contiguous()
