@@ -12,13 +12,14 @@ import psutil
 from settings import ROOT
 
 # Plain PyTorch and the peers get one thread each, and a malloc that keeps what is freed. By default it gives the
-# memory back after each backward pass, and the next forward pass faults it all in again.
+# memory back after each backward pass, and the next forward pass faults it all in again. It uses huge pages, as ours.
 TUNING = {
     "OMP_NUM_THREADS": "1",
     "MKL_NUM_THREADS": "1",
     "OPENBLAS_NUM_THREADS": "1",
     "MALLOC_TRIM_THRESHOLD_": str(2 << 30),
     "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
 }
 
 

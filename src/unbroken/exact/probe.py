@@ -30,6 +30,8 @@ _LONG_PASS = 0.05
 """Seconds beyond which two passes are enough to time a layer."""
 _NO_DERIVATIVE = re.compile(r"derivative for .* is not implemented|NotImplementedError")
 
+_INSTANT = 1e-6
+
 Samples = tuple[Tensors, Tensors]
 """What passes between two layers for the first two micro-batches of step 1."""
 
@@ -193,24 +195,33 @@ def _first_pass(model: Model, bucket: Bucket, index: int, inputs: Tensors) -> tu
 def _one_pass(
     step: Step, model: Model, bucket: Bucket, index: int, inputs: Tensors, skipped: set[int], split: bool = False
 ) -> _Pass:
-    layers, start = range(index, index + 1), time.perf_counter()
+    layers, start = range(index, index + 1), _own_time()
     outputs, storages = _watched_forward(step, layers, inputs)
-    forward = time.perf_counter() - start
+    forward = _own_time() - start
     kept = _copies(outputs)
     seed_everything(index, model.device)
     gradients = tuple(
         _noise(t) if t is not None and t.requires_grad and place not in skipped else None
         for place, t in enumerate(outputs)
     )
-    start = time.perf_counter()
+    start = _own_time()
     results = (*kept, *step.backward(layers, 0, gradients, layers if split else ()), bucket.cells)
-    middle = time.perf_counter()
+    middle = _own_time()
     step.second_half(layers, 0)
-    backward, second_half = time.perf_counter() - start, time.perf_counter() - middle
+    backward, second_half = _own_time() - start, _own_time() - middle
     for parameter in model.layers[index].parameters():
         storages.pop(parameter.untyped_storage().data_ptr(), None)
     activations = sum(storages.values()) + sum(t.nbytes for t in kept if t is not None)
+    forward, backward, second_half = (max(seconds, _INSTANT) for seconds in (forward, backward, second_half))
     return _Pass(kept, _digest(results, step), activations, forward, backward, second_half)
+
+
+def _own_time() -> float:
+    """A clock that stands still while this thread waits for a core, so that other programs do not move a cut."""
+    with suppress(OSError), open("/proc/thread-self/schedstat", "rb") as numbers:
+        queued = int(numbers.read().split()[1]) / 1e9
+        return time.perf_counter() - queued
+    return time.perf_counter()
 
 
 def _split_pass(model: Model, bucket: Bucket, index: int, inputs: Tensors, skipped: set[int]) -> _Pass | None:

@@ -4,7 +4,9 @@ import sys
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
+from types import FunctionType
 
 import numpy
 import torch
@@ -57,7 +59,8 @@ def assemble(
     job = model.job
     names = [layer_name(index, probe.facts.kind) for index, probe in enumerate(probes)]
     aliases = {alias: name for probe in probes for alias, name in probe.aliases.items()}
-    facts = Facts(_steadied(probes), _ties(job, probes), data_order(job), job.steps, job.clip_norm, aliases, footprint)
+    layer_facts = steadied([probe.facts for probe in probes], job.layers)
+    facts = Facts(layer_facts, _ties(job, probes), data_order(job), job.steps, job.clip_norm, aliases, footprint)
     settings = {
         "the number of layers": str(len(probes)),
         "clip_norm": str(job.clip_norm and float(job.clip_norm)),
@@ -100,19 +103,31 @@ def _ties(job: Job, probes: Sequence[Probe]) -> tuple[Tie, ...]:
     return tuple(ties)
 
 
-def _steadied(probes: Sequence[Probe]) -> tuple[LayerFacts, ...]:
+def steadied(layers: Sequence[LayerFacts], builders: Sequence[object]) -> tuple[LayerFacts, ...]:
     """Equal blocks get equal times, so that noise does not move a cut."""
+    ends = (0, len(layers) - 1)  # Their times include the data set and the loss.
+    forms = [(one.kind, one.cost.sum, one.activations, one.output, i in ends and i + 1) for i, one in enumerate(layers)]
+    makes = list(zip(forms, map(_recipe, builders), strict=True))
+    copies = _typical(layers, makes)
+    return tuple(
+        typical if typical.seconds / _ALIKE < own.seconds < typical.seconds * _ALIKE else own
+        for own, typical in zip(copies, _typical(copies, forms), strict=True)
+    )
 
-    def form(layer: LayerFacts) -> tuple[object, ...]:
-        return layer.kind, layer.cost.sum, layer.activations, layer.output
 
-    def steadied(layer: LayerFacts) -> LayerFacts:
-        same = [other for other in layers if form(other) == form(layer)]
-        typical = sorted(same, key=lambda other: other.seconds)[len(same) // 2]
-        return typical if 1 / _ALIKE < layer.seconds / typical.seconds < _ALIKE else layer
+def _typical(layers: Sequence[LayerFacts], keys: Sequence[object]) -> list[LayerFacts]:
+    """For each layer, the one of median time among those with its key."""
+    groups: dict[object, list[LayerFacts]] = {}
+    for key, layer in sorted(zip(keys, layers, strict=True), key=lambda pair: pair[1].seconds):
+        groups.setdefault(key, []).append(layer)
+    return [groups[key][(len(groups[key]) - 1) // 2] for key in keys]
 
-    layers = [probe.facts for probe in probes]
-    return tuple(map(steadied, layers))
+
+def _recipe(builder: object) -> str:
+    """The same for builders that run the same code on the same arguments."""
+    if isinstance(builder, FunctionType):
+        return repr((builder.__code__, builder.__defaults__, builder.__kwdefaults__, builder.__closure__))
+    return repr(builder) if isinstance(builder, partial) else str(id(builder))
 
 
 def _rates(model: Model) -> dict[int, float]:

@@ -163,6 +163,7 @@ def warm_environment(arithmetic: Arithmetic) -> dict[str, str]:
     # A step frees all its activations. If they went back to the system, the next would fault its pages in anew.
     tuning = {"MALLOC_TRIM_THRESHOLD_": str(2 << 30), "MALLOC_MMAP_THRESHOLD_": str(32 << 20)}
     tuning["MALLOC_ARENA_MAX"] = "1"  # An arena for each thread would reserve 64 MiB, and hoard what it frees.
+    tuning["GLIBC_TUNABLES"] = "glibc.malloc.hugetlb=1"  # Huge pages: activations are far more than the TLB covers.
     inherited = {name: value for name, value in os.environ.items() if name != "UNBROKEN_TOKEN"}
     return tuning | inherited | environment(arithmetic)
 

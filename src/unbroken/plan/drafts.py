@@ -12,13 +12,15 @@ from unbroken.plan.layout import Layout, Schedule, Span, share_out
 
 # Measured on the settings of benchmarks/README.md. journal/planner.md has the figures.
 _PASS_SECONDS = 0.0003
-_LOCAL_BYTES_PER_SECOND = 1500e6
-_REMOTE_BYTES_PER_SECOND = 400e6
+_LOCAL_BYTES_PER_SECOND = 600e6
+_REMOTE_BYTES_PER_SECOND = 350e6
 """What sending or receiving costs a worker."""
-_UPDATE_BYTES_PER_SECOND = 600e6
+_UPDATE_BYTES_PER_SECOND = 350e6
 """Of the sum, for clearing it, the norm, the update and the hashes."""
-_SPLIT_BUBBLE = 1.7
-"""A share x of the work that can be put off takes about this times x off the bubble."""
+_SPLIT_GAIN, _WOVEN_SPLIT_GAIN = 0.1, 0.35
+"""The share of the bubble that split passes remove, less what they cost, with one span a stage and with several."""
+_DEFERRABLE = 0.12
+"""The share of the work that has to be deferrable for that."""
 _WINDOWS = ((2.0, 1.0), (1.4, 1.02), (1.0, 1.07), (0.5, 1.8), (0.0, math.inf))
 """Windows, as multiples of the least that keeps all later workers busy, and how much longer each makes a step."""
 
@@ -89,7 +91,7 @@ class Forecast:
         self._sums: list[list[float]] = costs.sums.tolist()
         deferrable = sum(layer.deferrable for layer in facts.layers) / max(self._seconds[0][-1], 1e-12)
         self._split = schedule in ("zb-h1", "zb-v") or (schedule is None and deferrable > 0.05)
-        self._bubble = max(1 - _SPLIT_BUBBLE * deferrable, 0.4) if self._split else 1.0
+        self._deferral = min(deferrable / _DEFERRABLE, 1.0) if self._split else 0.0
 
     def loads(self, draft: Draft) -> tuple[list[float], list[float]]:
         """For each stage, the seconds that it is busy in a step, and those of its longest span."""
@@ -121,7 +123,8 @@ class Forecast:
         paces = [
             seconds * len(pool.workers) / pool.capacity for seconds, pool in zip(longest, draft.pools, strict=True)
         ]
-        bubble = (sum(paces) - paces[loads.index(max(loads))]) * self._bubble
+        gain = _WOVEN_SPLIT_GAIN if len(draft.stages) > len(draft.pools) else _SPLIT_GAIN
+        bubble = (sum(paces) - paces[loads.index(max(loads))]) * (1 - gain * self._deferral)
         # A little of the other stages' loads counts too: they delay the busiest whenever they jitter.
         busiest: float = math.fsum((load / max(loads)) ** 24 for load in loads) ** (1 / 96) * max(loads)
         return max(busiest + bubble, self._seconds[0][-1])
@@ -131,8 +134,9 @@ class Forecast:
         assert fit is not None
         spans, count = [], len(draft.pools)
         for index, ((start, stop), window) in enumerate(zip(pairwise(draft.cuts), fit[0], strict=True)):
-            worthwhile = self._split and index > 0 and any(layer.deferrable for layer in self._facts.layers[start:stop])
-            spans.append(Span(start, stop, draft.stages[index], window, 2 * count if worthwhile else 0))
+            worthwhile = self._split and any(layer.deferrable for layer in self._facts.layers[start:stop])
+            # A split pass costs more than a whole one, so there are only enough to fill the time of the drain.
+            spans.append(Span(start, stop, draft.stages[index], window, min(index, count - 1) if worthwhile else 0))
         names: Sequence[Schedule] = ("zb-h1", "zb-v") if any(span.split for span in spans) else ("1f1b", "interleaved")
         schedule = "gpipe" if self._schedule == "gpipe" else names[len(spans) > count]
         pools = tuple(tuple(worker.id for worker in pool.workers) for pool in draft.pools)
