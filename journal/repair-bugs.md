@@ -14,7 +14,7 @@ Workers wait at a gate before the step, so that all traps are armed for the same
 | bug | found by | fix |
 |---|---|---|
 | A peer that had been cut off was not dialled anew. Sockets had come to be keyed by peer, and one lookup still used the address. | the suite | the lookup |
-| A pupil that was evicted while another was still building could be enrolled again in the same generation. It ignores a turn that it has had, so it would never have joined, and no halt comes while a course is open. | reading | one course a generation |
+| A pupil that was evicted while another was still building could be enrolled again in the same generation. It ignores a turn that it has had, so it would not have joined until something else brought a halt. | reading; two tries with real processes missed it, as the other pupil's joining is such a halt | one course a generation |
 | A builder that held the GIL for a tenth of the deadline ended its course, and then everyone waited for that builder. | a new test | only a pupil that is being fed is dropped for silence |
 | A repair raised quotas with no look at `--memory`. With `gpipe`, activations grow with the quota. | reading | such a repair is declined |
 | How far a pupil may lag ignored its own memory, where the updates wait, and its givers' memory for repairs and other pupils. | reading | all are counted |

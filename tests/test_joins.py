@@ -90,22 +90,3 @@ def test_a_builder_that_holds_the_gil_holds_nobody_up(tmp_path: Path) -> None:
         settled(run, 3, without=[dead])
         assert trial.diary("update"), "it did not catch up in the background"
         trial.finish(run)
-
-
-def test_a_pupil_that_was_evicted_joins_although_another_is_still_building(tmp_path: Path) -> None:
-    """The generation does not end in between, so it cannot begin its course again."""
-    with Trial(tmp_path, "--max-stages", 1, job=VARIED, steps=200, micro_batches=4) as trial:
-        run = trial.run(3)
-        settled(run, 3)
-        etcd = run.wait_for("started")["etcd"]
-        slow = trial.arm("building", "await a halt")
-        hosts = [trial.join(etcd, 1)]
-        slow.fired()
-        trap = trial.arm("joining", "freeze")
-        hosts.append(trial.join(etcd, 1))
-        frozen = trap.fired().pid
-        run.wait_for("evicted")
-        os.kill(frozen, signal.SIGCONT)
-        eventually(lambda: frozen in pids(run.all("layout")[-1]), "it to join")
-        settled(run, 5)
-        trial.finish(run, *hosts)

@@ -8,7 +8,13 @@ import msgspec
 from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
+from unbroken.coordinator.charter import Charter
+from unbroken.coordinator.placement import Placement
 from unbroken.coordinator.repair import mend
+from unbroken.coordinator.roster import Roster
+from unbroken.coordinator.school import School
+from unbroken.events import Process
+from unbroken.exact.digests import Digests
 from unbroken.exact.facts import Cost, Facts, LayerFacts
 from unbroken.exact.order import DataOrder
 from unbroken.plan.costs import Costs
@@ -17,7 +23,8 @@ from unbroken.plan.layout import Layout, Routes, Schedule, Span, share_out
 from unbroken.plan.planner import Candidate, Planner
 from unbroken.plan.schedule import Agenda, Kind, Pass, lanes, successor, timeline
 from unbroken.plan.wishes import Wishes
-from unbroken.wire.messages import Progress
+from unbroken.wire.messages import Holding, Inventory, News, Peer, Progress, Report, Turn
+from unbroken.wire.settings import Cadence
 
 MIB = 1 << 20
 SEEDS = st.integers(0, 2**32)
@@ -168,3 +175,33 @@ def test_a_slow_worker_gets_less_and_a_very_slow_one_nothing() -> None:
         return dict(zip(layout.workers, layout.quotas[0], strict=True))
 
     assert [quotas(speed).get("slow") for speed in (1.0, 0.5, 0.01)] == [8, 4, None]
+
+
+def test_a_pupil_needs_memory_and_has_one_course_a_generation() -> None:
+    """It would ignore the first order of a second course, whose turn it has had."""
+    school, layout = School(any_facts(random.Random(0), 1, 1)), Layout((Span(0, 1, 0, 1),), (("a",),), ((1,),), "1f1b")
+    peers = {name: Peer(name, "", 0, "", 1 << 40) for name in ("a", "pupil")}
+    assert not school.enrol(Peer("small", "", 0, "", 100 * MIB), (0,), layout, peers, 1)
+    assert school.enrol(peers["pupil"], (0,), layout, peers, 1)
+    school.drop("pupil")
+    school.forget_all_but(set())  # As when it is evicted.
+    assert not school.enrol(peers["pupil"], (0,), layout, peers, 1)
+    school.close(0)
+    assert school.enrol(peers["pupil"], (0,), layout, peers, 2)
+
+
+def test_a_repair_is_declined_if_its_quotas_do_not_fit_the_memory() -> None:
+    facts = any_facts(random.Random(0), 1, 8)
+    layout = Layout((Span(0, 1, 0, 8),), (("a", "b"),), ((4, 4),), "gpipe")
+    state, progress = Holding(1, {"0": Digests("", "")}), Progress(2, 1, layout.cuts, (Pass(0, 0, Kind.FORWARD),))
+
+    def repaired(memory: int) -> bool:
+        roster, answer = Roster(5), Inventory(None, None, News(), layout, progress)
+        roster.hear(
+            Report(Peer("a", "", 0, "", memory), 1, Turn(2, 0), answer, state, None, None, (), (), "", False), False
+        )
+        placement = Placement(Charter(facts, Wishes(), Cadence(1), 5, memory, 0, Process("", 0)), roster)
+        placement.layout = layout
+        return placement.choose(["a"], roster.live, state, may_repair=True)[1] is not None
+
+    assert repaired(1 << 40) and not repaired(Costs(facts).stage_memory(layout, 0) + 1)
