@@ -31,6 +31,8 @@ class Bug:
     instead: Callable[..., Any]
     """Called with the real function, and then its arguments."""
     caught_by: str
+    needs: str = ""
+    """A kind of fault without which it cannot show."""
 
     def plant(self, patch: Callable[[object, str, object], None]) -> None:
         real = getattr(self.owner, self.name)
@@ -127,6 +129,11 @@ def _forget_halves(real: Any, attempt: Attempt) -> Any:
     return real(attempt)
 
 
+def _forget_balance(real: Any, attempt: Attempt) -> Any:
+    attempt.balance = 0
+    return real(attempt)
+
+
 def _forget_sent(real: Any, attempt: Attempt) -> Any:
     attempt.sent.clear()
     return real(attempt)
@@ -155,12 +162,12 @@ BUGS = {
     "decide without a lost worker's vote": Bug(Coordinator, "_evict", _decide_early, "commit"),
     "an old generation accepted": Bug(Member, "obey", _obey_old, "fencing"),
     "manifest before a shard": Bug(Writer, "write", _tell_before_writing, "saves"),
-    "a silent fall back to an older save": Bug(catalogue, "newest_save", _fall_back, "saves"),
+    "a silent fall back to an older save": Bug(catalogue, "newest_save", _fall_back, "saves", "damage_save"),
     "shards of a save under way cleaned up": Bug(catalogue, "clean", _clean_all_orphans, "saves"),
     "a skipped micro-batch": Bug(layout, "deal", _skip_one, "replicas"),
     "no self-check of corrupt state": Bug(Trainer, "check", _nothing, "replicas"),
     "no self-check between vote and update": Bug(Trainer, "check_before_update", _nothing, "replicas"),
-    "replicas' hashes not compared": Bug(phases, "agree", _trust_first, "exact"),
+    "replicas' hashes not compared": Bug(phases, "agree", _trust_first, "exact", "miscompute"),
     "a paused coordinator blames its workers": Bug(Stopwatch, "advance", _wall_clock, "healthy"),
     "the silent are never evicted": Bug(Roster, "stalled", _nothing, "deadline"),
     "a worker that hears nothing is waited for": Bug(Roster, "hear", _trust_the_deaf, "deadline"),
@@ -170,6 +177,7 @@ BUGS = {
     "the evicted never return": Bug(Roster, "_may_return", _nothing, "liveness"),
     "keepers of two generations mixed": Bug(repair, "_keepers", _mix_generations, "crash"),
     "the balance is not checked": Bug(Coordinator, "hear", _ignore_balance, "replicas"),
+    "a kept attempt forgets its balance": Bug(Attempt, "progress", _forget_balance, "balance"),
     "a lost share is not dealt again": Bug(m.Repair, "routes", _drop_a_lost_share, "replicas"),
     "an exchange overwrites the sums that are kept": Bug(Attempt, "progress", _sum_in_place, "replicas"),
     "second halves are dropped at a halt": Bug(Attempt, "progress", _forget_halves, "replicas"),

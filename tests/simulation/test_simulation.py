@@ -1,6 +1,7 @@
 """A fixed sample of `make simulate`, and the proof that its checks can fail."""
 
 import os
+import random
 import subprocess
 import sys
 from collections import Counter
@@ -10,7 +11,7 @@ import pytest
 
 from tests.simulation.planted import BUGS
 from tests.simulation.run import simulate
-from tests.simulation.scenario import KINDS, workers_for
+from tests.simulation.scenario import KINDS, scenario_for, workers_for
 
 _PATHS = (
     *("restored", "paused", "step reported again", "two coordinators at once", "damaged save refused"),
@@ -33,7 +34,7 @@ _PATHS = (
 
 def test_the_promises_hold_in_a_sample_whose_faults_bite() -> None:
     paths = Counter[str]()
-    for seed in range(600):
+    for seed in range(1000):
         result = simulate(seed)
         assert not result.check, str(result)
         paths += result.paths
@@ -53,5 +54,8 @@ def test_a_seed_gives_one_transcript_whatever_the_order_of_sets() -> None:
 
 @pytest.mark.parametrize("name", BUGS)
 def test_a_planted_bug_is_caught(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
-    BUGS[name].plant(monkeypatch.setattr)
-    assert BUGS[name].caught_by in (simulate(seed).check for seed in range(3000) if workers_for(seed) < 12)
+    bug = BUGS[name]
+    bug.plant(monkeypatch.setattr)
+    seeds = (seed for seed in range(3000) if workers_for(seed) < 12)
+    seeds = (seed for seed in seeds if not bug.needs or bug.needs in scenario_for(seed, random.Random(seed)).kinds)
+    assert bug.caught_by in (simulate(seed).check for seed in seeds)
