@@ -43,6 +43,8 @@ class Checks:
         self.damaged = False
         """The newest save was damaged on purpose, so the run has to fail if it needs it."""
         self.ending: events.Finished | events.Failed | None = None
+        self.offers: dict[int, dict[str, m.Progress]] = defaultdict(dict)
+        """By the generation of the halt, and by worker."""
         self._run, self._paths, self._files = run, run.world.paths, run.storage.files
         self._truth = reference(run.scenario.shape)
         self._furthest = 0
@@ -97,9 +99,9 @@ class Checks:
             for decision in order.decisions if isinstance(order, m.Halt) else filter(None, [order.decision]):
                 self._decision(decision)
         elif isinstance(effect, Send) and isinstance(effect.message, m.Assign):
-            self._assigned(leader, effect.message)
+            self._assigned(effect.message)
 
-    def _assigned(self, leader: "Leader", order: m.Assign) -> None:
+    def _assigned(self, order: m.Assign) -> None:
         generation, layout, paths = order.turn.generation, order.layout, self._paths
         if generation in self._orders:
             return
@@ -111,10 +113,9 @@ class Checks:
         paths["pupil joined with no transfer"] += len(pupils)
         self._taught -= set(layout.workers)
         if order.repair:
-            kept = leader.machine.roster.live[min(order.repair.keepers)].answer.progress
+            offers = [offer for offer in self.offers[generation].values() if offer.done]
+            kept = self.offers[generation][min(order.repair.keepers)]
             earlier = self._orders[kept.generation]
-            answers = (report.answer for report in leader.machine.team.reports().values())
-            offers = [a.progress for a in answers if isinstance(a, m.Inventory) and a.progress and a.progress.done]
             paths["repair"] += 1
             paths["repair offered work of two generations"] += (
                 len({o.generation for o in offers if o.step == kept.step}) > 1

@@ -27,9 +27,9 @@ class Faults:
         self._arm()
 
     def spared_workers(self) -> bool:
-        # A failover needs etcd: without it hosts cannot find the new coordinator, or follow two of them.
+        # Without etcd, hosts cannot find a new coordinator, and a frozen one cannot learn that it was replaced.
         kinds = self.struck.keys()
-        blind = kinds & {"etcd_away", "empty_etcd"} and kinds & {"kill_coordinator", "freeze_coordinator"}
+        blind = "etcd_away" in kinds and kinds & {"kill_coordinator", "freeze_coordinator"}
         return kinds <= set(HARMLESS) and not blind
 
     def were_graceful(self) -> bool:

@@ -259,6 +259,11 @@ class Harm:
             if worker.line:
                 worker.line.hang_up(worker)
 
+    def lose_orders(self) -> None:
+        """Pings still get through, so the worker does not know that it is deaf."""
+        for worker in self._workers():
+            self._set(worker, "misses_orders", True, False)
+
     def lose_letter(self) -> None:
         for worker in self._workers():
             worker.mail.lost = bool(worker.mail.peers)
@@ -325,7 +330,7 @@ class Harm:
         self._world.say("FAULT", f"  for {(seconds := self._a_while()):.2f} s")
         self._world.after(seconds, None, expire)
 
-    def _set(self, owner: object, name: str, value: float, usual: float) -> None:
+    def _set(self, owner: object, name: str, value: object, usual: object) -> None:
         setattr(owner, name, value)
         self._for_a_while(partial(setattr, owner, name, usual))
 

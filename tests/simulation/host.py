@@ -168,6 +168,8 @@ class Host(Process):
         if not leader.tenure.win(revision):
             return leader.kill()
         self.world.paths["two coordinators at once"] += any(other.alive for other in self.run.leaders.values())
+        if "empty_etcd" in self.run.faults.struck and any(other.running for other in self.run.leaders.values()):
+            self.run.faults.struck["rival"] += 1  # An etcd that is emptied during an election lets two win it.
         self.run.leaders[leader.name], self.term = leader, term + 1
         leader.start()
         return self._connect(leader)

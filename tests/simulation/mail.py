@@ -1,6 +1,6 @@
 """worker/mail.py: letters between workers, and the pings that tell whether a peer is in reach."""
 
-from collections.abc import Hashable, Iterable
+from collections.abc import Container, Hashable, Iterable
 from typing import TYPE_CHECKING, Any
 
 from tests.simulation.world import DEADLINE, Activity
@@ -65,9 +65,10 @@ class Mail:
             yield from self.wait(generation)
         return self.letters.pop(key)
 
-    def in_touch(self) -> bool:
+    def in_touch(self, team: Container[str]) -> bool:
         network = self._network
-        return not self.lost and (not network.cuts or all(network.reaches(p, self._worker) for p in self.peers))
+        cut = network.cuts and any(p.name in team and not network.reaches(p, self._worker) for p in self.peers)
+        return not (self.lost or cut)
 
     def ping(self, now: float) -> None:
         heard, held_up, self._held_up = self._heard, self._held_up, []

@@ -143,11 +143,6 @@ def _never_content(real: Any, placement: Placement, team: Any) -> bool:
     return not placement.school.courses
 
 
-def _trust_the_deaf(real: Any, roster: Roster, report: m.Report, needed: bool) -> bool:
-    roster.lags = _nothing
-    return real(roster, msgspec.structs.replace(report, deaf=0.0), needed)
-
-
 def _no_resend(real: Any, outbox: Outbox, workers: Any, message: m.ToWorker) -> None:
     if not (isinstance(message, m.Work) and isinstance(workers, list)):
         real(outbox, workers, message)
@@ -170,7 +165,7 @@ BUGS = {
     "replicas' hashes not compared": Bug(phases, "agree", _trust_first, "exact", "miscompute"),
     "a paused coordinator blames its workers": Bug(Stopwatch, "advance", _wall_clock, "healthy"),
     "the silent are never evicted": Bug(Roster, "stalled", _nothing, "deadline"),
-    "a worker that hears nothing is waited for": Bug(Roster, "hear", _trust_the_deaf, "deadline"),
+    "a worker that hears nothing is waited for": Bug(Roster, "lags", _nothing, "deadline", "lose_orders"),
     "cuts between workers ignored": Bug(Roster, "cut_off", _nothing, "deadline"),
     "a failover drops unrecorded steps": Bug(Ledger, "learn", _forget_steps, "history"),
     "a lost order is not repeated": Bug(Outbox, "send", _no_resend, "healthy"),

@@ -35,7 +35,7 @@ _LESSONS = (
 )
 KINDS = (
     *(*HARMLESS, *GRACEFUL, *_REPAIRS, *_LESSONS),
-    *("rival", "forget_terms", "hiccup"),
+    *("rival", "forget_terms", "hiccup", "lose_orders"),
     *("kill_worker", "kill_stage", "kill_host", "freeze_worker", "freeze_host", "hang", "flip_bit", "missum"),
     *("cut_pair", "cut_host", "cut_coordinator", "partition", "bad_network", "reset_connection", "lose_letter"),
     *("power_loss", "damage_save"),

@@ -107,7 +107,7 @@ class Seat:
     def _exchange(self, turn: m.Turn, step: Step) -> Activity[None]:
         worker = self._worker
         self._mail.check(turn.generation)
-        while not self._mail.in_touch():
+        while not self._mail.in_touch(self.seating.stages):
             yield from self._mail.wait(turn.generation)
         exchanges = {}
         for part in self.parts:
@@ -115,7 +115,7 @@ class Seat:
             if worker.run.traps:
                 yield from worker.reach("exchange")
         for part, exchange in exchanges.items():
-            while exchange.awaited or not self._mail.in_touch():
+            while exchange.awaited or not self._mail.in_touch(self.seating.stages):
                 yield from self._mail.wait(turn.generation)
             step.totals[part] = exchange.total
 

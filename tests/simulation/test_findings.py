@@ -9,11 +9,12 @@ from tests.simulation.symbols import Shape, reference
 from tests.simulation.world import World
 from unbroken import events
 from unbroken.coordinator import phases
-from unbroken.coordinator.effects import Effect, Emit, FindSave
+from unbroken.coordinator.effects import Effect, Emit, FindSave, Send
 from unbroken.coordinator.election import Claim
 from unbroken.coordinator.machine import Charter, Coordinator
 from unbroken.coordinator.roster import Roster
 from unbroken.coordinator.tenure import Tenure
+from unbroken.exact.verdict import Tally
 from unbroken.plan.planner import Candidate, Planner
 from unbroken.plan.schedule import Kind, Pass
 from unbroken.plan.wishes import Wishes
@@ -21,7 +22,7 @@ from unbroken.saves import catalogue
 from unbroken.saves.manifest import Manifest, manifest_path
 from unbroken.wire import messages as m
 from unbroken.wire.settings import Cadence
-from unbroken.worker.member import Member
+from unbroken.worker.member import Member, Outcome
 
 _SHAPE, _WISHES, _MEMORY = Shape(2, False, 4), Wishes(stages=2), 1 << 30
 
@@ -184,3 +185,28 @@ def test_a_worker_that_was_gone_round_is_not_evicted_for_the_order_that_it_misse
     roster.now = 3.8
     roster.hear(member.report(), needed=False)
     assert roster.stalled() == {}
+
+
+def test_a_pupil_remembers_the_steps_that_the_history_lacks() -> None:
+    desk = _working("ab")
+    coordinator, pupil = desk.machine, Member(m.Peer("new", "host", 1, "new", _MEMORY))
+
+    def take_lessons() -> None:
+        for effect in desk.effects + coordinator.effects():
+            if isinstance(effect, Send) and isinstance(effect.message, m.Learn):
+                for task in pupil.obey(effect.message):
+                    pupil.finished(task, Outcome(effect.message.state or m.Holding()))
+        coordinator.hear(pupil.report())
+
+    take_lessons()
+    coordinator.look_ahead()
+    take_lessons()
+    for worker, part in zip("ab", "01", strict=True):
+        desk.say(worker, m.Vote(Tally({}, {}, {part: 1.0}, True, True, None), 0.1), _state(3, part))
+    for worker, part in zip("ab", "01", strict=True):
+        desk.say(worker, None, _state(4, part))
+    take_lessons()
+    holding = pupil.report().holding
+    [check] = pupil.obey(m.Halt(m.Turn(m.first_generation(3, 0), 0), m.News(), (), ()))
+    pupil.finished(check, Outcome(holding))
+    assert [event.step for event in pupil.report().answer.news.steps] == [holding.step] == [4]

@@ -55,6 +55,8 @@ class Trainer:
             self._attempt = None
             problem = m.Problem("failed", str(error), task.turn.generation, error.status)
         progress = self._attempt.progress() if self._attempt and isinstance(task, Check) else None
+        if progress:
+            self._run.checks.offers[task.turn.generation][self._me] = progress
         return Outcome(self.holding, vote, problem, progress)
 
     def check(self) -> None:

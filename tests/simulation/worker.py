@@ -30,6 +30,7 @@ class Worker(Process):
         self.mail = Mail(self)
         self.clock = Stopwatch(DEADLINE)
         self.repairs = not self.world.chance(run.scenario.forgetful)
+        self.misses_orders = False
         self.speed = 1.0
         self.lag = 0.0
         """What each lesson takes it as a pupil, on top of the usual."""
@@ -64,6 +65,8 @@ class Worker(Process):
         """An order gets through even from a coordinator that we have left, which a real socket would not allow."""
         if sender is self.line:
             self._heard = self._now()
+        if isinstance(message, m.Order) and self.misses_orders:
+            return
         if isinstance(message, m.Order):
             before, tasks = self.member.turn, self.member.obey(message)
             self.run.checks.obeyed(self.name, before, message, self.member.turn)

@@ -52,6 +52,10 @@ class Ledger:
         self._recorded = max(self._recorded, step)
         self._unrecorded = {s: event for s, event in self._unrecorded.items() if s > self._recorded}
 
+    def all_news(self) -> News:
+        """For a worker outside the team, so it does not count as passed on."""
+        return News(tuple(self._unrecorded.values()), self._recorded, self.saved)
+
     def news(self, whole: bool) -> News:
         """All that is not in the store yet, or only what has not been passed on."""
         steps, self._unsent = self._unrecorded.values() if whole else self._unsent, []

@@ -221,8 +221,9 @@ class Phases:
             self._expel(agreement.dissenters)
             return
         self._agreed(agreement.state)
-        for pupil, lesson in self.placement.school.agreed(self.state, decision.verdict).items():
-            self.out.send([pupil], lesson)
+        if (school := self.placement.school).courses:
+            for pupil, lesson in school.agreed(self.state, decision.verdict, self.ledger.all_news()).items():
+                self.out.send([pupil], lesson)
 
     def _agreed(self, state: m.Holding) -> None:
         self.state = state

@@ -38,7 +38,7 @@ class School:
     def __init__(self, facts: Facts) -> None:
         self.courses: dict[str, _Course] = {}
         self._facts, self._costs = facts, Costs(facts)
-        self._lessons: dict[int, tuple[m.Holding, Verdict]] = {}
+        self._lessons: dict[int, tuple[m.Holding, Verdict, m.News]] = {}
         self._broken_off: Counter[str] = Counter()
         self._dropped: set[str] = set()
         """In this generation. Their turns and letters are out of step, so they cannot start another course in it."""
@@ -74,10 +74,11 @@ class School:
                 course.first = step
         return tuple(m.Pupil(c.peer.id, c.peer.address, c.givers, c.first == step) for c in self._fed())
 
-    def agreed(self, state: m.Holding, verdict: Verdict) -> dict[str, m.Learn]:
+    def agreed(self, state: m.Holding, verdict: Verdict, news: m.News) -> dict[str, m.Learn]:
         """The replicas agree on a step, so pupils can be told what their hashes must be."""
         oldest = min((course.reached for course in self._fed()), default=state.step)
-        self._lessons = {s: x for s, x in {**self._lessons, state.step: (state, verdict)}.items() if s > oldest}
+        self._lessons[state.step] = (state, verdict, news)
+        self._lessons = {step: lesson for step, lesson in self._lessons.items() if step > oldest}
         return {worker: order for worker, course in self.courses.items() if (order := self._next(course))}
 
     def worth_waiting_for(self, step: int) -> bool:
@@ -115,10 +116,11 @@ class School:
             return None
         if (lesson := self._lessons.get(max(course.reached + 1, course.first))) is None:
             return None
-        (state, verdict), last = lesson, course.order
+        (state, verdict, news), last = lesson, course.order
         own = m.Holding(state.step, {part: state.digests[part] for part in self._facts.parts(last.layers)})
         turn = m.Turn(last.turn.generation, last.turn.number + 1)
-        course.order, course.answered = m.Learn(turn, last.layers, {}, own, verdict if last.state else None), False
+        course.order = m.Learn(turn, last.layers, {}, own, verdict if last.state else None, news)
+        course.answered = False
         return course.order
 
     def _givers(

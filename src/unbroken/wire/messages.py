@@ -156,6 +156,8 @@ class Learn(_Message, frozen=True):
     """Their addresses."""
     state: Holding | None
     verdict: Verdict | None
+    news: News = News()
+    """The run may come to go on from the pupils' state alone."""
 
 
 class Probe(_Message, frozen=True):

@@ -86,8 +86,7 @@ class Member:
         if order.turn <= self.turn or not (follows or opens):
             return []
         self.turn, self._halting = order.turn, isinstance(order, m.Halt)
-        if not isinstance(order, m.Learn):
-            self._remember(order.news)
+        self._remember(order.news)
         # Corruption may be the cause of another worker's failure, so it is reported until we are placed again.
         if not (self._halting and self._problem and self._problem.kind == "corrupt"):
             self._problem = None
