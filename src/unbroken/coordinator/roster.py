@@ -69,7 +69,8 @@ class Roster:
         entry.report, entry.heard = report, max(entry.heard, self.now - stale)
         if worker in self.aside and not stale:
             self.aside.remove(worker)
-            self._hiccups.append(self.now)
+            if not self._hiccups or self.now - self._hiccups[-1] > _BEAT * self._deadline:  # A rack's is one.
+                self._hiccups.append(self.now)
         if entry.reason and not self._may_return(entry, needed):
             return False
         entry.reason, entry.must_reach = "", frozenset()
