@@ -4,8 +4,9 @@
 
 A step changes the state of every worker, and any worker, the coordinator or the network may fail in the middle of
 it. A step must happen everywhere or nowhere, and nobody may wait for the dead. The rules are two pure state
-machines, `coordinator/machine.py` and `worker/member.py`, so that [the simulation](simulation.md) runs the very code
-that trains.
+machines, so that [the simulation](simulation.md) runs the very code that trains. The worker's is `worker/member.py`.
+The coordinator's notices things in `coordinator/machine.py`, decides in `phases.py`, and leaves who goes where to
+`placement.py`, `repair.py` and `school.py`.
 
 ## Reports are levels, not edges
 
@@ -19,14 +20,15 @@ repeated one is dropped by its serial or its turn. A new coordinator needs no lo
 ## Halt, assign, work
 
 Orders are numbered by turn: a generation, and a number within it. A worker takes only a later `Halt`, or the very
-next order of its own generation once it has answered the last. Nothing else can move it, which is all the fencing
-that there is.
+next order of its own generation once it has answered the last. A newcomer also takes a later first `Learn`. Nothing
+else can move a worker, which is all the fencing that there is.
 
 | order | the worker | its answer |
 |---|---|---|
 | `Halt` | drops the step under way unless it was decided, and hashes its state | what it holds, the attempt that it is prepared for, the last decision that it applied, the steps that may not be in the history yet |
 | `Assign` | takes its place in a layout; gets what it lacks from peers or from a save, and checks it by hash | done |
 | `Work` | applies the last decision, copies its share of a save if told to, computes the next step, sums with its replicas, and hashes its state again | a vote |
+| `Learn` | as a newcomer, builds its layers, or takes a step's state or update from its peers and checks it by hash | done |
 
 When every worker has voted, the coordinator decides. The decision travels in the next `Work`, so a step costs one
 round trip. A step is reported only once the replicas' hashes after the update agree. Any trouble starts the next
@@ -38,7 +40,7 @@ A decision names the attempt that it is for, and a worker applies a gradient onl
 that summed it. If the coordinator dies in the middle of telling them, some workers have applied the step and the
 rest are prepared for it. The next coordinator finds both in the answers to its `Halt`, and halts once more with
 the decision in hand. Nothing is ever undone, so no worker keeps a second copy of its state. If nobody that is left
-has applied the step, it is computed again, and gives the same bits.
+has applied the step, it is [repaired](repair.md) or computed again, and gives the same bits.
 
 After a halt the run goes on from the latest step of which every part has a holder, unless a save is newer. If there
 is no such step, it goes on from the newest save.
@@ -66,14 +68,21 @@ clean-up may have taken its shards for orphans.
 | The run hung for ever | A worker's reports arrived, but no order reached it. It was neither silent nor stuck | Evict a worker that reports for 0.7 deadlines without taking its order | `test_findings.py`, and a planted bug |
 | A healthy run failed with "the save is damaged" | A seal found the manifest there already, and a rival far ahead cleared it away before it could be read. Twice in the first 30,000 runs | If a newer save exists, that is no damage | `test_findings.py` |
 | 1,000 workers would swamp a halted coordinator | While a halt waited for the store or for stragglers, each heartbeat went through all workers: 1 to 2 ms under the profiler, and 2,000 come in a second | Leave that to the tick | `test_findings.py` |
+| The history lacked steps for good | All who had trained died, and the run went on from the pupils' state. Nobody had told them of the steps that were not in the store yet. Twice in the first 40,000 runs with pupils | `Learn` carries the news too | `test_findings.py` |
+| A healthy job failed as "corrupt, again and again" | A step was repaired although its lost worker was known to be corrupt. The balance refused it, and that counted as one more corruption | No repair after a corruption | `test_findings.py` |
+| Healthy workers were set aside | The coordinator had paused for a third of a second, and took that for their silence | Count quiet from the end of our own pause | `test_findings.py` |
+| A worker back from a hiccup was evicted as deaf | It had missed an order before it was set aside, and from then on the order was not repeated | Setting it aside stops that clock | `test_findings.py` |
+| A worker that heard nothing was taken back, evicted again, and cost a halt each time | Its reports were enough to bring it back | It must say that it hears us | `test_findings.py` |
 
-The commit itself, the roll-forward and the fencing needed no fix.
+The commit itself, the roll-forward, the fencing and the sums of a repair needed no fix.
 
 ## What remains
 
 - A sum or an update that goes wrong is found only by a replica that lives to contradict it. A lone holder has none,
-  and nor has one whose only replica dies or drops its state in that very step.
-  The same goes for a layer between being built and being hashed.
+  and nor has one whose only replica dies, drops its state or is set aside in that very step. So going round the
+  quiet has widened this gap: a hiccup of half a second now does what took a death before.
+  The same goes for a layer between being built and being hashed. A tied weight that is built wrong may even win a
+  majority, since other stages copy it from its builders.
 - A rival may finish a save after a coordinator has begun its search for the newest. The run then restores the one
   before it, which costs time and no bits. The summary counts these as "restored while a rival saved".
 - A coordinator that was replaced and cannot reach etcd may still report the workers that left it as evicted.

@@ -17,42 +17,63 @@ that the runs reached. What they found is in [commit.md](commit.md#what-the-simu
 
 | real | modelled |
 |---|---|
-| `Coordinator` and all its parts, `Member`, the planner, `judge`, `Tenure`, `Stopwatch` | the two shells, the clerk, the trainer, the writer, the host |
+| `Coordinator` and all its parts, `Member`, the planner, `Agenda`, `judge`, `Tenure`, `Stopwatch` | the two shells, the clerk, the trainer, its seat and attempt, the mail, the writer, the host |
 | the catalogue, manifests and the history's log | the store's bytes, etcd, the network, tensors |
 
 Each model names the file that it follows. When that file changes, the model has to follow by hand. That is the weak
-point, and the tests against real processes cover it.
+point, and the tests against real processes cover it. The host's model went for a while without the doubting of
+claims, and nothing showed that but reading the two side by side.
 
-**State.** A tensor is an integer. A micro-batch's pass is a hash of every state that it went through, a gradient is
-the sum of its passes, and the next state is a hash of the state, the gradient and the verdict. A step is computed by
-layer and micro-batch, with the owners that the real layout names. The truth is the same arithmetic in a plain loop.
+**State.** A tensor is an integer. A pass hashes what it takes with the weights that it goes through, a gradient is
+the sum of what the backward passes add, and the next state is a hash of the state, the gradient and the verdict.
+Each worker runs its passes as the real `Agenda` picks them, one at a time or in bunches, and sends their results as
+letters. It keeps its sums and letters across generations, unless it lacks the memory or the wish. So a micro-batch
+that a repair misses or counts twice changes the hash. The truth is the same arithmetic in a plain loop.
 
 **The store.** The catalogue is blocking code, and its races lie between two of its requests. Threads would give up
 repeatability, and a copy as a generator would not be the real code. So a request may raise an exception that stops
 the function. Later it runs again from its start, and gets the recorded answers up to where it was.
 
-**Faults.** There are 31 kinds. Most runs draw only a few, so that the same ones meet again and again. A fault
+**Faults.** There are 50 kinds. Most runs draw only a few, so that the same ones meet again and again. A fault
 usually waits for a coordinator's Nth effect or message and not for a time, which puts it in the middle of a broadcast
-or next to a seal. After two to nine faults all is mended, and the run must finish within 60 deadlines. In about one
+or next to a seal. Others lie in wait for a worker to reach a pass, an exchange, a repair or a lesson.
+After two to nine faults all is mended, and the run must finish within 60 deadlines. In about one
 run of ten a worker stays frozen, or a cut stays, and it must finish all the same.
+
+**Settling.** A short run can finish while a newcomer is still shut out. So 15% of the runs have no last step. They
+end when every worker that no lasting fault has touched is in one layout, and it has stayed for 12 steps and 1.5
+deadlines.
 
 ## The checks, and the proof that they can fail
 
-Each bug is planted alone, by patching the real code or a model. `test_simulation.py` fails unless the named check
-catches it within 3,000 seeds.
+[planted-bugs.md](planted-bugs.md) has the bugs that each check is shown to catch.
 
-| check | says | planted bugs that it catches |
+| check | says |
+|---|---|
+| `commit` | nothing is applied without a decision, or decided without every vote |
+| `fencing` | a worker moves only to a later halt or course, or to its next turn |
+| `saves` | after every change to the store, the newest save is whole, right and no older than any reported; so is what gets restored |
+| `replicas` | what a worker applies, loads or learns is the true state |
+| `balance` | the tensors taken in a step are those that were made, unless something was corrupt |
+| `exact` | every step event, repeats too, has the true hash, loss, norm, count and examples |
+| `history` | no step up to a reported save is missing from the store's history |
+| `deadline` | the silent and the stuck are out within a deadline of the coordinator's true running time; so, later, are the deaf and the cut off |
+| `healthy` | nobody is evicted or set aside for being slow, or for a fault of the coordinator, the store or etcd; nor evicted for an order that was not repeated |
+| `liveness` | the run finishes, or its layout settles with everyone in it |
+| `hand-over`, `failed` | hosts that only leave lose no step; a run fails only for a save that was damaged on purpose |
+| `crash` | no code raises |
+
+## What the checks excuse
+
+A second reader went through each place where a fault had been taken out or a check narrowed.
+
+| what had been given up | why | now |
 |---|---|---|
-| `commit` | nothing is applied without a decision, or decided without every vote | apply before the decision; decide without a lost worker's vote |
-| `fencing` | a worker moves only to a later halt or to its next turn | an old generation accepted |
-| `saves` | after every change to the store, the newest save is whole, right and no older than any reported; so is what gets restored | manifest before a shard; a silent fall back to an older save; shards of a save under way cleaned up |
-| `replicas` | what a worker applies or loads is the true state | a skipped micro-batch; no self-check; none between vote and update |
-| `exact` | every step event, repeats too, has the true hash, loss, norm, count and examples | replicas' hashes not compared |
-| `history` | no step up to a reported save is missing from the store's history | a failover drops unrecorded steps |
-| `deadline` | the silent and the stuck are out within a deadline of the coordinator's true running time; so, later, are the deaf and the cut off | the silent never evicted; the deaf waited for; cuts ignored |
-| `healthy` | nobody is evicted for the coordinator's own freeze, death or clock | a paused coordinator blames its workers |
-| `liveness` | the run finishes | the evicted never return |
-| `hand-over`, `failed` | hosts that only leave lose no step; a run fails only for a save that was damaged on purpose | none, but each found a real bug |
+| Flipped bits in a layer that has no hash yet | A lone holder cannot know | Too wide, since a replica can. A layer that has one is built wrong in some runs, and pupils' bits flip at any time |
+| Flipped bits in runs with wrong updates | The flip may take away the only witness | Too wide. They flip again where every pool has three workers |
+| `healthy` in any run with a fault of etcd | A failover needs etcd | Too wide. Two cases stay excused: etcd is away in a run whose coordinator dies or freezes, and an etcd that is emptied during an election lets two win it |
+| The planted bug "a lost order is not repeated" | Evicting the deaf lets such a run finish | It does so by evicting a healthy worker. `healthy` now sees that, and at once found a real bug |
+| Hosts that look for a coordinator slowly, and a coordinator that wakes slowly | The real ones are quicker | Right: the models' waits are those of `host/liaison.py` and `coordinator/tenure.py` |
 
 ## Wrong guesses
 
@@ -61,11 +82,12 @@ catches it within 3,000 seeds.
   in 48 of 8,000 runs.
 - Some early violations were the simulation's own. Hosts that looked for a coordinator only ten times a deadline
   made healthy workers late, and so did a coordinator that woke without renewing its lease at once.
-  A bit that flipped in a layer before its first hash, or in the only witness of a wrong
-  update, cannot be found by any rule, and those two are no longer injected.
-- "A lost order is not repeated" was a planted bug until the deaf were evicted. Since then runs finish in spite of it.
+- We expected bugs in the repair's arithmetic, and found none. They were in what a pupil or a quiet worker is not told.
+- Offers of two generations almost never met by chance. It takes a worker that was gone round and wakes just as the
+  coordinator is replaced, which is now a fault of its own.
 
 ## Left out
 
 `--from-save`, workers of unlike memory, hosts' bulletins, workers' evidence, a write that lands long after it was
-given up, and more than two hangs or corruptions in a run, for which the coordinator rightly blames the job.
+given up, a tied weight that is built wrong, the hops of an exchange, and more than two hangs or corruptions in a
+run, for which the coordinator rightly blames the job.
