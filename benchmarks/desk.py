@@ -31,7 +31,7 @@ def race_schedules(names: Sequence[str], trial: Trial, layer_seconds: Sequence[f
 
 def alternate(contenders: Sequence[Contender], trial: Trial, seconds: Sequence[float], flags: Namespace) -> dict:
     runs = {contender.name: {"as": describe(contender)} for contender in contenders}
-    ideals, size, failures = [], None, 0
+    ideals, size, failures = [], flags.ideal_micro_batch, 0
     for turn in range(flags.rounds):
         ideal = measure_ideal(trial.setting, trial.cores, flags.ideal_seconds, size)
         ideals, size = [*ideals, ideal.total], ideal.micro_batch
@@ -69,6 +69,7 @@ def main() -> None:
     add = parser.add_argument
     add("--rounds", type=int, default=3, help="runs of each (default: 3)")
     add("--schedules", type=_names, default=list(SCHEDULES), help=f"to race for the peers: {','.join(SCHEDULES)}")
+    add("--ideal-micro-batch", type=int, metavar="N", help="if its best size is known (default: search)")
     flags = parser.parse_args()
     trial = chosen_trial(flags)
     seconds = time_layers(trial.setting, trial.cores[0]) if flags.peers else []

@@ -4,6 +4,7 @@ python benchmarks/weather.py desk --gap 15 --seeds 1,2,3 --steps 250
 python benchmarks/weather.py desk --no-unbroken --peers torchft --faults crashes.jsonl --seconds 300
 """
 
+import json
 import os
 import sys
 import tempfile
@@ -15,6 +16,7 @@ from typing import Any
 from contenders import Variant, describe
 from desk import add_contender_flags, chosen_contenders
 from ideal import measure_ideal
+from machine import log_file
 from peers.brief import SCHEDULES
 from peers.commands import Peer, time_layers
 from peers.ordeal import Stuck, weather
@@ -35,13 +37,15 @@ def unbroken(command: str, variant: Variant, setting: Setting, directory: Path, 
 
 def storm_unbroken(variant: Variant, setting: Setting, seed: int, flags: Namespace, scratch: Path) -> Figures | None:
     """A run with no faults stands in for the reference, which would take twelve times as long."""
-    calm = scratch / f"calm-{variant.tree.name}"
+    calm = flags.against or scratch / f"calm-{variant.tree.name}"
     if not calm.exists() and unbroken("run", variant, setting, calm).status:
         return None
     # --cold, since the peers' hosts import PyTorch anew too.
     words = ["--seed", seed, "--gap", flags.gap, "--cold", "--against", calm]
     words += ["--faults", flags.faults] if flags.faults else []
     watched = unbroken("chaos", variant, setting, scratch / f"{variant.name}-{seed}", *words)
+    with log_file(f"storm-{variant.name}-{seed}.jsonl") as log:
+        log.writelines(f"{json.dumps(event)}\n" for event in watched.events)
     verdict, steps = watched.events[-1] if watched.events else {}, first_reports(watched.events)
     if watched.status or verdict["left_out"]:
         print(verdict)
@@ -78,7 +82,8 @@ def compare(flags: Namespace, scratch: Path) -> dict[str, Any]:
     os.sched_setaffinity(0, cores)
     contenders = chosen_contenders(flags, flags.schedule)
     layers = time_layers(setting, cores[0]) if flags.peers else []
-    runs, ideals, size, failures = {each.name: {"as": describe(each)} for each in contenders}, [], None, 0
+    runs, ideals, failures = {each.name: {"as": describe(each)} for each in contenders}, [], 0
+    size = flags.ideal_micro_batch
     for seed in flags.seeds:
         ideal, seconds = measure_ideal(setting, cores, flags.ideal_seconds, size), flags.seconds
         ideals, size = [*ideals, ideal.total], ideal.micro_batch
@@ -105,9 +110,11 @@ def main() -> None:
     add("--seeds", type=lambda text: list(map(int, text.split(","))), default=[1, 2, 3], help="(default: 1,2,3)")
     add("--faults", metavar="FILE", help="a list in place of the storm, as `unbroken chaos` takes it")
     add("--steps", type=int, default=250, help="of Unbroken's runs (default: 250)")
+    add("--against", type=Path, metavar="DIR", help="a calm run of at least as many steps (default: make one)")
     add("--seconds", type=float, help="of the peers' runs (default: as long as Unbroken's, or else ten gaps)")
     add("--schedule", choices=SCHEDULES, default="1f1b", help="the peers'; desk.py finds the best (default: 1f1b)")
     add("--ideal-seconds", type=float, default=10.0, help="to measure the ideal (default: 10)")
+    add("--ideal-micro-batch", type=int, metavar="N", help="if its best size is known (default: search)")
     flags = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="unbroken-bench-") as scratch:
         record = compare(flags, Path(scratch))
