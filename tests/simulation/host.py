@@ -42,7 +42,7 @@ class Host(Process):
         self._ballot = Ballot(run.etcd, self)
         self._doubt = (0, 0.0)
         self._line: Leader | None = None
-        self._followed: Leader | None = None
+        self.followed: Leader | None = None
         self._heard = self._stand_at = self._challenge_at = self._back_off = 0.0
         self.world.after(self.world.random.random() * _TICK, self, self._tick)
 
@@ -92,7 +92,7 @@ class Host(Process):
                 slot.worker = worker = Worker(self.run, f"{slot.name}-{slot.starts}", self.name)
                 slot.starts, slot.overrun = slot.starts + 1, 0
                 self.run.workers[worker.name] = worker
-                worker.follow(self._followed)
+                worker.follow(self.followed)
         elif worker.hung_since is not None:
             was, slot.overrun = slot.overrun, int((worker.awake - worker.hung_since) / DEADLINE)
             if slot.overrun > was and (line := self._line) and self.run.network.reaches(self, line):
@@ -105,11 +105,11 @@ class Host(Process):
         if line and line.running and self.run.network.connects(self, line):
             self._heard = self.awake
             line.watched_by(self, len(self.workers))
-            if line is not self._followed:
-                self._followed = line
+            if line is not self.followed:
+                self.followed = line
                 for worker in self.workers:
                     self.world.after(0, worker, worker.follow, line)
-        elif line is not self._followed or not line or self._refuses(line) or self.awake - self._heard > _LOOK:
+        elif line is not self.followed or not line or self._refuses(line) or self.awake - self._heard > _LOOK:
             with suppress(EtcdAway):
                 self._consider(self._ballot.look())
             if not self._seeking:
