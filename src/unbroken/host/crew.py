@@ -8,6 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from unbroken.host.forker import Child, Forker, Worker
+from unbroken.host.rota import Rota
 from unbroken.wire.messages import Incident
 from unbroken.wire.settings import Settings
 from unbroken.worker.board import Board
@@ -40,6 +41,7 @@ class Crew:
         self._slots = [_Slot(f"{self.name}-{index}") for index in range(settings.workers)]
         self._coordinator = ""
         self._restarting = True
+        self._rota = Rota()
 
     @property
     def children(self) -> list[Child]:
@@ -52,6 +54,8 @@ class Crew:
                 incidents += self._watch(slot, slot.child, slot.board, now)
             elif self._may_restart(slot) and now >= slot.due:
                 self._start(slot, now)
+        if self._settings.job.arithmetic.threads == 1:
+            self._rota.tend([child.pid for child in self.children], now)
         return incidents
 
     def follow(self, coordinator: str) -> None:
