@@ -12,7 +12,6 @@ import multiprocessing
 import os
 import socket
 import statistics
-import threading
 import time
 from argparse import ArgumentParser, Namespace
 from collections import defaultdict
@@ -21,7 +20,6 @@ from functools import partial
 
 import msgspec
 import torch
-import zmq
 
 from unbroken.exact.arithmetic import Arithmetic, JobFile
 from unbroken.exact.parts import Part, Trainable
@@ -98,7 +96,6 @@ class Rank:
         self._mails[0].connect(0, self._addresses[0], ())
         self._shelf, self._generation, self._turn, self._meetings = Shelf(), 0, 0, 0
         self._exchange: Exchange | None = None
-        threading.Thread(target=self._receive, daemon=True).start()
 
     def trial(self, contestant: str, sizes: Sequence[int], repeats: int, lost: str) -> None:
         """Starts cold, sums each size, and then goes on without `lost`."""
@@ -167,15 +164,6 @@ class Rank:
             mail.send(0, name, key)
         mail.take(0, key, CPU)
         return heard
-
-    def _receive(self) -> None:
-        poller = zmq.Poller()
-        for mail in self._mails:
-            poller.register(mail.inbox, zmq.POLLIN)
-        while True:
-            ready = dict(poller.poll())
-            for mail in (mail for mail in self._mails if mail.inbox in ready):
-                mail.receive(0.0)
 
 
 def take_part(rank: int, hosts: Sequence[str], flags: Namespace) -> None:

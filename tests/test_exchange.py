@@ -1,6 +1,7 @@
 """Groups of torch.distributed are used again in the next generation, but only if every member left them idle."""
 
 import threading
+import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -50,7 +51,7 @@ class Holder:
 
     def _receive(self) -> None:
         while not self._stopped.is_set():
-            self.mail.inbox.poll(20)
+            time.sleep(0.02)
             self.mail.receive(0.0)
 
 

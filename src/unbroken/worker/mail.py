@@ -1,10 +1,13 @@
 """Tensors between workers, and the pings that tell whether a peer is still in reach.
 
-The training thread sends and waits. The network thread receives and pings. A connection that breaks may lose
-letters without a word, so each is numbered, and pings say how many there should have been.
+The training thread sends, and receives between its passes, so that no letter makes it give up the GIL. The network
+thread pings, and receives at each of its ticks. A connection that breaks may lose letters without a word, so each
+is numbered, and pings say how many there should have been.
 """
 
 import math
+import os
+import select
 import threading
 import time
 from collections import Counter
@@ -25,6 +28,8 @@ Key = tuple[int | str, ...]
 
 _LETTER_BYTES = 4 << 20
 """Longer letters go in pieces, so that a slow transfer is not taken for silence."""
+_COPIED_BYTES = 1 << 20
+"""Shorter frames are copied. One that is lent to ZeroMQ comes back through a further thread, which takes the GIL."""
 # As shares of the deadline.
 _UNHEARD = 0.6
 _OVERDUE = 0.15
@@ -62,14 +67,18 @@ class Mail:
     def __init__(self, network: Network, me: str, deadline: float) -> None:
         self.me = me
         self.inbox, self.address = network.listen(zmq.PULL)
-        self.inboxes = [self.inbox, *filter(None, [network.listen_nearby(zmq.PULL, me)])]
+        self._inboxes = [self.inbox, *filter(None, [network.listen_nearby(zmq.PULL, me)])]
         self.generation = 0
         self.lost_from = ""
         """A peer from which a letter of this generation went missing."""
         self._network = network
         self._deadline = deadline
         self._codec = Codec[_Ping | _Piece](_Ping | _Piece)
-        self._lock = threading.Condition()
+        self._lock = threading.RLock()
+        """Guards the sockets too."""
+        self._bell, self._asleep, self._alarms = os.eventfd(0), False, select.poll()
+        for descriptor in (self._bell, *(inbox.fileno() for inbox in self._inboxes)):
+            self._alarms.register(descriptor, select.POLLIN)
         self._now = 0.0
         self._pinged = self._spoke = math.inf
         """When the network thread began its latest heartbeat, and the latest that it has finished."""
@@ -131,12 +140,16 @@ class Mail:
 
     def wait(self, generation: int, ready: Callable[[], T | None]) -> T:
         """Asks `ready` again whenever a letter arrives, until it has an answer."""
-        with self._lock:
-            while True:
+        while True:
+            with self._lock:
+                self._asleep = False
+                self._collect()
                 self.check(generation)
                 if (answer := ready()) is not None:
                     return answer
-                self._lock.wait()
+                self._asleep = True
+            if self._bell in dict(self._alarms.poll()):
+                os.eventfd_read(self._bell)
 
     def take(self, generation: int, key: Key, device: torch.device) -> Letter:
         return self.wait(generation, lambda: self._letters.pop(key, None))(device)
@@ -150,16 +163,12 @@ class Mail:
                 self.generation, self.lost_from = generation, ""
                 for records in (self._letters, self._pieces, self._sent, self._received):
                     records.clear()
-                self._lock.notify_all()
+                self._ring()
 
     def receive(self, now: float) -> None:
         self._now, self._spoke = now, self._pinged
-        for inbox in self.inboxes:
-            while inbox.get(zmq.EVENTS) == zmq.POLLIN:
-                first, *data = inbox.recv_multipart(copy=False)
-                if head := self._codec.decode(first.buffer):
-                    with self._lock:
-                        self._take_in(head, [frame.buffer for frame in data])
+        with self._lock:
+            self._collect()
 
     def probe(self, peers: Mapping[str, str]) -> None:
         self._probed = peers
@@ -187,6 +196,18 @@ class Mail:
     def _lately(self, peer: str, share: float) -> bool:
         return peer in self._heard and self._now - self._heard[peer] < share * self._deadline
 
+    def _collect(self) -> None:
+        """A socket's descriptor announces only what arrives after it was found empty."""
+        for inbox in self._inboxes:
+            while inbox.get(zmq.EVENTS) == zmq.POLLIN:
+                first, *data = inbox.recv_multipart(copy=False)
+                if head := self._codec.decode(first.buffer):
+                    self._take_in(head, [frame.buffer for frame in data])
+
+    def _ring(self) -> None:
+        if self._asleep:
+            os.eventfd_write(self._bell, 1)
+
     def _take_in(self, head: _Ping | _Piece, data: list[Any]) -> None:
         sender = head.sender
         self._heard[sender] = self._now
@@ -207,7 +228,7 @@ class Mail:
         with self._lock:
             if generation == self.generation:
                 self._letters[key] = letter
-                self._lock.notify_all()
+                self._ring()
 
     def _ping(self, peer: str, address: str, answer_to: str) -> None:
         self._post(peer, address, [encode(_Ping(self.me, self.generation, self._sent[peer], answer_to))])
@@ -227,6 +248,7 @@ class Mail:
     def _socket(self, peer: str, address: str) -> Socket:
         if peer not in self._sockets:
             self._sockets[peer] = self._network.dial_nearby(zmq.PUSH, peer) or self._network.dial(zmq.PUSH, address)
+            self._sockets[peer].copy_threshold = _COPIED_BYTES
         self._used[peer] = self._now
         return self._sockets[peer]
 

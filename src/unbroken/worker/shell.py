@@ -81,7 +81,7 @@ class _Shell:
         self._line: Line[m.ToWorker] | None = None
         self._heard = 0.0
         self._poller = zmq.Poller()
-        for source in (*mail.inboxes, self.inbox.bell, self._signalled, host.fileno()):
+        for source in (self.inbox.bell, self._signalled, host.fileno()):
             self._poller.register(source, zmq.POLLIN)
 
     def serve(self) -> NoReturn:
