@@ -28,19 +28,18 @@ _WARM_UP, _TURN = 3, 2
 
 
 class Plain:
-    def __init__(self, stack: ExitStack, setting: Setting, cores: Sequence[int], micro_batch: int) -> None:
+    def __init__(self, stack: ExitStack, setting: Setting, cores: Sequence[int]) -> None:
         words = [sys.executable, str(ROOT / "benchmarks" / "plain.py"), *setting.job_words()]
         self._loops = [stack.enter_context(started(words, [core], TUNING)) for core in cores]
-        self._order = f"{micro_batch} 1"
         for loop in self._loops:
             loop.stdout.readline()
-        self.turn()
+        self.turn(1)
 
-    def turn(self) -> float:
+    def turn(self, micro_batch: int) -> float:
         """Tokens a second."""
         for loop in self._loops:
             loop.send_signal(signal.SIGCONT)
-            print(self._order, file=loop.stdin, flush=True)
+            print(micro_batch, 1, file=loop.stdin, flush=True)
         rate = sum(float(loop.stdout.readline()) for loop in self._loops)
         for loop in self._loops:
             loop.send_signal(signal.SIGSTOP)
@@ -124,18 +123,21 @@ def main() -> None:
     add_setting_flags(parser)
     parser.add_argument("variants", nargs="+", help="each some flags of `run`, and NAME=VALUE for its environment")
     parser.add_argument("--turns", type=int, default=10, help="(default: 10)")
-    parser.add_argument("--micro-batch", type=int, default=8, help="of the ideal (default: 8)")
+    parser.add_argument("--micro-batch", type=int, nargs="+", default=[8], help="to try for the ideal (default: 8)")
     flags = parser.parse_args()
-    setting, cores, ideals = chosen_setting(flags), chosen_cores(flags), []
+    setting, cores = chosen_setting(flags), chosen_cores(flags)
+    rates: dict[int, list[float]] = {size: [] for size in flags.micro_batch}
     with ExitStack() as stack:
-        plain = Plain(stack, setting, cores, flags.micro_batch)
+        plain = Plain(stack, setting, cores)
         runners = {variant: Runner(stack, setting, cores, variant, flags.turns) for variant in flags.variants}
         for _ in range(flags.turns):
-            ideals.append(plain.turn())
+            for size, own in rates.items():
+                own.append(plain.turn(size))
             for runner in runners.values():
                 runner.turn()
         about = {"commit": commit(), "processor": processor(), "date": time.strftime("%F %T"), "setting": flags.setting}
-        lines = [about | {"ideal": round(statistics.fmean(ideals))}]
+        lines = [about | {"plain": {size: round(statistics.fmean(own)) for size, own in rates.items()}}]
+        ideals = max(rates.values(), key=sum)
         lines += [{"variant": variant} | runner.finish(ideals) for variant, runner in runners.items()]
     print("\n".join(json.dumps(line, separators=(",", ":")) for line in lines))
 

@@ -14,9 +14,9 @@ from unbroken.plan.layout import Layout
 from unbroken.plan.planner import Candidate, Planner
 from unbroken.wire import messages as m
 
-_GAIN, _GAIN_SECONDS = 0.03, 0.01
+_GAIN, _GAIN_SECONDS = 0.04, 0.01
 """What a new layout must take off a step, as predicted, to be worth a halt."""
-_RESTLESS_STEPS, _MOST_GAIN = 30, 0.15
+_RESTLESS_STEPS, _MOST_GAIN = 10, 0.15
 """Each change made for speed alone within so many steps raises that, since it shows that speeds do not last."""
 _URGENT_CHANGE = 0.3
 """Of a speed. Then a new layout is planned at once, and not while the next step runs."""

@@ -68,8 +68,9 @@ class Speeds:
         record.samples.append(speed)
         errors = [sample - record.believed for sample in record.samples]
         if len(errors) >= 2 and (min(errors[-2:]) > _JUMP or max(errors[-2:]) < -_JUMP):
-            errors = errors[-2:]
-            record.samples = deque(list(record.samples)[-2:], record.samples.maxlen)
+            mild, wild = sorted(errors[-2:], key=abs)
+            errors = [mild, wild] if abs(wild - mild) < _JUMP else [mild]  # The other may be a single stall.
+            record.samples = deque((record.believed + error for error in errors), record.samples.maxlen)
         elif len(errors) not in _SAMPLES or abs(statistics.fmean(errors)) < max(
             _DRIFT, _DOUBTS * _standard_error(errors)
         ):
