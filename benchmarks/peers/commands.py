@@ -64,7 +64,7 @@ def commands(peer: Peer, told: Brief, workers: int, address: str, spread: bool) 
             flags += [f"--nnodes={stages}:{size}", "--nproc-per-node=1", "--max-restarts=100000"]
         else:
             flags += ["--nnodes=1", f"--nproc-per-node={size}", f"--local-addr={address}"]
-        words = _python("torch.distributed.run", *flags, f"--rdzv-conf={meeting}", "-m", *program)
+        words = _python("peers.agent", *flags, f"--rdzv-conf={meeting}", "-m", *program)
         return [words] * (size if spread else 1)
 
     if peer.name == "torchrun":
