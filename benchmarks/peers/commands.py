@@ -18,6 +18,7 @@ PEERS = ("torchrun", "torchft", "torchft-flat")
 ENVIRONMENT = TUNING | {
     "PYTHONPATH": ":".join(str(ROOT / folder) for folder in ("src", "benchmarks", "build/peers")),
     "TORCH_DISABLE_SHARE_RDZV_TCP_STORE": "1",  # Without it, torchrun's restarts hang.
+    "TORCH_ELASTIC_WORKER_IDENTICAL": "1",  # Agents then do not wait for each other to hand out ranks.
     "TORCH_CPP_LOG_LEVEL": "ERROR",
     "PYTHONWARNINGS": "ignore",
 }
@@ -59,6 +60,7 @@ def commands(peer: Peer, told: Brief, workers: int, address: str, spread: bool) 
     def torchrun(name: str, size: int, *program: object) -> list[Words]:
         # keep_alive_* has the agents give up on a silent host within the deadline. By default they take 15 s.
         meeting = f"is_host=0,last_call_timeout=2,keep_alive_interval=1,keep_alive_max_attempt={DEADLINE - 2:.0f}"
+        meeting += f",read_timeout={2 * DEADLINE:.0f}"  # By default, a death during a restart costs 60 s.
         flags = [f"--rdzv-id={name}", "--rdzv-backend=c10d", f"--rdzv-endpoint={address}:{store}"]
         if spread:
             flags += [f"--nnodes={stages}:{size}", "--nproc-per-node=1", "--max-restarts=100000"]
