@@ -228,11 +228,20 @@ def test_a_living_coordinator_clears_a_doubt_and_so_foils_a_candidate(etcd: Etcd
     election, claim = Election(etcd, "run", Keys("token", "run")), Claim(1, "somewhere:1")
     tenure = Tenure(election, claim, deadline=600)
     assert tenure.win(0)
-    election.doubt(claim, election.look().revision, deadline=600)
+    election.doubt(claim, election.look().revision)
     doubted = election.look()
     assert doubted.claim == Claim(1, "somewhere:1", doubted=True)
     assert tenure.rival() == 0 and election.look().claim == claim
     assert not Tenure(election, Claim(2, "elsewhere:1"), deadline=600).win(doubted.revision)
+
+
+def test_a_doubt_does_not_prolong_a_claim(etcd: Etcd) -> None:
+    election, claim, lease = Election(etcd, "run", Keys("token", "run")), Claim(1, "somewhere:1"), etcd.grant(600)
+    assert election.take(claim, 0, lease)
+    election.doubt(claim, election.look().revision)
+    assert election.look().claim == Claim(1, "somewhere:1", doubted=True)
+    etcd.revoke(lease)
+    assert election.look().claim is None
 
 
 def test_a_run_whose_etcd_cannot_start_says_so(tmp_path: Path) -> None:

@@ -35,11 +35,11 @@ class Ballot:
         server = self._reach()
         return server.office if server.holds(server.lease) else Office(None, 0)
 
-    def take(self, claim: Claim, revision: int, lease: int) -> bool:
+    def take(self, claim: Claim, revision: int, lease: int | None) -> bool:
         if won := self.look().revision == revision:
             server = self._server
             server.revision += 1
-            server.office, server.lease = Office(claim, server.revision), lease
+            server.office, server.lease = Office(claim, server.revision), server.lease if lease is None else lease
         return won
 
     def grant(self, seconds: int) -> int:

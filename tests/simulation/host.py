@@ -129,7 +129,7 @@ class Host(Process):
             return False
         if not claim.doubted:
             self.world.paths["claim doubted"] += 1
-            self._ballot.doubt(claim, office.revision, DEADLINE)
+            self._ballot.doubt(claim, office.revision)
         elif office.revision != self._doubt[0]:
             self._doubt = office.revision, self.awake
         return office.revision == self._doubt[0] and self.awake - self._doubt[1] > _UNANSWERED

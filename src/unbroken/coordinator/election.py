@@ -64,7 +64,7 @@ class Election:
         genuine = hmac.compare_digest(signature, self._signature(body))
         return Office(msgspec.json.decode(body, type=Claim) if genuine else None, entry.revision)
 
-    def take(self, claim: Claim, revision: int, lease: int) -> bool:
+    def take(self, claim: Claim, revision: int, lease: int | None) -> bool:
         """Whether the entry was still at `revision`. The claim lasts as long as the lease."""
         body = msgspec.json.encode(claim)
         return self.etcd.swap(self._key, revision, self._signature(body) + body, lease)
@@ -79,9 +79,12 @@ class Election:
             self.etcd.swap(self._prefix + "reserved", 0, ours, self.etcd.grant(seconds))
         return any(entry.key == self._key or entry.value == ours for entry in entries)
 
-    def doubt(self, claim: Claim, revision: int, deadline: float) -> None:
-        """Finds a frozen or cut-off coordinator sooner than a lease can, and writes nothing while all is well."""
-        self.take(msgspec.structs.replace(claim, doubted=True), revision, self.etcd.grant(lease_seconds(deadline)))
+    def doubt(self, claim: Claim, revision: int) -> None:
+        """Finds a frozen or cut-off coordinator sooner than a lease can, and writes nothing while all is well.
+
+        The claim keeps its lease. With a long deadline that ends first, and a new one would put the election off.
+        """
+        self.take(msgspec.structs.replace(claim, doubted=True), revision, None)
 
     def _signature(self, body: bytes) -> bytes:
         return self._keys.sign(b"claim " + body).hex().encode()

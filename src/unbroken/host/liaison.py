@@ -134,7 +134,7 @@ class Liaison:
         if claim.weak:  # It will be challenged, which needs the entry to stay as it is.
             return False
         if not claim.doubted:
-            self._election.doubt(claim, office.revision, self._deadline)
+            self._election.doubt(claim, office.revision)
         elif office.revision != self._doubt[0]:
             self._doubt = office.revision, self._now
         return office.revision == self._doubt[0] and self._now - self._doubt[1] > _UNANSWERED * self._deadline

@@ -94,14 +94,15 @@ class Etcd:
         # No UTF-8 text holds the byte 0xff. etcd refuses an empty key.
         return self._range({"key": prefix.encode() or b"\0", "range_end": prefix.encode() + b"\xff"})
 
-    def swap(self, key: str, revision: int, value: bytes, lease: int = 0) -> bool:
+    def swap(self, key: str, revision: int, value: bytes, lease: int | None = 0) -> bool:
         """Put the value if the key is at `revision` (0: absent). False means that this call changed nothing.
 
-        A lease that has expired is an EtcdAway.
+        A lease that has expired is an EtcdAway. With None, the key keeps the lease that it has.
         """
+        term = {"ignore_lease": True} if lease is None else {"lease": str(lease)}
         request = {
             "compare": [{"key": key.encode(), "target": "MOD", "mod_revision": str(revision)}],
-            "success": [{"request_put": {"key": key.encode(), "value": value, "lease": str(lease)}}],
+            "success": [{"request_put": {"key": key.encode(), "value": value, **term}}],
         }
         answer, repeated = self._ask("kv/txn", request, _Transaction)
         if repeated and not answer.succeeded:
