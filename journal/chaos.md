@@ -34,6 +34,8 @@ so we did not try it. A doubt writes nothing while all is well. The median wait,
 | frozen | 2.59 s (14 faults) | 1.18 s (44) |
 | cut off | 2.61 s (13) | 1.90 s (38) |
 
+At first a doubt gave the claim a new lease, which was too slow at the default deadline; see [changed-tests.md](changed-tests.md).
+
 ## Where the checks were wrong
 
 - **The next fault hides a hang.** With a fault every 1.8 s, any eviction shakes a stuck run free. So in some of the runs,
@@ -54,8 +56,8 @@ processes, none gained a thread or more than 3 descriptors.
 
 ## Still open
 
-- With a 1 s deadline, replacing a frozen or cut-off coordinator takes longer than the deadline. The check allows the
-  lease on top, and prints that wait by itself.
+- With a 1 s deadline, replacing a frozen or cut-off coordinator takes longer than the deadline. Under 5 s the check
+  allows the lease on top, and prints that wait by itself.
 - In the first storm, one healthy worker was still evicted just after a cut healed, and two were late for a new coordinator.
   Each was back within 0.2 s.
 - Growth is watched for under five minutes, which would miss a slow leak. One worker ended 12.2 MiB above its early peak,

@@ -102,6 +102,23 @@ def test_a_wait_ends_only_when_no_host_is_left_to_wait(hosts: int, late: bool) -
     assert wait.late == late
 
 
+@pytest.mark.parametrize(
+    ("deadline", "seconds", "late"), [(5, 5, False), (5, 5.2, True), (1, 3.5, False), (1, 4, True)]
+)
+def test_only_a_short_deadline_gets_extra_time_for_an_election(deadline: float, seconds: float, late: bool) -> None:
+    layout = events.LaidOut(1, 1, events.Process("a", 2), (events.Placement("w", "a", 1, (0,), 0),), "1f1b")
+    strike = Strike(10, "freeze", (0,), until=25, workers=("w",), coordinator=True)
+    (wait,) = waits([layout, events.Evicted(10 + seconds, "w", "silent")], [strike], deadline, hosts=2)
+    assert wait.late == late
+
+
+@pytest.mark.parametrize("coordinator", [False, True])
+def test_the_loss_of_etcd_excuses_a_wait_only_if_the_coordinator_is_lost_too(coordinator: bool) -> None:
+    layout = events.LaidOut(1, 1, events.Process("b", 2), (events.Placement("w", "a", 1, (0,), 0),), "1f1b")
+    strike = Strike(10, "power", (0,), until=25, workers=("w",), coordinator=coordinator)
+    assert any(wait.late for wait in waits([layout, events.Finished(40, 9, "")], [strike], 5, hosts=2)) != coordinator
+
+
 def test_every_kind_of_fault_strikes_and_every_promise_holds(tmp_path: Path) -> None:
     kinds = ["crash", "freeze", "slow", "cut", "join", "leave", "coordinator", "stage", "power"]
     faults = _written(tmp_path, *({"at": 2 * n, "kind": k, "seconds": 4} for n, k in enumerate(kinds)))

@@ -9,6 +9,7 @@ import pytest
 import torch
 from torch import nn
 
+from unbroken.exact import grid
 from unbroken.exact.arithmetic import Arithmetic, JobFile
 from unbroken.exact.parts import Part, Trainable
 from unbroken.exact.summation import Bucket
@@ -27,6 +28,7 @@ class Holder:
         self.value, self.mail, self.shelf = value, Mail(self._network, str(value), settings.deadline), Shelf()
         part = Part("0", {}, dict, [Trainable("w", nn.Parameter(torch.zeros(5)))], None)
         self.bucket = Bucket([part], 1, torch.device("cpu"), apart=True)
+        self.bucket.slots[0].add(torch.full((5,), float(value)), 0, 0)  # For its peak.
         self.bucket.cells.fill_(value)
         self._stopped, self._receiver = threading.Event(), threading.Thread(target=self._receive)
         self._receiver.start()
@@ -78,6 +80,7 @@ def generation(number: int, holders: Sequence[Holder]) -> set[int]:
     for holder in holders:
         assert holder.bucket.totals.tolist() == [sum(other.value for other in holders)] * 5
         assert holder.bucket.cells.tolist() == [holder.value] * 5
+        assert holder.bucket.slots[0].peak == max(grid.peak_of(other.value) for other in holders)
     return formed
 
 

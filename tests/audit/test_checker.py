@@ -82,6 +82,8 @@ DOCTORED: list[tuple[Check, Doctor]] = [
     (check.hosts_hear_the_end, drop("finished")),
     (check.exits, change("exit", status=1)),
     (check.tools_tell_the_truth, change("answer", status=1)),
+    (check.tools_tell_the_truth, change("answer", asked=0)),  # Then steps came while it said `dead`.
+    (check.store_is_tidy, change("save", step=1)),
     (check.no_secret_leaks, lambda lines: [*lines, {"kind": "leak", "where": "out", "on": "a"}]),
 ]
 

@@ -12,6 +12,8 @@ _GRACE = 0.1
 """Seconds. On a machine that is shared by all hosts, the coordinator may not be scheduled at once."""
 _ETCD_SWEEP = 0.5
 """Seconds between etcd's looks for expired leases."""
+_ROOMY_DEADLINE = 5.0
+"""Seconds. From the default up, a deadline has to cover the election of a new coordinator too."""
 
 
 @dataclass(frozen=True)
@@ -38,30 +40,39 @@ def waits(heard: Sequence[events.Event], strikes: Sequence[Strike], deadline: fl
         if not layouts:
             continue
         since = [event for event in ordered if event.time >= layouts[-1].time]
+        stops = outages + _no_election(strikes, strike, since[0].time)
         for worker in strike.workers:
             end = min(next((e.time for e in since if _releases(e, worker)), last), strike.until or last)
-            end = min([end, *(start for start in outages if start >= strike.time)])
+            end = min([end, *(start for start in stops if start >= strike.time)])
             if end > strike.time:
                 yield _wait(strike, worker, end, strikes, since, deadline)
 
 
 def _outages(strikes: Sequence[Strike], hosts: int) -> list[float]:
-    """When a fault left no host to do the waiting, or took etcd, without which no coordinator can be elected."""
+    """When a fault left no host to do the waiting."""
     timeline = Timeline((), strikes, hosts)
-    return [strike.time for strike in strikes if strike.kind == "power" or not timeline.capacity(strike.time)]
+    return [strike.time for strike in strikes if not timeline.capacity(strike.time)]
+
+
+def _no_election(strikes: Sequence[Strike], strike: Strike, laid_out: float) -> list[float]:
+    """When both etcd and the coordinator were gone. A coordinator that lives needs no etcd to evict."""
+    headless = [s.time for s in strikes if s.coordinator and s.disables and s.time >= laid_out]
+    blackouts = [s for s in strikes if s.kind == "power" and s.time >= strike.time]
+    return [max(s.time, then) for s in blackouts for then in headless if then < s.time or s.covers(then)]
 
 
 def _wait(
     strike: Strike, worker: str, end: float, strikes: Sequence[Strike], since: Sequence[events.Event], deadline: float
 ) -> Wait:
-    """Nobody can evict while there is no coordinator, so the deadline then counts from when its claim lapses."""
+    """With a short deadline and no coordinator, the deadline counts from when its claim lapses."""
     meanwhile = [s for s in strikes if since[0].time <= s.time < end and s.disables]
-    headless = min((s.time for s in meanwhile if s.coordinator), default=None)
-    if headless is None:
+    if not any(s.coordinator for s in meanwhile):
         return Wait(strike, worker, end - strike.time, deadline + _GRACE, failover=False)
     # A successor is not known until it has laid out, so any later fault may have struck it too.
-    lapse = max(s.time for s in meanwhile) + lease_seconds(deadline) + _ETCD_SWEEP
-    return Wait(strike, worker, end - strike.time, lapse - strike.time + deadline + _GRACE, failover=True)
+    start = max(s.time for s in meanwhile)
+    if deadline < _ROOMY_DEADLINE:
+        start += lease_seconds(deadline) + _ETCD_SWEEP
+    return Wait(strike, worker, end - strike.time, start - strike.time + deadline + _GRACE, failover=True)
 
 
 def _releases(event: events.Event, worker: str) -> bool:

@@ -1,0 +1,49 @@
+# Fault tests that were changed
+
+A fault test that is itself wrong may be replaced only by one as strict. Someone who had written none of the changes
+below checked each. Three had lost strictness, and one of those hid a bug.
+
+## The waits in `chaos`
+
+**A wait ends when no host or no etcd is left (a21d29a).** The old check was wrong to charge a run that had no host, or
+could elect nobody. The new one was too wide: any loss of etcd ended every wait, though a living coordinator needs no
+etcd to evict. Now the coordinator has to be lost too. A wait that has ended so is not taken up again afterwards.
+
+**The lease on top of the deadline.** That is needed at 1 s, since etcd grants no lease under 2 s. But it was given at
+every deadline, so the default of 5 s allowed 8.6 s. From 5 s up there is no such allowance now, and docs/failures.md
+states the limit below that. When faults overlap an election, the deadline still counts from the last of them.
+
+The stricter check failed at once. A host that doubted a claim gave it a new lease, which at 5 s put the election off.
+A doubt now keeps the claim's lease. These are the longest waits with four hosts on a busy machine, and the same lists
+of six faults before and after. Of the faults that met the coordinator, 6 of 14 were late before, and 0 of 10 after.
+
+| the coordinator's host | before | after |
+|---|---|---|
+| is frozen | 4.32 s | 4.00 s |
+| is cut off | 5.21 s | 3.64 s |
+| cannot send | 5.29 s | 4.07 s |
+| cannot receive | 6.19 s | 4.19 s |
+
+## The others
+
+| change | was the old test wrong? | as strict? |
+|---|---|---|
+| `test_group.py` no longer checks the peaks (48cf454) | It tested an all-reduce that is gone. | Not quite: nothing checked directly that the barrier gives everyone the maximum. `test_exchange.py` does now. |
+| The audit's newest save | Yes. A listing has no order. | Yes. Three saves must be left, and the last step among them. |
+| The audit lets `status` say `dead` while the store is away | Yes. docs/saves.md said so before the audit. | Yes. Only answers that overlap the outage are excused. The thinned record could not fail this check, so a doctored one was added. |
+| A long step may be followed by a new layout (d9ac2f8) | Yes. A slow worker is now meant to be relieved. | Yes. One layout until that step ends, no eviction, and also no repair and no step begun twice. |
+
+The audit's first checker was never committed, so those two verdicts rest on [its account](audit.md) and on the code as it is.
+
+## The simulation, from acace4c to bcb7786
+
+No limit was raised, and no kind of fault or planted bug of acace4c was dropped. The scenarios are wider, so a seed means another run.
+
+| change | verdict |
+|---|---|
+| `healthy` excuses an etcd that is away in a failover, or emptied in an election (7a96019, bcb7786) | Stricter than acace4c, which excused every fault of etcd. But it is a real limit, and docs/failures.md now says so. The excuse lasts for the whole run: bcb7786's took in 275 of 1,902 runs that emptied etcd and drew only harmless faults. 7a96019's looks redundant but is not, as seed 27152 showed. |
+| A planted bug is tried only in runs with the fault that it needs (63230de) | As strict. They are some of the same 3,000 seeds. The sample is 1,000 runs again, after a while at 600. |
+| `fencing` lets a course open a generation | Right. A course is new, and going back is still refused. |
+| "Evicted as silent, but had just reported" ignores a deaf worker's reports, and the run's end | Right. Such reports are not meant to count, and an eviction at the end must still follow a fault. |
+| A cut from a peer outside the layout holds up no exchange (7a96019) | Right. The real exchange takes nothing from a pupil. |
+| The planted "a sum is kept that the repair does not count" gave way to another (646574c) | Both are newer than acace4c. The check that catches it is the same. |
