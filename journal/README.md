@@ -1,0 +1,37 @@
+# The journal
+
+Each entry has a problem, the options that were tried, their numbers, and the wrong guesses.
+
+| exactness | |
+|---|---|
+| [gradient-sum.md](gradient-sum.md) | Gradients are summed as integers, so their order does not matter. |
+| [one-optimizer-per-part.md](one-optimizer-per-part.md) | An optimizer must not be able to tell how the model was cut. |
+| [portable-arithmetic.md](portable-arithmetic.md) | The same bits on Intel and AMD, and what they cost. |
+
+| faults | |
+|---|---|
+| [commit.md](commit.md) | A step happens everywhere or nowhere. |
+| [failure-detection.md](failure-detection.md) | Telling the dead, the stuck and the cut off from the slow. |
+| [rendezvous.md](rendezvous.md) | Electing a coordinator, with no step waiting for etcd. |
+| [repair.md](repair.md) | Keeping the survivors' work when a fault breaks a step. |
+| [abandoning-gloo.md](abandoning-gloo.md) | Leaving a blocked Gloo group without ending the process. |
+| [saves.md](saves.md) | Saves with many writers that count wholly or not at all. |
+| [security.md](security.md) | Keeping strangers out with one token. |
+
+| speed | |
+|---|---|
+| [schedules.md](schedules.md) | The order of passes, from GPipe to split backward passes. |
+| [planner.md](planner.md) | Choosing the stages, the cuts and the pools. |
+| [balancing.md](balancing.md) | Moving work off slow workers, and back. |
+| [exchange.md](exchange.md) | Three ways to sum gradients over a pool, raced. |
+| [step-overheads.md](step-overheads.md) | Where a step's time goes besides its passes. |
+| [rack.md](rack.md) | The benchmark on many machines. |
+
+| checks | |
+|---|---|
+| [simulation.md](simulation.md) | Whole runs in one thread, with faults drawn from a seed. |
+| [planted-bugs.md](planted-bugs.md) | The bugs that each check is shown to catch. |
+| [chaos.md](chaos.md) | A thousand faults against real processes. |
+| [audit.md](audit.md) | The promises checked from outside, on 16 machines. |
+| [repair-bugs.md](repair-bugs.md) | What a review of repairs and joins found. |
+| [changed-tests.md](changed-tests.md) | Whether each fault test that was replaced is as strict as before. |
