@@ -1,0 +1,51 @@
+# Which schedule
+
+**The problem.** On desk each pipeline has 4 stages and 16 micro-batches, so 1F1B idles for 3 parts in 19 at best.
+Its first measurement was 56% of the ideal.
+
+**The choice.** `auto` lets the planner pick. On desk that is `zb-v`: two spans a stage, laid in a V, with only the
+last three backward passes or fewer split. It is hardly ahead of `interleaved`; the V is what counts.
+
+## What a model said
+
+A throw-away simulation of 4 stages and 16 micro-batches, in which passes cost the same in every schedule:
+
+| 1F1B | two laps in a V | four laps | a V with the last 8 backward passes split |
+|---|---|---|---|
+| 0.83 | 0.905 | 0.95 | 0.955 |
+
+There a V beat a loop, our order of passes beat forward-first and backward-first by up to 7 points, and windows twice
+the least beat the least by 2 to 4.
+
+## What real runs said
+
+```
+python benchmarks/race.py desk --turns 6 "--schedule 1f1b" "--schedule zb-h1" "--schedule interleaved" "--schedule zb-v"
+```
+
+| desk | share (single turns) | passes, ms | bubble, exchange and commit, ms | peak MiB |
+|---|---|---|---|---|
+| 1f1b | 0.629 (0.57-0.67) | 1,123 | 298 | 459 |
+| zb-h1 | 0.639 (0.58-0.71) | 1,142 | 254 | 457 |
+| interleaved | 0.686 (0.60-0.81) | 1,127 | 169 | 491 |
+| zb-v | 0.689 (0.60-0.83) | 1,179 | 114 | 489 |
+
+All four ended on the same hash. Every race is in [races.txt](../benchmarks/results/races.txt). Differences below
+about two points are noise: one variant got 0.674 and 0.691 on the two halves of the machine at the same time.
+
+| other jobs, two or three turns | 1f1b | interleaved | auto |
+|---|---|---|---|
+| gru | 0.709 | 0.785 | 0.800 (zb-v) |
+| convnet | 0.694 | not run | 0.699 and 0.639 (zb-h1) |
+
+On convnet the cuts decide, not the schedule: see [planner.md](planner.md). This race was not run on rack.
+
+## Wrong guesses
+
+- **Splitting the last eight passes.** A split pass costs more: it walks the graph in Python, keeps its activations, and
+  comes back to them when they are cold. In one process, splitting 8 of 16 took the passes from 1.07 to 1.14 times
+  a plain loop. The first whole run with eight got 56%, against 65% with none. With a cost of 12% for each split pass,
+  `schedule.timeline` gives 0.908, 0.926, 0.936, 0.941, 0.938 and 0.916 for 0, 1, 2, 3, 4 and 8. So span `i` now
+  splits its last `i` passes, and at most one fewer than there are stages.
+- **Four laps.** Twice the messages cost more than the smaller bubble gave: 0.665 against 0.674, and 560 MiB against 488.
+- **Narrower windows, for warmer caches.** 1.2 times the least saved 40 MiB and no time in passes: 0.668 against 0.691.

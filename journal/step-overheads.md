@@ -1,0 +1,44 @@
+# Where a step's time goes
+
+**The problem.** The schedule's model promised desk over 90% of the ideal, and runs gave 56 to 70%. **The target of 80% is
+not met.** The last whole runs are at the end of [races.txt](../benchmarks/results/races.txt), with every race below.
+
+## Measuring came first
+
+Our machine is virtual, and its host has other tenants. The ideal moved between 20,800 and 30,500 tokens a second
+within an hour, and one run after another ranked nothing: pinning looked like +7 points, and was none.
+`benchmarks/race.py` keeps all variants alive but stopped, and gives each two steps in turn. That resolves about two
+points.
+
+## Each bottleneck in turn
+
+| what we saw | change | result |
+|---|---|---|
+| 133 ms a step in second halves | split [only the last few](schedules.md) passes | about 60 ms |
+| the sum took 32-42 ms a step on a processor without AVX-512 | round by two additions of doubles, which AVX2 can do; skip conversions for plain gradients | 22 ms; the bare loop, built for AVX2, went from 78 to 7 ms |
+| activations far beyond the TLB | huge pages for malloc; the ideal and the peers get them too | 0.691 to 0.719 against an ideal without them |
+| the slowest worker of a step was 10-17% above the mean, and seldom the same one | the host moves its workers round its cores every 50 ms (`host/rota.py`) | waits fell from 216 to 141 ms; 0.712 to 0.739 |
+| other threads took 52 ms a step, and kept training from its core for 53 | the training thread takes letters in itself; frames under 1 MiB are copied, not lent | 27 and 33 ms; 0.735 to 0.749, though 0.736 to 0.721 in a noisier race |
+| three hashes of the state, 4.5-6.5 ms each | short cuts for plain tensors | 3.8-4.5 ms each |
+
+**The rota** helps because a virtual core's speed changes within a second, with whatever runs beside it. No plan can
+follow that, but a worker that visits every core gets the mean. It acts only if a host has exactly one core for each
+single-threaded worker, leaves nobody pinned, and stops if someone else pins a worker. Every 20 ms gave 0.735, and
+every 150 ms 0.719. It does nothing for hosts of one worker, and we have not measured it on a quiet machine, where it
+can only cost.
+
+## What did not help
+
+- **Pinning.** 0.674 for the training thread and 0.671 for all threads, against 0.691.
+- **Blaming the micro-batch.** The plain loop is only 2% slower at our size of 4 than at 8.
+- **Moving the save's copy to the background.** Not needed: the copy takes about 30 ms once in ten steps, or 0.3%.
+
+## What is left
+
+In the last race the ideal's step was 910 ms and ours about 1,320. Waits were 114 ms and the update 18. The rest is
+the passes themselves: 1,179 ms, or 1.3 times the plain loop, and 1.2 in an earlier race. Of that, waiting for a core
+is 32 ms, the sum 21 and splitting about 50. A profile of a real worker shows no other large item: copies of inputs,
+unpacking, sending, seeding and choosing the next pass take about 1% each. In one process on another processor the
+same passes cost 0.99 to 1.07 times the plain loop, so much of the gap is unexplained. Caches are our guess, untested.
+
+Not tried: shared memory between a host's workers, and dealing micro-batches during a step.
