@@ -79,10 +79,10 @@ The commit itself, the roll-forward, the fencing and the sums of a repair needed
 ## What remains
 
 - A sum or an update that goes wrong is found only by a replica that lives to contradict it. A lone holder has none,
-  and nor has one whose only replica dies, drops its state or is set aside in that very step. So going round the
-  quiet has widened this gap: a hiccup of half a second now does what took a death before.
-  The same goes for a layer between being built and being hashed. A tied weight that is built wrong may even win a
-  majority, since other stages copy it from its builders.
+  and nor has one whose only replica dies or drops its state in that very step. The same goes for a layer between being
+  built and being hashed. Two ways in which we had widened this gap were found by reading, and closed: a quiet worker is
+  not set aside while it is the only witness of an unchecked update, and any dissent about a freshly built model has
+  everyone build again, since copies of a tied weight that was built wrong could outvote the right one.
 - A rival may finish a save after a coordinator has begun its search for the newest. The run then restores the one
   before it, which costs time and no bits. The summary counts these as "restored while a rival saved".
 - A coordinator that was replaced and cannot reach etcd may still report the workers that left it as evicted.

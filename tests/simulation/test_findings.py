@@ -210,3 +210,44 @@ def test_a_pupil_remembers_the_steps_that_the_history_lacks() -> None:
     [check] = pupil.obey(m.Halt(m.Turn(m.first_generation(3, 0), 0), m.News(), (), ()))
     pupil.finished(check, Outcome(holding))
     assert [event.step for event in pupil.report().answer.news.steps] == [holding.step] == [4]
+
+
+def _working_pools_of_two() -> tuple[Desk, dict[str, str]]:
+    """Also the part that each worker holds, at step 2."""
+    desk, parts = Desk(), {"a": "0", "b": "0", "c": "1", "d": "1"}
+    for worker, part in parts.items():
+        desk.arrive(worker, _state(2, part), team="abcd")
+    order = desk.machine.order
+    assert isinstance(order, m.Assign)
+    parts = {worker: str(order.layout.stage_of(worker)) for worker in parts}
+    for worker, part in parts.items():
+        desk.say(worker, m.Done(), _state(2, part))
+    return desk, parts
+
+
+@pytest.mark.parametrize("decided", [False, True])
+def test_the_only_witness_of_an_unchecked_update_is_not_set_aside(decided: bool) -> None:
+    desk, parts = _working_pools_of_two()
+    for worker, part in parts.items() if decided else ():
+        desk.say(worker, m.Vote(Tally({}, {}, {part: 1.0}, True, True, None), 1.0), _state(2, part))
+    for tick in range(20):
+        desk.machine.tick(tick / 10, 0)
+        for worker in "abc":
+            desk.say(worker, None, _state(3 if decided else 2, parts[worker]))
+    assert desk.machine.roster.aside == (set() if decided else {"d"})
+
+
+def test_dissent_about_a_freshly_built_model_has_everyone_build_again() -> None:
+    desk, workers = Desk(), "abcdef"
+    desk.machine.expect(len(workers))
+    for worker in workers:
+        desk.arrive(worker, m.Holding())
+    desk.machine.found(None)
+    order = desk.machine.order
+    assert isinstance(order, m.Assign)
+    odd = max(order.layout.pools, key=len)[0]
+    for worker in workers:
+        built = _state(int(worker == odd), str(order.layout.stage_of(worker)))
+        desk.say(worker, m.Done(), m.Holding(0, built.digests))
+    assert isinstance(desk.machine.order, m.Halt)
+    assert desk.machine.order.discard == tuple(workers)

@@ -4,6 +4,7 @@ There are no sockets, clocks or threads here or below, so a simulation can drive
 happened. phases.py decides what comes next.
 """
 
+from collections import Counter
 from collections.abc import Iterable
 
 from unbroken import events
@@ -205,8 +206,12 @@ class Coordinator(Phases):
         quiet = self.roster.quiet(members, beat)
         if not quiet or 2 * len(quiet) > len(members):  # Then we are more likely to be the trouble.
             return
-        held = {part for worker in members - quiet for part in self.roster.live[worker].holding.digests}
-        if held.issuperset(self.charter.facts.parts()) and self.placement.usable(members - quiet):
+        holders = Counter(part for worker in members - quiet for part in self.roster.live[worker].holding.digests)
+        needed = Counter(self.charter.facts.parts())
+        if any(decision.verdict.step > self.state.step for decision in self.ledger.decisions.values()):
+            # An update has yet to be checked, and only a second holder could show that it went wrong.
+            needed.update({part for worker in quiet for part in self.roster.live[worker].holding.digests})
+        if holders >= needed and self.placement.usable(members - quiet):
             self.roster.set_aside(quiet)
             for worker in quiet:
                 self.leave_out(worker)

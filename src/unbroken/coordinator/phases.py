@@ -285,6 +285,9 @@ class Phases:
     def _expel(self, dissenters: tuple[str, ...]) -> None:
         self.note_corruption(dissenters, "the replicas' hashes differ", self.team.order.turn.generation)
         self.condemned.update(dissenters)
+        built = {worker for worker, holding in self.team.holdings().items() if holding.step == 0 and holding.digests}
+        if not self.state.digests and not built.isdisjoint(dissenters):
+            self.condemned |= built  # A tied weight is copied from its builders, so a majority proves nothing yet.
         self.halt()
 
     def _distrust(self, what: str) -> None:
