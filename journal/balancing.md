@@ -30,6 +30,11 @@ A busy loop shared one worker's core from step 9. A second benchmark ran on othe
 | 2 | 1.59-1.63 | 2.66, 2.62 | 10, and 18 | 1.53-2.00 | no change in 12 steps |
 | 3, after the fixes | 1.57-1.78 | 2.52, 2.09 | 10 | 1.74-2.18 | equal pools two steps later |
 
+One verified run had the machine to itself (`goodput.py desk --warm-up 4 --steps 36 --slow-after 14 --slow-until 30
+--slow-worker 4`). Its share was 0.78 before. The first five slowed steps gave 0.48, 0.46, 0.70, 0.72 and 0.74, and the
+rest 0.708 together: 7.5 points down, where the target allows 8. Three steps after the recovery it was 0.76. The p99
+step was 1.84 s. The run's last two steps fell to 0.55 and 0.58, and we do not know why.
+
 ## What was wrong
 
 - **It did not come back.** Each change within 30 steps raised the gain that the next must bring. After two that was 8.5%,

@@ -1,7 +1,8 @@
 # Where a step's time goes
 
 **The problem.** The schedule's model promised desk over 90% of the ideal, and runs gave 56 to 70%. **The target of 80% is
-not met.** The last whole runs are at the end of [races.txt](../benchmarks/results/races.txt), with every race below.
+not met.** Three verified runs gave 0.766, 0.699 and 0.766. They are at the end of
+[races.txt](../benchmarks/results/races.txt), which also has every race below.
 
 ## Measuring came first
 
@@ -24,8 +25,8 @@ points.
 **The rota** helps because a virtual core's speed changes within a second, with whatever runs beside it. No plan can
 follow that, but a worker that visits every core gets the mean. It acts only if a host has exactly one core for each
 single-threaded worker, leaves nobody pinned, and stops if someone else pins a worker. Every 20 ms gave 0.735, and
-every 150 ms 0.719. It does nothing for hosts of one worker, and we have not measured it on a quiet machine, where it
-can only cost.
+every 150 ms 0.719. It does nothing for hosts of one worker. On a quiet machine it can only cost, and we have not raced
+it there: ten steps with pinned workers, and so without it, once reached 0.78.
 
 ## What did not help
 
