@@ -18,6 +18,7 @@ from settings import ROOT
 Record = dict[str, Any]
 
 _READMES = (ROOT / "README.md", ROOT / "benchmarks" / "README.md")
+_PLOTTED = ("desk", "desk-slowed", "convnet", "gru")
 _COLUMNS = {
     "share": ("share of the ideal", "{:.1%}"),
     "slowed_share": ("once slowed", "{:.1%}"),
@@ -110,7 +111,8 @@ def main() -> None:
         for readme in _READMES:
             readme.write_text(f"{text}\n".join(slot.split(readme.read_text())))
     with rc_context({"svg.hashsalt": "", "svg.fonttype": "none"}):  # The same results give the same file.
-        plot(records).savefig(FOLDER / "goodput.svg", metadata={"Date": None})
+        shown = {title: records[title] for title in _PLOTTED if title in records}
+        plot(shown or records).savefig(FOLDER / "goodput.svg", metadata={"Date": None})
 
 
 if __name__ == "__main__":
