@@ -57,6 +57,7 @@ class Coordinator(Phases):
         self._go_round_the_quiet()
         if isinstance(self.order, m.Work) and self.order.compute:
             self.look_ahead()
+            self.restart_for_a_crowd()
         if (save := self.saving.save) and now - save.started > _SLOW_SAVE * deadline:
             self.warn("store", f"The save of step {save.step} has taken {now - save.started:.0f} s so far.")
         self.advance()

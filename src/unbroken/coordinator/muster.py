@@ -9,6 +9,7 @@ from unbroken.wire.messages import Report
 
 _STRAGGLERS = 0.25
 """The share of the deadline for which the last few are waited for, when the rest hold the whole state."""
+_CROWD = 6
 _FINDING_SECONDS = 0.7
 """A live host finds a new coordinator within this time of the others, whatever the deadline."""
 
@@ -49,7 +50,8 @@ class Muster:
         if layout is None:
             if not all_here and not self._roster.leaving:
                 return deadline * (1 if team else 6)
-            return self._charter.settle if team else deadline / 2
+            # The more hosts there are, the wider the spread of their starts.
+            return min(self._charter.settle * (1 + len(team) / _CROWD), deadline) if team else deadline / 2
         absent, reasons = set(layout.workers) - team, self._roster.missing()
         if not absent:
             return 0

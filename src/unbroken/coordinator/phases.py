@@ -143,8 +143,8 @@ class Phases:
     def _pause(self, whole: bool) -> None:
         if not self.saving.save:
             self.dismiss(self.roster.leaving)
-        # The missing holders may be back with the rest.
-        self.muster.gathering = not whole and self.placement.layout is not None
+        # The missing holders may be back with the rest. And at the start, the first few are seldom all.
+        self.muster.gathering = not whole
         have = len(self.team.members - self.roster.leaving)
         need = max(self.placement.least_workers(), have + 1)
         if self.paused is None or (self.paused.have, self.paused.need) != (have, need):
@@ -250,6 +250,11 @@ class Phases:
         lessons = self.placement.look_ahead(self.team.members, self.state.step, self.team.order.turn.generation)
         for pupil, lesson in lessons.items():
             self.out.send([pupil], lesson)
+
+    def restart_for_a_crowd(self) -> None:
+        if self.placement.abandons_step(self.state.step, self.roster.now - self._step_began):
+            self._may_repair = False
+            self.halt()
 
     def _layout_should_change(self) -> bool:
         behind = self.ledger.saved > self.state.step + 1  # A rival got further.

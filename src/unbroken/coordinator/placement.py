@@ -38,6 +38,10 @@ class Placement:
         self._considered: Set[str] = set()
         """The workers that the proposal was made for."""
         self._stale = True
+        self._head_start = 0.0
+        """Seconds by which a step with all who are awaited would be shorter than one without them."""
+        self._abandoned = 0, 0
+        """The last step that was given up for newcomers, and for how many workers."""
         self._rebalanced: list[int] = []
         """The steps of recent layouts that had the same workers as the one before."""
 
@@ -131,7 +135,16 @@ class Placement:
         self._proposal = plan.layout if better or newcomers or courses else None
         if len(workers) > 2 * len(team):  # Then waiting for them costs less than going on without them.
             self._awaited |= newcomers
+        self._head_start = seconds - plan.seconds if len(plan.layout.workers) > 2 * len(team) else 0.0
         return self._enrol(newcomers - self._awaited, plan.layout, step, generation)
+
+    def abandons_step(self, step: int, elapsed: float) -> bool:
+        """Whether so many have come that it is quicker to start the step again with them. Each time it takes more."""
+        crowd = step, len(self._considered)
+        if self._head_start - elapsed < self._charter.deadline or crowd <= self._abandoned:
+            return False
+        self._abandoned, self._head_start = crowd, 0.0
+        return True
 
     def wants_halt(self, team: Set[str]) -> bool:
         if self._awaited and self._awaited & self.outsiders(team):

@@ -15,6 +15,8 @@ _JUMP = math.log(1.35)
 """Two samples in a row that are this far out are believed at once."""
 _DRIFT, _DOUBTS, _SAMPLES = math.log(1.04), 4, range(4, 11)
 """A smaller change is believed when the mean of a few samples is so many standard errors out."""
+_CROWD, _CLEAR = 16, 2.5
+"""Among so many workers, errors that are this many times the noise, in variance, show that our beliefs are wrong."""
 _SLOW = 0.75
 _FORGET = 12
 """Deadlines without a sample, after which a worker gets another chance."""
@@ -60,7 +62,21 @@ class Speeds:
         for worker in self._records.keys() - speeds.keys():
             if now - self._records[worker].sampled > _FORGET * self._deadline:
                 changes.append(abs(self._records.pop(worker).believed))
-        return max(changes)
+        return max(*changes, self._revise_together())
+
+    def _revise_together(self) -> float:
+        """Two samples prove little about one worker. But many workers show how large the noise is."""
+        records = [record for record in self._records.values() if len(record.samples) > 1]
+        if len(records) < _CROWD:
+            return 0.0
+        errors = [statistics.fmean(record.samples) - record.believed for record in records]
+        noise = statistics.fmean(_standard_error(list(record.samples)) ** 2 for record in records)
+        spread = statistics.fmean(error**2 for error in errors)
+        if spread < max(_CLEAR * noise, _DRIFT**2):
+            return 0.0
+        for record, error in zip(records, errors, strict=True):
+            record.believed += error * (1 - noise / spread)
+        return max(map(abs, errors)) * (1 - noise / spread)
 
     def _sample(self, worker: str, speed: float, now: float) -> float:
         record = self._records.setdefault(worker, _Record(now))
