@@ -158,8 +158,9 @@ class Placement:
         for worker in sorted(newcomers):
             # One that is ahead of us followed a rival, and its state is worth more than ours.
             ahead = self._roster.live[worker].holding.step > step + 1
-            layers = future.layers_of(future.stage_of(worker))
-            if not ahead and (order := self.school.enrol(peers[worker], layers, self.layout, peers, generation)):
+            stage = future.stage_of(worker)
+            layers, size = future.layers_of(stage), self._costs.stage_activations(future, stage)
+            if not ahead and (order := self.school.enrol(peers[worker], layers, self.layout, peers, generation, size)):
                 orders[worker] = order
             else:
                 self._awaited.add(worker)

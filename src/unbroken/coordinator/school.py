@@ -44,14 +44,20 @@ class School:
         """In this generation. Their turns and letters are out of step, so they cannot start another course in it."""
 
     def enrol(
-        self, peer: m.Peer, layers: tuple[int, ...], layout: Layout, peers: Mapping[str, m.Peer], generation: int
+        self,
+        peer: m.Peer,
+        layers: tuple[int, ...],
+        layout: Layout,
+        peers: Mapping[str, m.Peer],
+        generation: int,
+        activations: int = 0,
     ) -> m.Learn | None:
         """None if this newcomer cannot be taught in the background."""
         givers, lag = self._givers(peer, layers, layout, peers)
         if lag < 2 or peer.id in self._dropped or self._broken_off[peer.id] >= _TRIES:
             return None
         addresses = {giver: peers[giver].address for giver in sorted(set(givers.values()))}
-        order = m.Learn(m.Turn(generation, _FIRST_TURN), layers, addresses, None, None)
+        order = m.Learn(m.Turn(generation, _FIRST_TURN), layers, addresses, None, None, activations=activations)
         self.courses[peer.id] = _Course(peer, givers, order, lag)
         return order
 

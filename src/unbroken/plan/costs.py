@@ -56,6 +56,11 @@ class Costs:
             self.worker_memory((s.start, s.stop, min(s.window, quota)) for s in layout.spans if s.stage == stage)
         )
 
+    def stage_activations(self, layout: Layout, stage: int) -> int:
+        """Those of the stage's full windows, with no slack."""
+        quota, spans = min(layout.quotas[stage]), (span for span in layout.spans if span.stage == stage)
+        return int(sum(min(s.window, quota) * self.activations[s.start, s.stop] for s in spans) / _ACTIVATION_SLACK)
+
     def repair_memory(self, layout: Layout, stage: int) -> int:
         """What it takes to repair a step: all that was sent, totals apart from sums, and windows filled twice."""
         quota, total = max(layout.quotas[stage]), 0.0

@@ -158,6 +158,8 @@ class Learn(_Message, frozen=True):
     verdict: Verdict | None
     news: News = News()
     """The run may come to go on from the pupils' state alone."""
+    activations: int = 0
+    """Bytes that its passes will need. The first order has it touch as many, while nobody waits for it."""
 
 
 class Probe(_Message, frozen=True):

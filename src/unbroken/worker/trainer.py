@@ -31,6 +31,9 @@ from unbroken.worker.trace import Trace
 from unbroken.worker.transfer import Courier
 from unbroken.worker.writer import Writer
 
+_BLOCK = 16 << 20
+"""Small enough for malloc to keep it when it is freed."""
+
 
 class _Corrupt(Exception):
     pass
@@ -158,6 +161,7 @@ class Trainer:
             self._model.keep(parts)  # Their values are out of date, but they need not be built again.
             for index in (index for index in order.layers if index not in self._model.layers):
                 self._model.build(index, at_start=False)
+            self._touch_memory(order.activations, order.turn.generation)
             return
         if order.verdict is None:
             for part in parts:
@@ -167,6 +171,13 @@ class Trainer:
             self._apply(courier.take_update(parts, order.verdict, self._facts.order.micro_batches), order.verdict)
         if self._holding != order.state:
             raise _Corrupt("its state did not have the agreed hash as it caught up")
+
+    def _touch_memory(self, size: int, generation: int) -> None:
+        """On a virtual machine, a page's first use is so slow that our first step would hold up everyone."""
+        blocks = []
+        for _ in range(size // _BLOCK):
+            self._mail.check(generation)
+            blocks.append(torch.ones(_BLOCK, dtype=torch.uint8))
 
     def _snapshot(self, seat: Seat, turn: m.Turn) -> None:
         ours: dict[str, State] = {}
