@@ -23,11 +23,11 @@ class Run(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     """A checkout to run in place of this one, by the name of its folder, which lies beside ours."""
     faults: tuple[Fault, ...] = ()
     """A `slow` with no hosts strikes a whole stage."""
-    seed: int | None = None
-    """Of a storm."""
+    seeds: tuple[int, ...] = ()
+    """Of storms, which follow one another."""
     gap: float = 15.0
     count: int = 10
-    """Of the storm's faults."""
+    """Of each storm's faults."""
 
 
 def read_plan(path: Path) -> list[Run]:
@@ -36,10 +36,12 @@ def read_plan(path: Path) -> list[Run]:
 
 def faults_of(run: Run, workers: int) -> list[Fault]:
     """The same on every host. As in `unbroken chaos`, a healthy host stands in for one that is struck already."""
-    if run.seed is None:
-        return list(run.faults)
-    dice, faults = random.Random(run.seed), []
-    for fault in islice(storm(run.seed, workers, run.gap, DEADLINE), run.count):
+    drawn: list[Fault] = []
+    for seed in run.seeds:
+        start, own = drawn[-1].at if drawn else 0.0, islice(storm(seed, workers, run.gap, DEADLINE), run.count)
+        drawn += [msgspec.structs.replace(fault, at=start + fault.at) for fault in own]
+    dice, faults = random.Random(0), list(run.faults)
+    for fault in drawn:
         ailing = {host for earlier in faults if end_of(earlier) >= fault.at for host in earlier.hosts}
         others = sorted(set(range(workers)) - ailing - set(fault.hosts))
         named = [host for host in fault.hosts if host not in ailing]
