@@ -18,6 +18,8 @@ _GAIN, _GAIN_SECONDS = 0.04, 0.01
 """What a new layout must take off a step, as predicted, to be worth a halt."""
 _RESTLESS_STEPS, _MOST_GAIN = 10, 0.15
 """Each change made for speed alone within so many steps raises that, since it shows that speeds do not last."""
+_HALT_SECONDS = 0.5
+"""What a new layout costs at 64 hosts. A larger gain pays even if it lasts for one step."""
 _URGENT_CHANGE = 0.3
 """Of a speed. Then a new layout is planned at once, and not while the next step runs."""
 
@@ -114,7 +116,7 @@ class Placement:
         assert self.layout is not None
         change = self.speeds.observe(self.layout, busy, self._roster.now)
         self._stale |= change > 0
-        return change > _URGENT_CHANGE
+        return change > _URGENT_CHANGE or change * max(busy.values()) > 2 * _HALT_SECONDS
 
     def look_ahead(self, team: Set[str], step: int, generation: int) -> dict[str, m.Learn]:
         """Plans for everyone who is here, if anything has changed. Returns the first orders of new pupils."""
@@ -131,7 +133,7 @@ class Placement:
         seconds, newcomers = self.planner.predict(self.layout, everyone), set(plan.layout.workers) - held.keys()
         self._rebalanced = [then for then in self._rebalanced if 0 <= step - then < _RESTLESS_STEPS]
         gain = min(_GAIN * max(len(self._rebalanced), 1) ** 1.5, _MOST_GAIN)
-        better = seconds - plan.seconds > max(gain * seconds, _GAIN_SECONDS)
+        better = seconds - plan.seconds > max(min(gain * seconds, _HALT_SECONDS), _GAIN * seconds, _GAIN_SECONDS)
         self._proposal = plan.layout if better or newcomers or courses else None
         if len(workers) > 2 * len(team):  # Then waiting for them costs less than going on without them.
             self._awaited |= newcomers

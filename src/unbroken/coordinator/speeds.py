@@ -15,8 +15,8 @@ _JUMP = math.log(1.35)
 """Two samples in a row that are this far out are believed at once."""
 _DRIFT, _DOUBTS, _SAMPLES = math.log(1.04), 4, range(4, 11)
 """A smaller change is believed when the mean of a few samples is so many standard errors out."""
-_CROWD, _CLEAR = 16, 2.5
-"""Among so many workers, errors that are this many times the noise, in variance, show that our beliefs are wrong."""
+_CROWD, _CLEAR = 16, 6
+"""So many workers can be judged together. Their errors must then exceed the noise by this, over the count's root."""
 _SLOW = 0.75
 _FORGET = 12
 """Deadlines without a sample, after which a worker gets another chance."""
@@ -69,13 +69,15 @@ class Speeds:
         records = [record for record in self._records.values() if len(record.samples) > 1]
         if len(records) < _CROWD:
             return 0.0
-        errors = [statistics.fmean(record.samples) - record.believed for record in records]
-        noise = statistics.fmean(_standard_error(list(record.samples)) ** 2 for record in records)
+        pairs = [(record.samples[-2], record.samples[-1]) for record in records]
+        errors = [sum(pair) / 2 - record.believed for pair, record in zip(pairs, records, strict=True)]
+        noise = statistics.fmean((a - b) ** 2 / 4 for a, b in pairs)
         spread = statistics.fmean(error**2 for error in errors)
-        if spread < max(_CLEAR * noise, _DRIFT**2):
+        if spread < max(noise * (1 + _CLEAR / math.sqrt(len(records))), _DRIFT**2):
             return 0.0
-        for record, error in zip(records, errors, strict=True):
+        for record, pair, error in zip(records, pairs, errors, strict=True):
             record.believed += error * (1 - noise / spread)
+            record.samples = deque(pair, record.samples.maxlen)
         return max(map(abs, errors)) * (1 - noise / spread)
 
     def _sample(self, worker: str, speed: float, now: float) -> float:
