@@ -20,6 +20,8 @@ _RESTLESS_STEPS, _MOST_GAIN = 10, 0.15
 """Each change made for speed alone within so many steps raises that, since it shows that speeds do not last."""
 _HALT_SECONDS = 0.5
 """What a new layout costs at 64 hosts. A larger gain pays even if it lasts for one step."""
+_WAIT_SHARE = 0.08
+"""Of a step, for which all would rather wait for a newcomer than do without it for longer."""
 _URGENT_CHANGE = 0.3
 """Of a speed. Then a new layout is planned at once, and not while the next step runs."""
 
@@ -40,6 +42,7 @@ class Placement:
         self._considered: Set[str] = set()
         """The workers that the proposal was made for."""
         self._stale = True
+        self._step_seconds = 0.0
         self._head_start = 0.0
         """Seconds by which a step with all who are awaited would be shorter than one without them."""
         self._abandoned = 0, 0
@@ -115,8 +118,8 @@ class Placement:
         """Takes a step's times. True if they call for a new layout at once."""
         assert self.layout is not None
         change = self.speeds.observe(self.layout, busy, self._roster.now)
-        self._stale |= change > 0
-        return change > _URGENT_CHANGE or change * max(busy.values()) > 2 * _HALT_SECONDS
+        self._stale, self._step_seconds = self._stale or change > 0, max(busy.values())
+        return change > _URGENT_CHANGE or change * self._step_seconds > 2 * _HALT_SECONDS
 
     def look_ahead(self, team: Set[str], step: int, generation: int) -> dict[str, m.Learn]:
         """Plans for everyone who is here, if anything has changed. Returns the first orders of new pupils."""
@@ -149,6 +152,8 @@ class Placement:
         return True
 
     def wants_halt(self, team: Set[str]) -> bool:
+        # Lessons take two more steps, and any fault ends them. Where steps are long, a wait for the state costs less.
+        self._awaited |= self.school.quick_to_fill(_WAIT_SHARE * self._step_seconds)
         if self._awaited and self._awaited & self.outsiders(team):
             return True
         # A halt would set the pupils back, and their joining brings one anyway.

@@ -14,6 +14,7 @@ from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout
 from unbroken.wire import messages as m
 
+_LOAD_SECONDS, _LOAD_BYTES_PER_SECOND = 0.1, 100e6
 _FIRST_TURN = 2
 """A pupil may have had this generation's `Halt` and `Assign`."""
 _LONGEST_LAG = 64
@@ -95,6 +96,12 @@ class School:
     def fed(self) -> list[str]:
         """Those that cost their givers something. One that is still building does not."""
         return [course.peer.id for course in self._fed()]
+
+    def quick_to_fill(self, seconds: float) -> set[str]:
+        """Pupils that are ready for their state, and could be given it within this time."""
+        ready = {w: c.order.layers for w, c in self.courses.items() if c.answered and c.first is None}
+        sizes = {w: sum(self._facts.layers[index].cost.state for index in layers) for w, layers in ready.items()}
+        return {w for w, size in sizes.items() if _LOAD_SECONDS + size / _LOAD_BYTES_PER_SECOND < seconds}
 
     def behind(self, step: int) -> bool:
         return any(course.reached < step for course in self._fed())
