@@ -51,7 +51,7 @@ class Muster:
             if not all_here and not self._roster.leaving:
                 return deadline * (1 if team else 6)
             # The more hosts there are, the wider the spread of their starts.
-            return min(self._charter.settle * (1 + len(team) / _CROWD), deadline) if team else deadline / 2
+            return min(self._charter.settle * max(1, len(team) / _CROWD), deadline) if team else deadline / 2
         absent, reasons = set(layout.workers) - team, self._roster.missing()
         if not absent:
             return 0
