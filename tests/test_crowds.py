@@ -1,0 +1,85 @@
+"""What the first runs on 64 hosts found, each as a small case for the coordinator's rules."""
+
+import math
+import random
+
+import msgspec
+
+from unbroken.coordinator.machine import Charter, Coordinator
+from unbroken.coordinator.speeds import Speeds
+from unbroken.events import Process
+from unbroken.exact.digests import Digests
+from unbroken.exact.facts import Cost, Facts, LayerFacts
+from unbroken.exact.order import DataOrder
+from unbroken.exact.verdict import Tally
+from unbroken.plan.layout import Layout, Span
+from unbroken.plan.wishes import Wishes
+from unbroken.wire import messages as m
+from unbroken.wire.settings import Cadence
+
+_LAYER = LayerFacts("Block", Cost(3 << 20, 1 << 20, 2 << 20), 1 << 20, 1 << 10, 0.1, 0.2)
+_FACTS = Facts((_LAYER,), (), DataOrder(10**4, 256, 1, 0, False), 100, None, {}, 100 << 20)
+_STATE = m.Holding(3, {"0": Digests("a", "b")})
+
+
+class Room:
+    """A coordinator whose two workers are at the start of a step of 38 s."""
+
+    def __init__(self) -> None:
+        charter = Charter(_FACTS, Wishes(), Cadence(50), 5, 1 << 30, m.first_generation(2, 0), Process("host", 1))
+        self.machine, self._serial = Coordinator(charter), 0
+        self.machine.found(None)
+        layout = Layout((Span(0, 1, 0, 1),), (("a", "b"),), ((128, 128),), "1f1b")
+        for answer in (m.Inventory(None, None, m.News(), layout), m.Done()):
+            for worker in "ab":
+                self.say(worker, answer, _STATE)
+        assert isinstance(self.machine.order, m.Work)
+
+    def say(self, worker: str, answer: m.Inventory | m.Vote | m.Done | None, holding: m.Holding) -> None:
+        self._serial += 1
+        course, peer = self.machine.placement.school.courses.get(worker), m.Peer(worker, worker, 1, worker, 1 << 30)
+        turn = course.order.turn if course else self.machine.order.turn
+        self.machine.hear(m.Report(peer, self._serial, turn, answer, holding, None, None, (), (), "", False))
+
+    def tick(self) -> None:
+        for reading in (0.0, 0.1):
+            self.machine.tick(reading, reading)
+
+
+def test_a_long_step_is_begun_again_when_a_crowd_comes() -> None:
+    room = Room()
+    for worker in "cdefgh":
+        room.say(worker, None, m.Holding())
+    room.tick()
+    assert isinstance(room.machine.order, m.Halt)
+
+
+def test_a_ready_newcomer_joins_when_a_long_step_ends() -> None:
+    room = Room()
+    room.say("c", None, m.Holding())
+    room.tick()
+    assert isinstance(room.machine.order, m.Work) and room.machine.placement.school.courses["c"].order.activations
+    room.say("c", m.Done(), m.Holding())
+    tally = Tally({}, {}, {"0": 1.0}, True, True, None)
+    for worker, batches in (("a", range(128)), ("b", range(128, 256))):
+        own = {"losses": dict.fromkeys(batches, (1.0, 1.0)), "examples": {batch: (batch,) for batch in batches}}
+        room.say(worker, m.Vote(msgspec.structs.replace(tally, **own), 38.0), _STATE)
+    assert isinstance(room.machine.order, m.Halt) and "c" in room.machine.team.members
+
+
+def _error_after(steps: int, spread: float) -> float:
+    """Of the beliefs about 64 workers whose steps vary by 7%."""
+    draw, speeds = random.Random(0), Speeds(_FACTS, 5)
+    truth = {str(worker): draw.gauss(0, spread) for worker in range(64)}
+    layout = Layout((Span(0, 1, 0, 1),), (tuple(truth),), ((4,) * 64,), "1f1b")
+    for step in range(steps):
+        speeds.observe(layout, {w: math.exp(draw.gauss(-speed, 0.07)) for w, speed in truth.items()}, step)
+    return math.sqrt(sum((math.log(speeds.of(w)) - speed) ** 2 for w, speed in truth.items()) / 64)
+
+
+def test_two_steps_show_the_speeds_of_many_workers() -> None:
+    assert _error_after(2, spread=0.18) < 0.07
+
+
+def test_noise_alone_is_not_taken_for_their_speeds() -> None:
+    assert _error_after(30, spread=0) < 0.03
