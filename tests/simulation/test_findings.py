@@ -251,3 +251,14 @@ def test_dissent_about_a_freshly_built_model_has_everyone_build_again() -> None:
         desk.say(worker, m.Done(), m.Holding(0, built.digests))
     assert isinstance(desk.machine.order, m.Halt)
     assert desk.machine.order.discard == tuple(workers)
+
+
+def test_a_paused_coordinator_finds_out_that_a_rival_has_finished_the_run() -> None:
+    desk = Desk()
+    for tick in range(300):
+        desk.machine.tick(tick / 10, 0)
+        desk.arrive("a", _state(2, "0"), team="ab")
+    assert desk.machine.paused
+    assert FindSave() in desk.effects
+    desk.machine.found(Manifest(9, {}, (), {}))
+    assert isinstance(desk.machine.ended, events.Finished)

@@ -23,6 +23,8 @@ __all__ = ["Charter", "Coordinator"]
 _CHECKS = 0.01
 _LATE_TICK = 0.06
 _SLOW_SAVE = 6
+_RIVAL_FINISHED = 4
+"""How often a paused coordinator asks the store whether a rival has finished the run, and gone."""
 
 
 class Coordinator(Phases):
@@ -58,6 +60,8 @@ class Coordinator(Phases):
         if isinstance(self.order, m.Work) and self.order.compute:
             self.look_ahead()
             self.restart_for_a_crowd()
+        if self.paused:
+            self.restore.ask_now_and_then(now, _RIVAL_FINISHED * deadline)
         if (save := self.saving.save) and now - save.started > _SLOW_SAVE * deadline:
             self.warn("store", f"The save of step {save.step} has taken {now - save.started:.0f} s so far.")
         self.advance()

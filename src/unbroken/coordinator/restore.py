@@ -14,7 +14,7 @@ class Restore:
         """Of the save that was last chosen, until a layout stands."""
         self._ledger, self._out = ledger, out
         self._go_back_to = from_save
-        self._asked = False
+        self._asked, self._polled = False, 0.0
         self._saved_when_asked = 0
         self._found: Holding | None = None
         if from_save is None:
@@ -24,6 +24,11 @@ class Restore:
         if not self._asked:
             self._asked, self._saved_when_asked = True, self._ledger.saved
             self._out.ask(FindSave(self._go_back_to))
+
+    def ask_now_and_then(self, now: float, interval: float) -> None:
+        if now - self._polled >= interval and self._go_back_to is None:
+            self._polled = now
+            self.ask()
 
     def take_answer(self, save: Manifest | None) -> None:
         self._found = Holding(save.step, save.parts) if save else Holding()

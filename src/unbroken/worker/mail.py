@@ -183,7 +183,7 @@ class Mail:
                 peer: heard for peer, heard in self._heard.items() if peer in targets or peer in self._sockets
             }
             for peer, used in list(self._used.items()):
-                if self._now - used > _IDLE * self._deadline and peer not in targets and peer not in self._addresses:
+                if self._now - used > _IDLE * self._deadline and peer not in targets:
                     self._hang_up(peer)
 
     def unheard(self) -> tuple[str, ...]:
