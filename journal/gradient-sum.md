@@ -104,7 +104,10 @@ adds any micro-batch to the one sum that it has.
 
 **In a whole run.**
 
-> **TO BE FILLED IN: desk and rack, on quiet machines, on even and uneven pools.**
+On [rack](rack.md) only fused int64 was run. Adding to the sums took 32 to 33 ms of a step of 9 to 10 s, in three runs, which
+bounds what the tree could gain there.
+
+> **TO BE FILLED IN: desk, on quiet machines, on even and uneven pools.**
 >
 > Check out `edf6754` twice, and build the C kernel in one. Time `--no-repair` in both, and `--sum fp32-tree`, all
 > with one `--schedule`. A revision that `benchmarks/desk.py` unpacks by itself has no kernel, so it is unfused.

@@ -38,7 +38,10 @@ about two points are noise: one variant got 0.674 and 0.691 on the two halves of
 | gru | 0.709 | 0.785 | 0.800 (zb-v) |
 | convnet | 0.694 | not run | 0.699 and 0.639 (zb-h1) |
 
-On convnet the cuts decide, not the schedule: see [planner.md](planner.md). This race was not run on rack.
+On convnet the cuts decide, not the schedule: see [planner.md](planner.md).
+
+On [rack](rack.md), `1f1b` got 50.1% and `zb-v` 50.2%, in one run each of four timed steps. Other runs of `zb-v` got 52 to
+56%, so the noise is larger than any difference. `zb-h1` and `interleaved` were not run there.
 
 ## Wrong guesses
 

@@ -1,0 +1,60 @@
+# The first runs on 64 hosts
+
+**The problem.** Rack should reach 78% of the ideal, and nothing had run at that size. We had 64 one-core virtual
+machines for 40 minutes. It reaches 56%. The figures are in [benchmarks/README.md](../benchmarks/README.md#results-on-rack).
+
+## What broke
+
+| what we saw | why | what we did |
+|---|---|---|
+| In a rehearsal with 64 hosts on one machine, workers died 47 times of a `ValueError`. | Each host measures which layers are worth splitting. One that found none did not expect the second halves that the coordinator had scheduled. | A worker follows the schedule, even with nothing to split. |
+| Step 1 took 101 s. | Hosts come up over some 20 s. The first eight began, and the other 56 waited for the step's end. | The wait for more hosts grows with their number, and a long step is begun again when the crowd doubles. Step 1 now ends 53 to 63 s after the command. |
+| In a storm, the layout sank to 54 workers while about 61 hosts were up. None was taken in for 82 s. | A newcomer's lessons take two steps, and any fault ends them. With steps of 10 s, a fault nearly always came first. | Where sending the state takes under 8% of a step, a ready newcomer joins at the next one. The same faults then left 58 at least. Steps 4 to 18 took 165 s against 171, which is within the noise. |
+| A first step took 25 s, and steps with newcomers 15 to 17 s. | We think it is the first use of 1 GB of memory, which is slow on these machines. | A pupil touches its memory before anyone waits for it. Steps after a join then took 9 to 15 s. We did not test this change alone, and step 1 is as slow as before. |
+
+## The bottleneck, as it moved
+
+**1. Unlike hosts.** We had expected a factor of 1.4 between them, and found 2.1. With equal quotas a step took 12 to
+14 s, and it took until step 5 or 6 to get under 10 s, because a worker's speed was believed only after four samples.
+Two samples say little about one worker, but 64 pairs show how large the noise is. Now all beliefs are revised
+together when their errors clearly exceed it, and steps 2 or 3 are usually under 10 s.
+
+**2. Speeds that drift.** A worker's speed correlates at 0.9 with that of the step before, and at 0.7 with that of eight
+steps earlier. In one run the busiest worker went from 9.1 to 11.1 s in two steps, with a mean of 7.1 s, and no new layout
+came. Now only the last two samples count, and a layout that gains 0.5 s is taken however many came before it.
+**We cannot show that this raised goodput:** one run before both changes got 54.7%, one between them 50.2%, and three
+after them 52.4 to 56.0%.
+
+**3. What is left.** The mean over the workers, in six traced steps of the last three runs:
+
+| | seconds |
+|---|---|
+| the ideal step | 5.36 |
+| our passes take longer by | 1.34 |
+| adding to the sums, and the update | 0.05 |
+| waiting for a pass's input | 1.65 |
+| the exchange and the commit, mostly waiting for the slowest | 1.35 |
+
+- **The slowest worker of the moment.** A step took about 0.5 s more than its busiest worker computed. We replayed
+  five predictors on traced steps, from the plain mean to the last step alone. Each erred by 7 to 10%, and the worst of
+  64 workers was mostly 15 to 35% slower than predicted. No quotas that are fixed before a step can do much about that.
+- **Slower passes.** In one process on such a machine, our arithmetic took about 6% longer than plain PyTorch. On a
+  worker, the network's threads, the kernel and the machine's own services took about a sixth of the busy time, and a
+  pass is charged for them. 1F1B sends half as much, and its passes took 6.3 s against 6.7, but it waited longer.
+
+Even with no waiting, these passes would allow only 80%.
+
+## Wrong guesses
+
+- That a step would take 4 s. It took 9 to 10, and a run needed a minute to start. So most races were not run.
+- That the planner's constants for remote hosts would be the trouble. Its layouts were as we would have chosen.
+
+## Not done
+
+- **Dealing micro-batches again within a step.** It is the only cure for the slowest of the moment that we can see. A
+  repair already moves micro-batches that nobody has begun, so it could start from that.
+- **A quicker start.** After all hosts were killed, the first layout took 31 s. Each host imports PyTorch and surveys all
+  34 layers again, and the coordinator waits for the stragglers.
+- **Healthy workers were gone round** a few times, when they fell quiet for a moment. None was evicted for it.
+- With equal speeds and 62 or 56 workers, the planner can propose one stage of 32 workers beside pools of two to seven.
+  We saw that only in plans, never in a run. A loss of an eighth of the hosts could take such a pool whole.
