@@ -9,7 +9,7 @@ machines for 40 minutes. It reaches 56%. The figures are in [benchmarks/README.m
 |---|---|---|
 | In a rehearsal with 64 hosts on one machine, workers died 47 times of a `ValueError`. | Each host measures which layers are worth splitting. One that found none did not expect the second halves that the coordinator had scheduled. | A worker follows the schedule, even with nothing to split. |
 | Step 1 took 101 s. | Hosts come up over some 20 s. The first eight began, and the other 56 waited for the step's end. | The wait for more hosts grows with their number, and a long step is begun again when the crowd doubles. Step 1 now ends 53 to 63 s after the command. |
-| In a storm, the layout sank to 54 workers while about 61 hosts were up. None was taken in for 82 s. | A newcomer's lessons take two steps, and any fault ends them. With steps of 10 s, a fault nearly always came first. | Where sending the state takes under 8% of a step, a ready newcomer joins at the next one. The same faults then left 58 at least. Steps 4 to 18 took 165 s against 171, which is within the noise. |
+| In a storm, the layout sank to 54 workers while about 60 hosts were up. None was taken in for 82 s. | A newcomer's lessons take two steps, and any fault ends them. With steps of 10 s, a fault nearly always came first. | Where sending the state takes under 8% of a step, a ready newcomer joins at the next one. The same faults then left 58 at least. Steps 4 to 18 took 165 s against 171, which is within the noise. |
 | A first step took 25 s, and steps with newcomers 15 to 17 s. | We think it is the first use of 1 GB of memory, which is slow on these machines. | A pupil touches its memory before anyone waits for it. Steps after a join then took 9 to 15 s. We did not test this change alone, and step 1 is as slow as before. |
 
 ## The bottleneck, as it moved
