@@ -5,7 +5,7 @@ from collections import Counter
 from typing import get_args
 
 import msgspec
-from hypothesis import assume, given, settings
+from hypothesis import assume, example, given, settings
 from hypothesis import strategies as st
 
 from unbroken.coordinator.charter import Charter
@@ -103,6 +103,7 @@ def test_any_layout_runs_each_pass_once_in_order_and_within_its_window(seed: int
 
 @settings(deadline=None, max_examples=300)
 @given(SEEDS)
+@example(3308)  # Repairs of repairs once filled a window three times.
 def test_after_any_repairs_each_pass_counts_once(seed: int) -> None:
     draw = random.Random(seed)
     layout = any_layout(draw)

@@ -42,6 +42,9 @@ def mend(
             for one in (one for one in keepers[worker].done if one.span == index):
                 owners[one.micro_batch] = worker
                 passes[one.micro_batch] += 1
+        held = Counter(worker for worker, count in zip(owners, passes, strict=True) if count == 1)
+        if max(held.values(), default=0) > span.window:
+            return None  # A repair may fill a window twice, and the last one has not drained yet.
         layers = facts.layers[span.start : span.stop]
         costs = (sum(layer.seconds for layer in layers), sum(layer.backward for layer in layers), 0.0)
         for worker, count in zip(owners, passes, strict=True):

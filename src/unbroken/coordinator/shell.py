@@ -193,7 +193,10 @@ class _Shell:
             self._machine.expect(self._audience.workers)
 
     def _carry_out(self) -> None:
-        for effect in self._machine.effects():
+        effects = self._machine.effects()
+        if any(isinstance(effect, Emit) and not isinstance(effect.event, events.Stepped) for effect in effects):
+            self._clerk.status = self._status()  # Whoever hears of a pause may ask for the status at once.
+        for effect in effects:
             match effect:
                 case Send():
                     data = encode(effect.message)
