@@ -172,6 +172,7 @@ class Coordinator(Phases):
 
     def _take_inventory(self, report: m.Report, inventory: m.Inventory) -> None:
         self.ledger.learn(inventory)
+        self.departed.update(inventory.departed)
         self.condemned.discard(report.peer.id)
         if self.placement.layout is None and inventory.layout is not None:
             # Until now we knew only newcomers, and may have stopped waiting for those that hold the state.

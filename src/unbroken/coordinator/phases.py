@@ -48,6 +48,8 @@ class Phases:
         """Set by the shell if no coordinator can follow this one. The run then saves, and computes no more."""
         self.condemned: set[str] = set()
         """Workers that have yet to drop a state which we know to be wrong."""
+        self.departed: set[str] = set()
+        """Workers that have left in good order since the last layout."""
         self.failure: m.Problem | None = None
         """Held back until a halt has shown that no corrupt state was the cause."""
         self._step_began = 0.0
@@ -84,7 +86,8 @@ class Phases:
         self.team.members |= self.placement.admit(self.team.members, self.state.step)
         self._graduating = False
         turn, decisions = m.Turn(self.team.order.turn.generation + 1, 0), tuple(self.ledger.decisions.values())
-        self.team.issue(m.Halt(turn, self.ledger.news(whole=True), decisions, tuple(sorted(self.condemned))))
+        discard, departed = tuple(sorted(self.condemned)), tuple(sorted(self.departed | self.roster.leaving))
+        self.team.issue(m.Halt(turn, self.ledger.news(whole=True), decisions, discard, departed))
 
     def _after_halt(self, order: m.Halt) -> None:
         undelivered = self.ledger.decisions.keys() - {decision.attempt for decision in order.decisions}
@@ -109,7 +112,7 @@ class Phases:
 
     def _announce_absent(self) -> None:
         for worker in self.placement.layout.workers if self.placement.layout else ():
-            if worker not in self.roster.live:
+            if worker not in self.roster.live and worker not in self.departed:
                 self.out.announce_loss(worker, "it did not report to the new coordinator")
 
     def _open_if_short(self, whole: bool) -> bool:
@@ -141,8 +144,9 @@ class Phases:
         return team.issue(m.Assign(team.next_turn(), news, layout, addresses, state.step, state.digests, moves, repair))
 
     def _pause(self, whole: bool) -> None:
-        if not self.saving.save:
+        if self.roster.leaving and not self.saving.save:
             self.dismiss(self.roster.leaving)
+            self.halt()  # So that the rest know who has left, if we leave too.
         # The missing holders may be back with the rest. And at the start, the first few are seldom all.
         self.muster.gathering = not whole
         have = len(self.team.members - self.roster.leaving)
@@ -169,6 +173,7 @@ class Phases:
         self.restore.finish()
         self.dismiss(self.roster.leaving - self.team.members)
         out.lost.clear()
+        self.departed.clear()
         places, repaired = self.placement.describe(layout), order.repair is not None
         self.laid_out = events.LaidOut(
             out.wall, order.turn.generation, self.charter.process, places, layout.schedule, repaired
@@ -308,7 +313,7 @@ class Phases:
     def dismiss(self, workers: Iterable[str]) -> None:
         for worker in sorted(workers):
             self.out.send([worker], m.Dismiss())
-            self.out.lost.add(worker)
+            self.departed.add(worker)
             self.roster.evict(worker, "it left")
             self.leave_out(worker)
 

@@ -145,7 +145,8 @@ class _Shell:
             self._carry_out()
             self._tenure.weak = self._machine.paused is not None or self._machine.roster.outnumbered()
         if not self._outranked:
-            self._clerk.status = self._status(stopped=True)
+            # While other hosts' workers remain, one of those hosts takes over.
+            self._clerk.status = self._status(stopped=self._machine.closing or not self._machine.roster.live)
             self._clerk.close(deadline)
         return None
 

@@ -134,7 +134,8 @@ class Forecast:
         assert fit is not None
         spans, count = [], len(draft.pools)
         for index, ((start, stop), window) in enumerate(zip(pairwise(draft.cuts), fit[0], strict=True)):
-            worthwhile = self._split and any(layer.deferrable for layer in self._facts.layers[start:stop])
+            measured = any(layer.deferrable for layer in self._facts.layers[start:stop])
+            worthwhile = self._split and (measured or self._schedule is not None)  # A wish outranks a noisy survey.
             # A split pass costs more than a whole one, so there are only enough to fill the time of the drain.
             spans.append(Span(start, stop, draft.stages[index], window, min(index, count - 1) if worthwhile else 0))
         names: Sequence[Schedule] = ("zb-h1", "zb-v") if any(span.split for span in spans) else ("1f1b", "interleaved")

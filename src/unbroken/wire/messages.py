@@ -79,6 +79,8 @@ class Halt(_Message, frozen=True):
     decisions: tuple[Decision, ...]
     discard: tuple[str, ...]
     """Workers whose state is wrong."""
+    departed: tuple[str, ...] = ()
+    """Workers of the last layout that leave, or have left, in good order. The next coordinator must not miss them."""
 
 
 class Transfer(msgspec.Struct, frozen=True, array_like=True):
@@ -206,6 +208,7 @@ class Inventory(_Message, frozen=True):
     news: News
     layout: Layout | None
     progress: Progress | None = None
+    departed: tuple[str, ...] = ()
 
 
 class Vote(_Message, frozen=True):

@@ -76,6 +76,7 @@ class Member:
         self._prepared: m.Turn | None = None
         self._decision: m.Decision | None = None
         self.layout: Layout | None = None
+        self._departed: tuple[str, ...] = ()
         self._steps: dict[int, Stepped] = {}
         self._recorded = self._saved = 0
 
@@ -106,7 +107,9 @@ class Member:
             return
         if self._halting:
             news = m.News(tuple(self._steps.values()), self._recorded, self._saved)
-            self._answer = m.Inventory(self._prepared, self._decision, news, self.layout, outcome.progress)
+            self._answer = m.Inventory(
+                self._prepared, self._decision, news, self.layout, outcome.progress, self._departed
+            )
         elif self._problem is None and outcome.vote is not None:
             self._answer, self._prepared = outcome.vote, task.turn
         elif self._problem is None and not isinstance(task, Compute):
@@ -144,11 +147,12 @@ class Member:
         turn = order.turn
         match order:
             case m.Halt():
+                self._departed = tuple(sorted({*self._departed, *order.departed}))
                 if discard := self._peer.id in order.discard:
                     self._prepared = None
                 return [*self._apply(order.decisions), Check(turn, discard)]
             case m.Assign():
-                self._prepared, self.layout = None, order.layout
+                self._prepared, self.layout, self._departed = None, order.layout, ()
                 return [Load(turn, order)]
             case m.Work():
                 tasks = self._apply((order.decision,) if order.decision else ())
