@@ -54,6 +54,23 @@ With those checks, at a21d29a: 1,114 faults in 12 runs, six at a time, in 8.3 mi
 hang (`benchmarks/results/storm.txt`). The longest wait was 0.91 s, or 2.94 s with a new coordinator. Of 130 long-lived
 processes, none gained a thread or more than 3 descriptors.
 
+## Again, with repairs, pupils and interleaving
+
+| commit | faults | wrong bit, lost save or late eviction | hang | growth beyond the limit |
+|---|---|---|---|---|
+| 5410126 | 1,018 in 19 runs | none | one | one worker, 10 descriptors (8 are allowed) |
+| 59f556c | 1,025 in 17 runs | none | none | one worker, 16.3 MiB (16); one worker, 5 threads (2) |
+
+**The hang.** A host that was cut off elected itself and paused. The others finished the run and left before it saw
+their claim, so it waited for ever. A paused coordinator now asks the store every four deadlines whether the run has
+finished. Reading for the descriptors, we also found that a connection to a former neighbour was never closed.
+
+**`make storm` still fails its growth check, and we have not changed its limits.** Our guess is that this is no leak. A
+worker now holds one span or two as the layout changes, `--exchange torch` has a group with its own threads for each, and
+malloc keeps what it frees, in huge pages. Seeds 9 and 13 each failed in one storm and passed in the other, which fits a
+dependence on the layout. It is not proven. Next: one group for all buckets with the same members, and trimming the heap
+when a worker's layers change.
+
 ## Still open
 
 - With a 1 s deadline, replacing a frozen or cut-off coordinator takes longer than the deadline. Under 5 s the check
