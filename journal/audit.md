@@ -1,7 +1,9 @@
 # The independent audit
 
-Written from the README, `docs/`, SECURITY.md and `--help`, without reading the source or its tests. The 37 promises,
+Written from the README, `docs/`, SECURITY.md and `--help`, without reading the source or its tests. The promises,
 the recorder, the checker and how to repeat it all are in [tests/audit/](../tests/audit/PROMISES.md).
+
+It was made twice. [The second](#the-second-audit) is of the later code, and its record is the one that is kept.
 
 **Commit a21d29a. No bit was wrong and no save was lost.** One eviction promise was broken, and `status` misleads.
 
@@ -45,7 +47,7 @@ the run named the manifest and exited 1.
 
 ## Findings
 
-Times are seconds after 1799062400 in `tests/audit/records/cluster.jsonl.xz`.
+Times are seconds after 1799062400 in `tests/audit/records/cluster.jsonl.xz`, as it was in commit 13fbb0b.
 
 1. **Dead workers are not evicted while a new coordinator is paused** (promise 20). 13 hosts were killed at 578. Three
    `evicted` came at once and `paused` at 580.8. Those of the other ten came only with the next layout, at 598.6: four
@@ -85,3 +87,68 @@ held only to the limit of two deadlines without a step.
 | 3 | A successor writes no status until it has had time to hear the workers, and then says `recovering`. |
 | 4 | `missing` follows the `evicted` events, and drops a worker once a new one on its host is in a layout. |
 | 5 | The warning and docs/cluster.md name the clock. One host that cannot write still holds up every save. |
+
+## The second audit
+
+**Commit 59f556c. No bit was wrong and no save was lost.** Two checks fail, both in the split: findings 7 and 8.
+
+The machines and flags were as before, with a new seed, a new order of faults, 1,000 steps and `AUDIT_BURN=0.03`, so that
+a step took about 0.57 s. Promises 38 to 43 and their limits were added before the run, which was made once. The schedule was
+`auto` (which chose `interleaved` and `1f1b`), then `zb-v` from step 410, then `interleaved` with a lighter load from 541.
+
+| fault | gone round after | evicted after | longest time without a step |
+|---|---|---|---|
+| a host frozen for 2 s, and one for 3 s | 0.5 s, 0.4 s | nobody | 1.0 s |
+| hosts killed: one, one, two at once; later two, and one. Four of the five were `repaired`. | | 0.07 s at most | 0.8 s |
+| the coordinator's host frozen for 1 s | | nobody | 1.0 s |
+| 3% loss, with delay, reordering and duplicates, for 18 s | two healthy workers, for up to 6.2 s | nobody | 3.3 s |
+| a host cut off both ways | 0.4 s | 3.9 s | 0.7 s |
+| the coordinator's host killed | | 1.0 s | 1.0 s |
+| a host slowed by three busy loops for 20 s; `status` named it | | nobody | 0.6 s |
+| a host cannot receive | 0.9 s | 4.4 s | 1.1 s |
+| a whole host frozen for 10 s | 0.4 s | 3.9 s | 0.7 s |
+| SIGTERM to one host | | | 0.8 s |
+| 13 hosts killed, the coordinator's among them | | 2.9 s at most | paused; restored 0.2 s after the fourth host said `started` |
+| a host cannot send | 0.4 s | 3.9 s | 0.7 s |
+| the coordinator's host frozen for 11 s | | 4.0 s | 4.0 s |
+| all hosts killed at step 413 | | | resumed from 410, the last save |
+| split in two halves for 24 s, with etcd 1 : 2; both trained, and the run went on from the one in front | 0.5 s | 4.0 s | 0.9 s and **9.2 s** |
+| SIGTERM to every host | | | saved step 541, and resumed from it |
+| 21 hosts joined a run that was training | | | 0.8 s |
+
+All 15,840 `step` events equal the reference's, as do the workers' hashes for all 1,000 steps, the export and the last
+save. All 101 saves were whole. Findings 1 to 4 did not come again; no clock was moved, so 5 was not tried. Five losses of
+power on one machine each resumed from exactly the last `saved`, and that run ended equal to the reference. The control
+without fsync was not repeated.
+
+Times are seconds after 1799066000 in `tests/audit/records/cluster.jsonl.xz`.
+
+7. **In the split, the side without the coordinator took 9.2 s to get one** (promise 43), from 605.6 to 614.8. The
+   documents say about 0.7 deadlines. etcd's leader was on the other side too, but its logs show a new one after 1.3 s. The
+   first audit's record has 6.8 s for the same fault, which was then held only to two deadlines.
+8. **After the split, hosts print a `restored` that is older than a `saved` they printed** (promise 4, as a client sees it).
+   Hosts 0 to 7 printed `saved` 470 at 627.2. At 630.5 they printed the other side's old events: the eviction of their own
+   workers, `restored` 450, steps 442 and 451 to 469, and `saved` 460. `history` has `saved` 470 before `restored` 450 too.
+   Nothing was lost: that restore was made at 614.9, as its `time` says, when 450 was the newest save, and the run went on
+   from step 474. But a script that reads the events in order sees the first promise broken, and the documents do not warn of it.
+
+### On one machine
+
+`one_machine.py` runs three replicas of one stage, at 0.10 s a step. Its 900 steps equal the reference's.
+
+| fault | what happened |
+|---|---|
+| a worker frozen for 0.2 s | Nothing but one step of 0.3 s. |
+| frozen for 1 s, and for 3 s | A repaired layout without it after 0.4 s. Not evicted, and back 0.3 s after it woke. |
+| frozen nine tenths of the time, for 13 s | Left out after 2.4 s. Back 50 s after it recovered; the documents give no figure. |
+| a layer hangs on one worker | Evicted after 4.96 s with the call's name. Its successor was in a layout after 10.3 s. |
+| a layer hangs on all | Exit 1 after 20 s, with the call's name. |
+| steps of 8 s, in calls of 2 s | Nobody was evicted. |
+
+Nine jobs were refused before step 1, with exit 2: BatchNorm, spectral norm, an existing module, a lazy one, a call
+counter, a generator of its own, a stream, L-BFGS, and too little `--memory`. So were resumes with another width, learning
+rate, data set, arithmetic or `--threads`. One flipped bit in a shard made `verify` and `run` name it and exit 1, and
+`--from-save` then gave the reference's bits.
+
+Still not checked: promises 11 and 37, the plain loop of 19, `gpipe`, `zb-h1`, `--exchange torch`, large models, a slow or
+full store, and etcd coming back empty.

@@ -10,6 +10,7 @@ import sys
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +22,7 @@ SLACK = 0.25  # For the probe's tenth of a second, the machines' clocks, and an 
 BITS = ("loss", "grad_norm", "count", "hash")
 FIELDS = {
     "started": {"etcd", "from_step", "steps", "dashboard"},
-    "layout": {"generation", "coordinator", "workers", "schedule"},
+    "layout": {"generation", "coordinator", "workers", "schedule", "repaired"},
     "step": {"step", "seconds", *BITS},
     "saved": {"step", "manifest"},
     "evicted": {"worker", "reason"},
@@ -225,6 +226,86 @@ def training_goes_on(run: Record, _: Record) -> Findings:
             yield f"no step for {seconds:.1f} s during the {fault['fault']} at {fault['at']}"
 
 
+def hosts(layout: Line) -> set[str]:
+    return {worker["host"] for worker in layout["workers"]}
+
+
+def spare(layout: Line, victims: set[str]) -> bool:
+    """Whether others hold all the victims' layers."""
+    left = {layer for w in layout["workers"] if w["host"] not in victims for layer in w["layers"]}
+    return all(set(worker["layers"]) <= left for worker in layout["workers"])
+
+
+def detours(run: Record) -> Iterator[tuple[Line, float]]:
+    """How long it took to go round one quiet worker that others can stand in for."""
+    for fault in run.faults("STOP", "hiccup", "freeze", "cut"):
+        start, victims = onset(run, fault), set(fault.get("victims", [fault["on"]]))
+        before = run.layout(start)
+        lasts = fault.get("until", math.inf) - start > 0.3 * run.deadline
+        if lasts and victims <= hosts(before) - {before["coordinator"]["host"]} and spare(before, victims):
+            times = [e["at"] for e in run.events("layout", start) if not victims & hosts(e)]
+            yield fault, min(times, default=math.inf) - start
+
+
+def goes_round_the_quiet(run: Record, _: Record) -> Findings:
+    """The documents say "about a tenth of the deadline". Three tenths are allowed."""
+    for fault, seconds in detours(run):
+        if seconds > 0.3 * run.deadline:
+            yield f"the run went round the {fault['fault']} at {fault['at']} after {seconds:.2f} s"
+
+
+def hiccups_evict_nobody(run: Record, _: Record) -> Findings:
+    for fault in run.faults("hiccup"):
+        for event in run.events("evicted", fault["at"], fault["at"] + run.deadline):
+            yield f"{event['worker']} was evicted in the hiccup at {fault['at']}: {event['reason']}"
+
+
+def crashes_are_repaired(run: Record, _: Record) -> Findings:
+    """One crash may have a documented excuse that cannot be seen from outside. All of them together have none."""
+    kills = [f for f in run.faults("KILL") if not run.hits_all(f)]
+    if kills and not any(e["repaired"] for f in kills for e in run.events("layout", f["at"], f["at"] + 1)):
+        yield "no crash was repaired inside its step"
+    for fault in kills:
+        victims = {f["on"] for f in kills if abs(f["at"] - fault["at"]) < 3}
+        if spare(run.layout(fault["at"]), victims) and run.events("restored", fault["at"], fault["at"] + run.deadline):
+            yield f"the crash at {fault['at']} lost no layer, but the run went back to a save"
+
+
+def joins(run: Record) -> Iterator[tuple[Line, float]]:
+    """The longest time without a step while a newcomer caught up, unless newcomers were many or a fault came."""
+    for event in run.events("started"):
+        end = min((e["at"] for e in run.events("layout", event["at"]) if event["on"] in hosts(e)), default=0)
+        many = len(run.events("started", event["at"] - 10, end))
+        faults = [f for f in run.of("fault") if event["at"] - 1 < f["at"] < end + 1]
+        training = run.events("step", event["at"] - run.deadline, event["at"])
+        if end and training and not faults and many <= len(hosts(run.layout(event["at"]))):
+            after = run.events("step", end)[:1]
+            times = [event["at"], *(e["at"] for e in run.events("step", event["at"], end) + after)]
+            yield event, max((b - a for a, b in pairwise(times)), default=0)
+
+
+def nobody_waits_for_newcomers(run: Record, _: Record) -> Findings:
+    for event, seconds in joins(run):
+        if seconds > 0.3 * run.deadline:
+            yield f"no step for {seconds:.2f} s while {event['on']} joined at {event['at']}"
+
+
+def failovers(run: Record) -> Iterator[tuple[Line, float]]:
+    """How long until a layout or a pause came from a new coordinator."""
+    for fault in run.faults("KILL", "STOP", "cut", "split", "freeze", "destroy"):
+        start, victims = onset(run, fault), fault.get("victims", [fault["on"]])
+        old = run.layout(start)["coordinator"]
+        if not run.hits_all(fault) and (old["host"] in victims or "sides" in fault):
+            news = [e for e in run.events("layout", start) if e["coordinator"] != old] + run.events("paused", start)
+            yield fault, min((e["at"] for e in news), default=math.inf) - start
+
+
+def fails_over_in_time(run: Record, _: Record) -> Findings:
+    for fault, seconds in failovers(run):
+        if seconds > run.deadline + SLACK:
+            yield f"the coordinator was replaced {seconds:.2f} s after the {fault['fault']} at {fault['at']}"
+
+
 def pauses(run: Record, _: Record) -> Findings:
     yield from (f"paused with {e['have']} of {e['need']}" for e in run.events("paused") if e["have"] >= e["need"])
     for fault in (f for f in run.of("fault") if f.get("pauses")):
@@ -304,6 +385,7 @@ CHECKS = (
     *(saves_are_whole, never_goes_back, store_is_tidy, stops_save, replicas_agree),
     *(steps_are_exact, ends_exact, history_is_whole),
     *(evicts_in_time, training_goes_on, pauses, all_come_back, survivors_live),
+    *(goes_round_the_quiet, hiccups_evict_nobody, crashes_are_repaired, nobody_waits_for_newcomers, fails_over_in_time),
     *(events_are_well_formed, hosts_hear_the_end, exits, tools_tell_the_truth, status_keeps_up, no_secret_leaks),
 )
 
@@ -317,6 +399,9 @@ def main(record: str, reference_record: str, deadline: str = "5") -> int:
         print(f"{fault['fault']} at {fault['at']:.0f}: {host} evicted after {seconds:.2f} s")
     for fault, seconds in stalls(run):
         print(f"{fault['fault']} at {fault['at']:.0f}: at most {seconds:.2f} s without a step")
+    for measure in detours, joins, failovers:
+        for line, seconds in measure(run):
+            print(f"{measure.__name__}: {line.get('fault', line['on'])} at {line['at']:.0f}: {seconds:.2f} s")
     return int(any(results.values()))
 
 

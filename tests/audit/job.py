@@ -89,5 +89,5 @@ def job(steps: int = 700) -> Job:
         steps=steps,
         clip_norm=0.5,
         tied=[[(0, "basis.weight"), (7, "basis.weight")]],
-        seed=5,
+        seed=8191,
     )

@@ -3,6 +3,7 @@
 record.py FOLDER NAME host COMMAND...        run a host: its output, and its exit status
 record.py FOLDER NAME ask COMMAND...         run a short command: its output, and its exit status
 record.py FOLDER NAME strike SIGNAL [leader] signal this machine's host (with `leader`, only if it coordinates)
+record.py FOLDER NAME hiccup SECONDS         freeze this machine's host for less than the deadline
 record.py FOLDER NAME note KIND [TEXT]       log a fault that was made by other means
 record.py FOLDER NAME probe PORT PEER...     log each silence of a peer, which times cuts and freezes
 record.py FOLDER NAME watch DIR              read each save in full as soon as its manifest shows
@@ -100,6 +101,17 @@ def strike(log: Log, name: str, only: str = "") -> None:
                 process.send_signal(signal.Signals[f"SIG{name}"])
 
 
+def hiccup(log: Log, seconds: str) -> None:
+    top = psutil.Process([line["pid"] for line in log.read() if line["kind"] == "start"][-1])
+    family = [top, *top.children(recursive=True)]
+    log.write("fault", fault="hiccup", victims=[log.name], until=log.now() + float(seconds))
+    for process in family:
+        process.suspend()
+    time.sleep(float(seconds))
+    for process in family:
+        process.resume()
+
+
 def note(log: Log, fault: str, text: str = "") -> None:
     log.write("fault", fault=fault, text=text)
 
@@ -191,5 +203,5 @@ def read_save(store: Any, path: str) -> dict[str, Any]:
 
 
 if __name__ == "__main__":
-    verbs = {verb.__name__: verb for verb in (host, ask, strike, note, probe, watch, files, tensors)}
+    verbs = {verb.__name__: verb for verb in (host, ask, strike, hiccup, note, probe, watch, files, tensors)}
     verbs[sys.argv[3]](Log(Path(sys.argv[1]), sys.argv[2]), *sys.argv[4:])

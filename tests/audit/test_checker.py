@@ -1,6 +1,6 @@
 """The audit's checker judges a real record from 16 machines as the journal says, and rejects doctored ones.
 
-To keep it small, the record is thinned to about a third of its steps.
+To keep it small, the record keeps two printings of each step, and about a third of the saves.
 """
 
 import json
@@ -57,8 +57,13 @@ def is_event(line: Line, name: str) -> bool:
 
 def repeat_an_example(lines: list[Line]) -> list[Line]:
     history = Record(lines).answers("history")[-1]
-    text = history["out"].replace('"examples":[998,163,', '"examples":[998,998,')
+    text = history["out"].replace('"examples":[606,798,', '"examples":[606,606,')
     return [line | {"out": text} if line is history else line for line in lines]
+
+
+def stall_a_join(lines: list[Line]) -> list[Line]:
+    start = Record(lines).events("started")[-1]["at"]
+    return [line for line in lines if not (is_event(line, "step") and start < line["at"] < start + 2)]
 
 
 DOCTORED: list[tuple[Check, Doctor]] = [
@@ -75,6 +80,11 @@ DOCTORED: list[tuple[Check, Doctor]] = [
     (check.history_is_whole, repeat_an_example),
     (check.evicts_in_time, delay("evicted", 2)),
     (check.training_goes_on, drop("step")),
+    (check.goes_round_the_quiet, delay("layout", 2)),
+    (check.hiccups_evict_nobody, delay("evicted", -8)),
+    (check.crashes_are_repaired, delay("layout", 1)),
+    (check.nobody_waits_for_newcomers, stall_a_join),
+    (check.fails_over_in_time, delay("layout", 2)),
     (check.pauses, drop("paused")),
     (check.all_come_back, drop("layout")),
     (check.survivors_live, change("start", at=0)),
@@ -90,7 +100,7 @@ DOCTORED: list[tuple[Check, Doctor]] = [
 
 @pytest.mark.parametrize("promise", check.CHECKS)
 def test_the_real_record_shows_only_what_the_audit_found(real: list[Line], reference: Record, promise: Check) -> None:
-    found = (check.evicts_in_time, check.status_keeps_up)  # The record is from before their fixes.
+    found = (check.fails_over_in_time, check.never_goes_back)  # Findings 7 and 8 in the journal, both in the split.
     assert bool(list(promise(Record(real), reference))) == (promise in found)
 
 
