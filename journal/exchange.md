@@ -56,8 +56,8 @@ were idle: abandoning-gloo.md has the cost of leaving a collective.
 On [rack](rack.md) only `zeromq` was run. A worker spent 0.6 to 1.3 s of a step in the exchange, but the last of each pool to
 arrive spent 0.03 to 0.06 s in one traced step. So nearly all of it is waiting, and no other exchange could gain much.
 
-> **TO BE FILLED IN: desk, on quiet machines, on even and uneven pools.**
->
+**On desk the three have not been raced in whole runs.** To do so:
+
 > `python benchmarks/desk.py desk --peers "" --unbroken "zeromq=--schedule zb-v" --unbroken "torch=--schedule zb-v --exchange torch" --unbroken "grid=--schedule zb-v --exchange torch-grid"`,
 > and again with `--workers 11`. On a cluster, `python benchmarks/exchange.py --hosts A,B,C --rank N` on each host.
 

@@ -107,8 +107,8 @@ adds any micro-batch to the one sum that it has.
 On [rack](rack.md) only fused int64 was run. Adding to the sums took 32 to 33 ms of a step of 9 to 10 s, in three runs, which
 bounds what the tree could gain there.
 
-> **TO BE FILLED IN: desk, on quiet machines, on even and uneven pools.**
->
+**The sums have not been raced in whole runs,** so the choice rests on the figures above. To race them:
+
 > Check out `edf6754` twice, and build the C kernel in one. Time `--no-repair` in both, and `--sum fp32-tree`, all
 > with one `--schedule`. A revision that `benchmarks/desk.py` unpacks by itself has no kernel, so it is unfused.
 
