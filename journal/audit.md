@@ -152,3 +152,12 @@ rate, data set, arithmetic or `--threads`. One flipped bit in a shard made `veri
 
 Still not checked: promises 11 and 37, the plain loop of 19, `gpipe`, `zb-h1`, `--exchange torch`, large models, a slow or
 full store, and etcd coming back empty.
+
+## After the second audit
+
+A host no longer shows a rival's earlier `saved` or `restored` after a later save. That has a unit test, and has not been
+audited. `history` still lists events coordinator by coordinator, so there only their times give the order.
+
+**The slow failover is not fixed, and it breaks promise 4 in that case.** From the code, three waits add up: each new etcd
+client tries the cut-off member first, etcd renews every lease when its leader changes, and a new coordinator waits half
+a deadline for missing holders before it announces any loss. We have not measured their shares.

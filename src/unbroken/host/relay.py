@@ -7,7 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from unbroken.errors import UnbrokenError
-from unbroken.events import Event, Finished, Restored, Stepped, Warned
+from unbroken.events import Event, Finished, Restored, Saved, Stepped, Warned
 from unbroken.saves.logs import read_steps
 from unbroken.saves.store import Store
 
@@ -20,6 +20,7 @@ class Relay:
         self._store, self._show = store, show
         self._events: queue.SimpleQueue[Event | None] = queue.SimpleQueue()
         self._step: int | None = None
+        self._saved: Saved | None = None
         self._thread = threading.Thread(target=self._run, name="relay", daemon=True)
         self._thread.start()
 
@@ -35,11 +36,19 @@ class Relay:
 
     def _run(self) -> None:
         while event := self._events.get():
+            if isinstance(event, Saved | Restored) and self._is_overtaken(event):
+                continue
+            if isinstance(event, Saved):
+                self._saved = event
             if isinstance(event, Stepped | Restored | Finished):
                 if self._step is not None:
                     self._fill(range(self._step + 1, event.step + (not isinstance(event, Stepped))))
                 self._step = max(self._step or 0, event.step)
             self._show(event)
+
+    def _is_overtaken(self, event: Saved | Restored) -> bool:
+        """After a partition we hear what the other side did meanwhile. Shown late, it would look like going back."""
+        return self._saved is not None and event.step < self._saved.step and event.time < self._saved.time
 
     def _fill(self, missed: range) -> None:
         """Shows the steps that were reported while this host was out of touch."""
