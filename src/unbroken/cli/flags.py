@@ -55,15 +55,8 @@ def add_output_flags(parser: ArgumentParser) -> None:
     parser.add_argument("--json", action="store_true", help="print events as JSON lines instead of the display")
 
 
-def add_host_flags(parser: ArgumentParser) -> None:
+def add_layout_flags(parser: ArgumentParser) -> None:
     add = parser.add_argument
-    add(
-        "--workers",
-        type=at_least(0),
-        default=1,
-        metavar="N",
-        help="on this host; 0 only coordinates (default: 1)",
-    )
     add("--stages", type=at_least(1), default=1, metavar="S", help="the fewest pipeline stages (default: 1)")
     add("--max-stages", type=at_least(1), metavar="S", help="the most pipeline stages (default: no limit)")
     add("--schedule", choices=["auto", *get_args(Schedule)], default="auto", help="(default: auto)")
@@ -81,6 +74,18 @@ def add_host_flags(parser: ArgumentParser) -> None:
         help="to evict a stalled worker (default: 5)",
     )
     add("--save-every", type=_cadence, default="60s", metavar="N|Ns", help="steps, or time (default: 60s)")
+
+
+def add_host_flags(parser: ArgumentParser) -> None:
+    add = parser.add_argument
+    add(
+        "--workers",
+        type=at_least(0),
+        default=1,
+        metavar="N",
+        help="on this host; 0 only coordinates (default: 1)",
+    )
+    add_layout_flags(parser)
     add("--from-save", type=at_least(0), metavar="STEP", help="go back to an older save (default: the newest)")
     add("--max-restarts", type=at_least(0), metavar="N", help="of a worker that died (default: no limit)")
     add(

@@ -6,7 +6,7 @@ import sys
 from argparse import ArgumentParser
 from typing import NoReturn
 
-from unbroken.cli import chaos, reading, training
+from unbroken.cli import chaos, planning, reading, training
 from unbroken.errors import Refused, UnbrokenError
 
 
@@ -20,7 +20,7 @@ def main() -> NoReturn:
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     parser = _Parser(prog="unbroken", description="Trains a PyTorch model through faults, with every bit intact.")
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
-    for module in (training, reading, chaos):
+    for module in (training, planning, reading, chaos):
         module.register(lambda name, about: commands.add_parser(name, help=about, description=about))
     try:
         flags = parser.parse_args()

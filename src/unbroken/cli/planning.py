@@ -1,0 +1,93 @@
+"""`unbroken plan`: what a run would be like, without training."""
+
+import math
+from argparse import ArgumentParser, Namespace
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from unbroken.cli import flags as shared
+from unbroken.errors import Refused
+from unbroken.exact.facts import Facts
+from unbroken.plan.described import Description, read_description
+from unbroken.plan.wishes import Wishes
+from unbroken.wire.settings import Settings
+
+if TYPE_CHECKING:
+    from unbroken.plan.outlook import Outlook
+
+
+def register(add: Callable[[str, str], ArgumentParser]) -> None:
+    parser = add("plan", "Predict the layout, memory, step time and goodput. JOB may be a described model (.toml).")
+    shared.add_job_flags(parser)
+    flag = parser.add_argument
+    flag("--workers", type=shared.at_least(1), default=1, metavar="N", help="on all hosts together (default: 1)")
+    flag("--hosts", type=shared.at_least(1), metavar="N", help="(default: 1, or one a worker if they are described)")
+    shared.add_layout_flags(parser)
+    flag("--hardware", metavar="FILE.toml", help="described as in docs/projection.md (default: like this machine)")
+    flag("--fault-every", type=shared.duration, default=math.inf, metavar="TIME", help="such as 2h (default: never)")
+    flag("--json", action="store_true", help="print one JSON object")
+    parser.set_defaults(command=_plan)
+
+
+def _plan(flags: Namespace) -> int:
+    from unbroken.host.admission import memory_share
+    from unbroken.plan.outlook import Prospects, outlook
+
+    described = flags.job.endswith(".toml")
+    description = read_description(flags.job) if described else Description()
+    hardware = (read_description(flags.hardware) if flags.hardware else description).hardware
+    hosts = flags.hosts or (flags.workers if described or flags.hardware else 1)
+    memory = flags.memory or int(hardware.memory or memory_share(-(-flags.workers // hosts)))
+    wishes, cadence = Wishes(flags.stages, flags.max_stages, flags.schedule), flags.save_every
+    if not described:
+        facts = _survey(Settings(shared.job_file(flags), "", 1, wishes, memory, flags.deadline, cadence, "zeromq"))
+    elif description.model:
+        facts = description.model.facts(hardware.flops)
+    else:
+        raise Refused(f"{flags.job} describes no model. Give a job file, and name this one with --hardware.")
+    pool = flags.workers, hosts, memory, hardware
+    found = outlook(facts, wishes, Prospects(*pool, flags.deadline, cadence.steps, cadence.seconds, flags.fault_every))
+    print(msgspec.json.encode(found).decode() if flags.json else "\n".join(_lines(found)))
+    return 0
+
+
+def _survey(settings: Settings) -> Facts:
+    from unbroken.host.admission import survey_job
+    from unbroken.host.forker import Forker
+    from unbroken.host.linux import adopt_orphans
+
+    adopt_orphans()
+    with closing(Forker(settings.job.arithmetic)) as forker:
+        return survey_job(forker, settings).facts
+
+
+def _lines(found: "Outlook") -> Iterator[str]:
+    yield f"stage  workers  {'state':>9}  {'sums':>9}  {'memory':>9}  {'+repairs':>9}  layers ({found.schedule})"
+    for index, stage in enumerate(found.stages):
+        sizes = "  ".join(f"{_size(size):>9}" for size in (stage.state, stage.sums, stage.memory, stage.repairs))
+        yield f"{index:5}  {stage.workers:7}  {sizes}  {_ranges(stage.layers)}"
+    yield f"step     {_time(found.step)}, against an ideal of {_time(found.ideal_step)}"
+    yield (
+        f"lost to  a crash {_time(found.crash)}, a stall at most {_time(found.stall)}, a join {_time(found.join)}, "
+        f"a save {_time(found.save)}"
+    )
+    yield f"goodput  {found.goodput:.1%} of the ideal, {found.examples_per_second:,.1f} examples a second"
+    yield f"run      {_time(found.run)}"
+
+
+def _ranges(layers: Sequence[int]) -> str:
+    starts, ends = ([index for index in layers if index + side not in layers] for side in (-1, 1))
+    return ", ".join(f"{start}-{end}" if start < end else str(start) for start, end in zip(starts, ends, strict=True))
+
+
+def _size(size: int) -> str:
+    return f"{size / 2**30:,.1f} GiB" if size >= 10 << 30 else f"{size / 2**20:,.0f} MiB"
+
+
+def _time(seconds: float) -> str:
+    if seconds >= 7200:
+        return f"{seconds / 86400:.1f} days" if seconds >= 2 * 86400 else f"{seconds / 3600:.1f} h"
+    return f"{seconds:.3g} s" if seconds < 100 else f"{seconds:,.0f} s"
