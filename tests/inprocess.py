@@ -19,11 +19,11 @@ def load(name: str, **arguments: object) -> Job:
     return load_job(path(name), [f"{key}={value!r}" for key, value in arguments.items()])
 
 
-def probe(job: Job) -> list[Probe]:
-    probes = []
+def probe(job: Job, thorough: bool = False) -> list[Probe]:
+    probes: list[Probe] = []
     outputs: Samples = ((), ())
     for index in range(len(job.layers)):
-        one, outputs = probe_layer(empty_model(job), index, outputs)
+        one, outputs = probe_layer(empty_model(job), index, outputs, () if thorough else probes)
         probes.append(one)
     return probes
 

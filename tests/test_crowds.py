@@ -4,8 +4,11 @@ import math
 import random
 
 import msgspec
+import pytest
 
 from unbroken.coordinator.machine import Charter, Coordinator
+from unbroken.coordinator.muster import Muster
+from unbroken.coordinator.roster import Roster
 from unbroken.coordinator.speeds import Speeds
 from unbroken.events import Process
 from unbroken.exact.digests import Digests
@@ -65,6 +68,14 @@ def test_a_ready_newcomer_joins_when_a_long_step_ends() -> None:
         own = {"losses": dict.fromkeys(batches, (1.0, 1.0)), "examples": {batch: (batch,) for batch in batches}}
         room.say(worker, m.Vote(msgspec.structs.replace(tally, **own), 38.0), _STATE)
     assert isinstance(room.machine.order, m.Halt) and "c" in room.machine.team.members
+
+
+@pytest.mark.parametrize(("workers", "seconds"), [(2, 0.5), (18, 1.42), (64, 0.5)])
+def test_a_start_waits_for_more_hosts_only_as_long_as_one_more_pays(workers: int, seconds: float) -> None:
+    roster = Roster(5)
+    muster = Muster(Charter(_FACTS, Wishes(), Cadence(50), 5, 1 << 30, 0, Process("host", 1), settle=0.5), roster)
+    for roster.now in (seconds - 0.05, seconds + 0.05):
+        assert muster.should_wait(set(map(str, range(workers))), None, whole=False) == (roster.now < seconds)
 
 
 def _error_after(steps: int, spread: float) -> float:

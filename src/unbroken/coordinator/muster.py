@@ -10,6 +10,8 @@ from unbroken.wire.messages import Report
 _STRAGGLERS = 0.25
 """The share of the deadline for which the last few are waited for, when the rest hold the whole state."""
 _CROWD = 6
+_MISSED_STEPS = 6
+"""What a latecomer's absence is reckoned to cost, in ideal steps. journal/starting.md has the reasoning."""
 _FINDING_SECONDS = 0.7
 """A live host finds a new coordinator within this time of the others, whatever the deadline."""
 
@@ -45,13 +47,18 @@ class Muster:
         self.gathering = self.gathering and self._roster.now - since < self._patience(team, layout, whole)
         return self.gathering
 
+    def _for_strangers(self, workers: int) -> float:
+        """More hosts spread their starts more widely. But all wait for the next, and it adds only one to them."""
+        facts, settle = self._charter.facts, self._charter.settle
+        step = facts.order.micro_batches * sum(layer.seconds for layer in facts.layers) / workers
+        return max(settle, min(settle * workers / _CROWD, _MISSED_STEPS * step / workers))
+
     def _patience(self, team: Set[str], layout: Layout | None, whole: bool) -> float:
         deadline, all_here = self._charter.deadline, len(team) >= self._expected
         if layout is None:
             if not all_here and not self._roster.leaving:
                 return deadline * (1 if team else 6)
-            # The more hosts there are, the wider the spread of their starts.
-            return min(self._charter.settle * max(1, len(team) / _CROWD), deadline) if team else deadline / 2
+            return min(self._for_strangers(len(team)), deadline) if team else deadline / 2
         absent, reasons = set(layout.workers) - team, self._roster.missing()
         if not absent:
             return 0

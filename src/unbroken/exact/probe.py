@@ -4,8 +4,11 @@ import gc
 import re
 import time
 import weakref
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
+from types import FunctionType
 
 import msgspec
 import torch
@@ -16,7 +19,7 @@ from unbroken.errors import JobFailed, Refused
 from unbroken.exact import grid
 from unbroken.exact.batches import data_order
 from unbroken.exact.calls import seed_everything
-from unbroken.exact.digests import combine
+from unbroken.exact.digests import combine, digest
 from unbroken.exact.facts import Cost, LayerFacts
 from unbroken.exact.model import Model
 from unbroken.exact.optimizers import check_optimizer, describe_optimizer
@@ -31,6 +34,8 @@ _LONG_PASS = 0.05
 _NO_DERIVATIVE = re.compile(r"derivative for .* is not implemented|NotImplementedError")
 
 _INSTANT = 1e-6
+_EXAMINED = 3
+"""Layers of one make that are timed and tested for exactness. The rest are only hashed."""
 
 Samples = tuple[Tensors, Tensors]
 """What passes between two layers for the first two micro-batches of step 1."""
@@ -44,10 +49,13 @@ class Probe(msgspec.Struct, frozen=True):
     digest: str
     ties: dict[str, Cost]
     aliases: dict[str, str]
+    make: str
+    """The same for layers with one builder, and the same forms of inputs, weights and optimizer."""
 
 
 @dataclass(frozen=True)
 class _Pass:
+    step: Step
     outputs: Tensors
     digest: str
     activations: int
@@ -56,43 +64,48 @@ class _Pass:
     second_half: float
 
 
-def probe_layer(model: Model, index: int, samples: Samples) -> tuple[Probe, Samples]:
-    """Takes an empty model, and the layer's inputs. Also returns its outputs."""
+def probe_layer(model: Model, index: int, samples: Samples, earlier: Sequence[Probe] = ()) -> tuple[Probe, Samples]:
+    """Takes an empty model, and the layer's inputs. Also returns its outputs.
+
+    If enough `earlier` layers were of the same make, this one gets only the pass and the update that its hash needs.
+    """
     inputs, other_inputs = samples
-    other_outputs, other_digest = _build_twice(model, index, other_inputs)
-    name, parts = model.name(index), list(model.parts.values())
+    _build(model, index)
+    make = _make(model, index, inputs)
+    alike = sorted((probe.facts for probe in earlier if probe.make == make), key=lambda facts: facts.seconds)
+    typical = alike[len(alike) // 2] if len(alike) >= _EXAMINED else None
+    fresh_digest = None if typical else _examine_fresh(model, index, other_inputs)
+    parts = list(model.parts.values())
     optimizer = describe_optimizer(parts)
-    for part in parts:
-        check_optimizer(model, part)
     bucket = Bucket(parts, 1, model.device)
     initial = _hashes(model)
     first, skipped = _first_pass(model, bucket, index, inputs)
     passes = [first]
     _refuse_changes(model, index, initial)
-    # A running maximum, or a scale taken from the first input, shows only between different inputs.
-    remembers = _other_forward(model, index, other_inputs)[1] != other_digest
-    split = _split_pass(model, bucket, index, inputs, skipped)
-    for _ in range(1 if passes[0].forward + passes[0].backward > _LONG_PASS else 2):
-        step = Step(model, [bucket], 1)
-        passes.append(_one_pass(step, model, bucket, index, inputs, skipped))
-    if remembers or len({one.digest for one in passes}) > 1:
-        raise Refused(
-            f"{name} cannot be made exact: run twice on the same input, it gave different results. It, or the "
-            "data set or loss next to it, keeps state between calls or has random numbers of its own. Draw "
-            "from the global generators of torch, numpy or random, which are seeded for every call."
-        )
+    other_outputs, other_digest = _other_forward(model, index, other_inputs)
+    if not typical:
+        split = _split_pass(model, bucket, index, inputs, skipped)
+        for _ in range(1 if first.forward + first.backward > _LONG_PASS else 2):
+            passes.append(_one_pass(Step(model, [bucket], 1), model, bucket, index, inputs, skipped))
+        # A running maximum, or a scale taken from the first input, shows only between different inputs.
+        if other_digest != fresh_digest or len({one.digest for one in passes}) > 1:
+            raise Refused(
+                f"{model.name(index)} cannot be made exact: run twice on the same input, it gave different results. "
+                "It, or the data set or loss next to it, keeps state between calls or has random numbers of its own. "
+                "Draw from the global generators of torch, numpy or random, which are seeded for every call."
+            )
     # A parameter that this micro-batch left out needs room for its optimizer state all the same.
     bucket.settle([max(peak, grid.ALL_ZERO) for peak in bucket.local_peaks()])
-    step.apply(Verdict(1, 0.0, 1, 0.0, 1.0, ()))
+    passes[-1].step.apply(Verdict(1, 0.0, 1, 0.0, 1.0, ()))
     outputs = passes[0].outputs
     facts = LayerFacts(
         kind=type(model.layers[index]).__name__,
         cost=_cost(model.parts[str(index)]),
         activations=passes[0].activations,
         output=sum(t.nbytes for t in outputs if t is not None),
-        forward=min(one.forward for one in passes),
-        backward=min(one.backward for one in passes),
-        deferrable=_deferrable(split, passes),
+        forward=typical.forward if typical else min(one.forward for one in passes),
+        backward=typical.backward if typical else min(one.backward for one in passes),
+        deferrable=typical.deferrable if typical else _deferrable(split, passes),
     )
     probe = Probe(
         facts=facts,
@@ -101,6 +114,7 @@ def probe_layer(model: Model, index: int, samples: Samples) -> tuple[Probe, Samp
         digest=combine({"initial": combine(initial), "pass": passes[0].digest, "next": combine(_hashes(model))}),
         ties={part.name: _cost(part) for part in parts if part.name != str(index)},
         aliases=_aliases(model, index),
+        make=make,
     )
     return probe, (outputs, other_outputs)
 
@@ -112,11 +126,24 @@ def _build(model: Model, index: int) -> None:
         raise Refused(str(error)) from None
 
 
-def _build_twice(model: Model, index: int, other_inputs: Tensors) -> tuple[Tensors, str]:
-    """Leaves the second in the model, and returns what the first made of the other micro-batch."""
-    _build(model, index)
+def recipe(builder: object) -> str:
+    """The same for builders that run the same code on the same arguments."""
+    if isinstance(builder, FunctionType):
+        return repr((builder.__code__, builder.__defaults__, builder.__kwdefaults__, builder.__closure__))
+    return repr(builder) if isinstance(builder, partial) else str(id(builder))
+
+
+def _make(model: Model, index: int, inputs: Tensors) -> str:
+    parts, ends = list(model.parts.values()), (index == 0, index == len(model.job.layers) - 1)
+    weights = [[_form(t) for t in (part.parameters | part.buffers()).values()] for part in parts]
+    taken = [None if t is None else (_form(t), t.requires_grad) for t in inputs]
+    return digest(repr((recipe(model.job.layers[index]), ends, taken, weights, describe_optimizer(parts))).encode())
+
+
+def _examine_fresh(model: Model, index: int, other_inputs: Tensors) -> str:
+    """Builds the layer a second time. Returns the hash of what the first made of the other micro-batch."""
     hashes = _hashes(model)
-    result = _other_forward(model, index, other_inputs)
+    result = _other_forward(model, index, other_inputs)[1]
     earlier = [weakref.ref(p) for p in model.layers[index].parameters() if p.requires_grad]
     model.keep(())
     gc.collect(1)
@@ -131,6 +158,8 @@ def _build_twice(model: Model, index: int, other_inputs: Tensors) -> tuple[Tenso
             f"{model.name(index)} cannot be made exact: built twice, it had different weights. Draw them from "
             "the global generators of torch, numpy or random, which are seeded for every layer."
         )
+    for part in list(model.parts.values()):
+        check_optimizer(model, part)
     return result
 
 
@@ -213,7 +242,7 @@ def _one_pass(
         storages.pop(parameter.untyped_storage().data_ptr(), None)
     activations = sum(storages.values()) + sum(t.nbytes for t in kept if t is not None)
     forward, backward, second_half = (max(seconds, _INSTANT) for seconds in (forward, backward, second_half))
-    return _Pass(kept, _digest(results, step), activations, forward, backward, second_half)
+    return _Pass(step, kept, _digest(results, step), activations, forward, backward, second_half)
 
 
 def _own_time() -> float:

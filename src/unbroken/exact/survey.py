@@ -4,9 +4,7 @@ import sys
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
-from types import FunctionType
 
 import numpy
 import torch
@@ -20,7 +18,7 @@ from unbroken.exact.facts import Facts, LayerFacts, Tie, layer_name
 from unbroken.exact.identity import FORMAT, BitsIdentity, JobIdentity, Survey
 from unbroken.exact.kernels import library, processor
 from unbroken.exact.model import Model, tie_names
-from unbroken.exact.probe import Probe
+from unbroken.exact.probe import Probe, recipe
 from unbroken.exact.tensors import tensor_digest
 from unbroken.job import Job
 
@@ -107,7 +105,7 @@ def steadied(layers: Sequence[LayerFacts], builders: Sequence[object]) -> tuple[
     """Equal blocks get equal times, so that noise does not move a cut."""
     ends = (0, len(layers) - 1)  # Their times include the data set and the loss.
     forms = [(one.kind, one.cost.sum, one.activations, one.output, i in ends and i + 1) for i, one in enumerate(layers)]
-    makes = list(zip(forms, map(_recipe, builders), strict=True))
+    makes = list(zip(forms, map(recipe, builders), strict=True))
     copies = _typical(layers, makes)
     return tuple(
         typical if typical.seconds / _ALIKE < own.seconds < typical.seconds * _ALIKE else own
@@ -121,13 +119,6 @@ def _typical(layers: Sequence[LayerFacts], keys: Sequence[object]) -> list[Layer
     for key, layer in sorted(zip(keys, layers, strict=True), key=lambda pair: pair[1].seconds):
         groups.setdefault(key, []).append(layer)
     return [groups[key][(len(groups[key]) - 1) // 2] for key in keys]
-
-
-def _recipe(builder: object) -> str:
-    """The same for builders that run the same code on the same arguments."""
-    if isinstance(builder, FunctionType):
-        return repr((builder.__code__, builder.__defaults__, builder.__kwdefaults__, builder.__closure__))
-    return repr(builder) if isinstance(builder, partial) else str(id(builder))
 
 
 def _rates(model: Model) -> dict[int, float]:

@@ -23,6 +23,8 @@ from unbroken.wire.settings import Membership, Settings
 
 _PATIENCE = 10.0
 """Seconds after which a warm process that has not forked is taken for frozen, and replaced."""
+_ZYGOTE = "import gc; gc.disable(); from unbroken.host.zygote import main; main()"
+"""Collecting garbage would take a fifth of the imports' time. `warm_up` turns it on again."""
 
 
 class Surveyor(msgspec.Struct, frozen=True, tag=True):
@@ -149,7 +151,7 @@ class Forker:
         self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             self._process = subprocess.Popen(
-                [sys.executable, "-P", "-m", "unbroken.host.zygote", str(theirs.fileno())],
+                [sys.executable, "-P", "-c", _ZYGOTE, str(theirs.fileno())],
                 env=self._environment,
                 pass_fds=[theirs.fileno()],
                 stdin=subprocess.DEVNULL,

@@ -60,11 +60,12 @@ def survey(file: JobFile, patience: float, memory: int) -> Survey:
     def probed(index: int, before: _Probed | None) -> Iterator[_Probed]:
         _limit_growth(2 * memory + _RESERVED)  # A layer that is far too big must not take the host down.
         first, second = [frames.unpack(*sample, model.device) for sample in before.samples] if before else ((), ())
-        probe, outputs = probe_layer(model, index, (first, second))
+        probe, outputs = probe_layer(model, index, (first, second), probes)
         samples = [(forms, [bytes(frame) for frame in data]) for forms, data in map(frames.pack, outputs)]
         yield _Probed(probe, samples, psutil.Process().memory_info().shared)
 
-    probes, last = [], None
+    probes: list[Probe] = []
+    last = None
     for index in range(len(model.job.layers)):
         (answer,) = apart(f"layer {index}", lambda: probed(index, last))  # noqa: B023
         last = msgspec.msgpack.decode(answer, type=_Probed)

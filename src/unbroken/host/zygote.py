@@ -55,6 +55,7 @@ def warm_up() -> None:
         torch.autograd.backward([weight * 2], [torch.ones(2)])
         torch.optim.AdamW([weight]).step()
     gc.freeze()  # Otherwise each child's collector would copy every page.
+    gc.enable()
 
 
 def _become(descriptors: list[int]) -> NoReturn:
@@ -94,7 +95,3 @@ def _play(role: Role, host: socket.socket, descriptors: list[int]) -> None:
 def _patience(settings: Settings) -> float:
     """Seconds that one layer may take to be built and probed."""
     return 24 * settings.deadline + 30
-
-
-if __name__ == "__main__":
-    main()

@@ -1,0 +1,48 @@
+"""Layers of one make are examined only a few times, and that changes no hash and hides no refusal."""
+
+import dataclasses
+from functools import partial
+
+import pytest
+import torch
+from torch import Tensor, nn
+
+from tests.inprocess import load, probe
+from unbroken.errors import Refused
+from unbroken.job import Job
+
+
+class Counted(nn.Linear):
+    def __init__(self, passes: list[int]) -> None:
+        super().__init__(3, 3)
+        self.passes = passes
+
+    def forward(self, x: Tensor) -> Tensor:
+        self.passes.append(0)
+        return nn.functional.dropout(super().forward(x), 0.3)
+
+
+def stack(passes: list[int]) -> Job:
+    return dataclasses.replace(load("faulty", fault=""), layers=[lambda: Counted(passes)] * 12)
+
+
+def test_each_layer_keeps_its_own_hash_with_fewer_passes() -> None:
+    few, many = [], []
+    hashes = [one.digest for one in probe(stack(few))]
+    assert hashes == [one.digest for one in probe(stack(many), thorough=True)]
+    assert len(set(hashes)) == 12 and len(few) < 0.75 * len(many)
+
+
+def test_a_late_layer_with_another_optimizer_is_examined() -> None:
+    def optimizer(named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
+        return (torch.optim.LBFGS if named[0][0].startswith("9.") else torch.optim.SGD)([p for _, p in named])
+
+    with pytest.raises(Refused, match="LBFGS of layer 9"):
+        probe(dataclasses.replace(stack([]), optimizer=optimizer))
+
+
+def test_a_late_layer_with_other_arguments_is_examined() -> None:
+    sound, faulty = (load("faulty", fault=fault).layers[1] for fault in ("", "counts"))
+    layers = [partial(nn.Linear, 3, 3), *[sound] * 6, faulty, sound]
+    with pytest.raises(Refused, match=r"layer 7 .* run twice"):
+        probe(dataclasses.replace(stack([]), layers=layers))
