@@ -19,6 +19,7 @@ from unbroken.plan.layout import Layout, Span
 from unbroken.plan.wishes import Wishes
 from unbroken.wire import messages as m
 from unbroken.wire.settings import Cadence
+from unbroken.wire.sockets import encode
 
 _LAYER = LayerFacts("Block", Cost(3 << 20, 1 << 20, 2 << 20), 1 << 20, 1 << 10, 0.1, 0.2)
 _FACTS = Facts((_LAYER,), (), DataOrder(10**4, 256, 1, 0, False), 100, None, {}, 100 << 20)
@@ -94,3 +95,17 @@ def test_two_steps_show_the_speeds_of_many_workers() -> None:
 
 def test_noise_alone_is_not_taken_for_their_speeds() -> None:
     assert _error_after(30, spread=0) < 0.03
+
+
+def test_a_decision_travels_without_the_examples_and_the_history_has_them() -> None:
+    room, loaded = Room(), tuple(range(256, 0, -1))
+    for worker, batches in (("a", range(128)), ("b", range(128, 256))):
+        tally = Tally(
+            dict.fromkeys(batches, (1.0, 1.0)), {b: (loaded[b],) for b in batches}, {"0": 1.0}, True, True, None
+        )
+        room.say(worker, m.Vote(tally, 38.0), _STATE)
+    for worker in "ab":
+        room.say(worker, None, m.Holding(4, _STATE.digests))
+    room.machine.halt()
+    assert room.machine.ledger.last and room.machine.ledger.last.examples == loaded
+    assert room.machine.order.news.steps and len(encode(room.machine.order)) < 500

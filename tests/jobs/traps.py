@@ -33,7 +33,7 @@ class Point:
 
 
 def _is_vote(_: object, report: Any) -> bool:
-    return type(report.answer).__name__ == "Vote"
+    return type(getattr(report, "answer", None)).__name__ == "Vote"
 
 
 def _last(kind: str, span: int | None = None) -> Point:

@@ -120,7 +120,7 @@ class Worker(Process):
         self.world.after(0, self, lambda: (self.member.wrote(writing), self.report()))
 
     def _beat(self) -> None:
-        self.world.after(m.heartbeat(DEADLINE, self.member.layout), self, self._beat)
+        self.world.after(m.heartbeat(DEADLINE, m.size_of(self.member.layout)), self, self._beat)
         if (now := self._now()) >= self._ping_at:
             self._ping_at = now + 0.99 * _PING
             self.mail.ping(now)

@@ -1,16 +1,18 @@
 """The hosts that follow the run's events."""
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from dataclasses import dataclass
 from itertools import islice
 
 from unbroken.events import Event, Stepped
-from unbroken.wire.messages import Bulletin, Turn, Watch
+from unbroken.wire.messages import Bulletin, Turn, Watch, slack
 
 _BACKLOG = 2000
 _GONE = 2
 """Deadlines of silence after which a host is forgotten."""
+_GATHERING_SECONDS = 0.1
+"""Between two bulletins to all, for each unit of slack. The loss of 125 workers is 125 events."""
 
 
 @dataclass
@@ -21,19 +23,28 @@ class _Host:
 
 
 class Audience:
-    def __init__(self, generation: int, deadline: float, send: Callable[[bytes, Bulletin], bool]) -> None:
+    def __init__(self, generation: int, deadline: float, send: Callable[[bytes, Bulletin], None]) -> None:
         self._generation, self._deadline, self._send = generation, deadline, send
         self._backlog: deque[Event] = deque(maxlen=_BACKLOG)
         self._count = 0
+        self._unsent: list[Event] = []
+        self._due = 0.0
         self._hosts: dict[str, _Host] = {}
         self.workers = 0
         """How many the hosts say that they have."""
+        self.size = 0
+        """The most hosts that it has had, or that its predecessor had."""
 
     def publish(self, event: Event) -> None:
-        event = event.brief() if isinstance(event, Stepped) else event
-        bulletin = Bulletin(Turn(self._generation, self._count), (event,))
-        self._backlog.append(event)
-        self._count += 1
+        self._unsent.append(event.brief() if isinstance(event, Stepped) else event)
+
+    def flush(self, now: float, at_once: bool = False) -> None:
+        if not self._unsent or (now < self._due and not at_once):
+            return
+        bulletin = Bulletin(Turn(self._generation, self._count), tuple(self._unsent), hosts=self.size)
+        self._backlog += self._unsent
+        self._count += len(self._unsent)
+        self._unsent, self._due = [], now + _GATHERING_SECONDS * (slack(self.size) - 1)
         for host in self._hosts.values():
             self._send(host.route, bulletin)
 
@@ -42,19 +53,23 @@ class Audience:
         known = self._hosts.get(watch.host)
         self.workers += watch.workers - (known.watch.workers if known else 0)
         self._hosts[watch.host] = _Host(route, now, watch)
+        self.size = max(self.size, len(self._hosts))
         if watch.seen.generation == 0:
-            self._send(route, Bulletin(Turn(self._generation, self._count - len(present)), present, catching_up=True))
-            return
-        oldest = self._count - len(self._backlog)
-        start = max(watch.seen.number if watch.seen.generation == self._generation else 0, oldest)
-        missed = tuple(islice(self._backlog, start - oldest, None)) if start < self._count else ()
-        self._send(route, Bulletin(Turn(self._generation, start), missed, catching_up=True))
+            missed = tuple(event for event in present if event not in self._unsent)
+            start = self._count - len(missed)
+        else:
+            oldest = self._count - len(self._backlog)
+            start = max(watch.seen.number if watch.seen.generation == self._generation else 0, oldest)
+            missed = tuple(islice(self._backlog, start - oldest, None)) if start < self._count else ()
+        self._send(route, Bulletin(Turn(self._generation, start), missed, catching_up=True, hosts=self.size))
 
-    def forget_silent(self, now: float) -> None:
+    def forget(self, closed: Container[bytes], now: float) -> None:
+        """Those whose connections have closed, and the silent."""
         for name, host in list(self._hosts.items()):
-            if now - host.heard > _GONE * self._deadline or not self._send(host.route, Bulletin(Turn(0, 0), ())):
+            if now - host.heard > _GONE * self._deadline or host.route in closed:
                 self.workers -= self._hosts.pop(name).watch.workers
 
     @property
     def up_to_date(self) -> bool:
-        return all(host.watch.seen == Turn(self._generation, self._count) for host in self._hosts.values())
+        seen = Turn(self._generation, self._count)
+        return not self._unsent and all(host.watch.seen == seen for host in self._hosts.values())

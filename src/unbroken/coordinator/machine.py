@@ -51,7 +51,7 @@ class Coordinator(Phases):
             self.muster.overslept(now - before)
             self.roster.woke = now
         self.roster.now, self.out.wall = now, wall
-        if self.ended or now - self._checked < _CHECKS * deadline:
+        if self.ended or now - self._checked < _CHECKS * deadline * m.slack(self.roster.crowd):
             return
         self._checked = now
         self._evict(self.roster.stalled())
@@ -177,6 +177,7 @@ class Coordinator(Phases):
         if self.placement.layout is None and inventory.layout is not None:
             # Until now we knew only newcomers, and may have stopped waiting for those that hold the state.
             self.placement.layout = inventory.layout
+            self.roster.crowd = max(self.roster.crowd, m.size_of(inventory.layout))
             self.muster.gathering |= self.order.turn.generation == self.charter.generation + 1
         if (save := self.saving.save) and not (report.writing and report.writing.turn == save.turn):
             self.saving.lose(report.peer.id)

@@ -33,7 +33,7 @@ class Phases:
         self.charter = charter
         self.out = Outbox(charter.deadline)
         self.roster = Roster(charter.deadline)
-        self.ledger = Ledger()
+        self.ledger = Ledger(charter.facts.order)
         self.team = Team(self.roster, self.out, charter.generation)
         self.muster = Muster(charter, self.roster)
         self.placement = Placement(charter, self.roster)
@@ -211,9 +211,8 @@ class Phases:
             )
         if len({norm for tally in tallies for norm in tally.norms.items()}) != len(self.state.digests):
             return self._distrust("replicas got different sums of the gradient")
-        decision = m.Decision(order.turn, verdict, self.roster.now - self._step_began)
+        decision = self.ledger.decide(m.Decision(order.turn, verdict, self.roster.now - self._step_began))
         self._step_began = self.roster.now
-        self.ledger.decide(decision)
         if step < self.charter.facts.steps and not self._stopping():
             self._graduating = self.placement.school.worth_waiting_for(self.state.step)
             if not self._graduating and self._layout_should_change():

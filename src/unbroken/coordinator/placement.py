@@ -59,7 +59,7 @@ class Placement:
         return self.planner.least_stages(memory) or 0
 
     def heartbeat(self) -> float:
-        return m.heartbeat(self._charter.deadline, self.layout)
+        return m.heartbeat(self._charter.deadline, self._roster.crowd)
 
     def outsiders(self, team: Set[str]) -> set[str]:
         """Workers that are ready to take part, and do not."""

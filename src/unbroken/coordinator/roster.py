@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 
-from unbroken.wire.messages import Report
+from unbroken.wire.messages import Report, heartbeat
 
 CLOSED = "its connection closed"
 
@@ -49,6 +49,8 @@ class Roster:
         self.leaving: set[str] = set()
         self.aside: set[str] = set()
         """Workers that have gone quiet. The run goes on without them, but they are not evicted yet."""
+        self.crowd = 0
+        """The most workers that we know the run to have had. It never falls, since workers would hear of that late."""
         self._hiccups: list[float] = []
         self._deadline = deadline
         self._entries: dict[str, _Entry] = {}
@@ -65,7 +67,7 @@ class Roster:
         if entry.reason or report.turn != entry.report.turn:
             entry.lagging_since = math.inf
         # TCP delivers reports for a while after a one-way cut, so they count only while the worker hears us too.
-        stale = 0.0 if entry.reason else max(report.deaf - _BEAT * self._deadline, 0.0)
+        stale = 0.0 if entry.reason else max(report.deaf - self._between_echoes(), 0.0)
         entry.report, entry.heard = report, max(entry.heard, self.now - stale)
         if worker in self.aside and not stale:
             self.aside.remove(worker)
@@ -75,6 +77,7 @@ class Roster:
             return False
         entry.reason, entry.must_reach = "", frozenset()
         self.live[worker] = report
+        self.crowd = max(self.crowd, len(self.live))
         if report.leaving:
             self.leaving.add(worker)
         return True
@@ -150,6 +153,9 @@ class Roster:
             found[worst] = f"cut off from {', '.join(others[:3])}"
             pairs = {pair for pair in pairs if worst not in pair}
         return found
+
+    def _between_echoes(self) -> float:
+        return max(_BEAT * self._deadline, 1.2 * heartbeat(self._deadline, self.crowd))
 
     def _may_return(self, entry: _Entry, needed: bool) -> bool:
         doublings = 0 if needed else min(len(entry.evictions) - 1, 8)

@@ -9,7 +9,6 @@ import time
 from contextlib import suppress
 from functools import partial
 
-import msgspec
 import zmq
 
 from unbroken import events
@@ -19,6 +18,7 @@ from unbroken.coordinator.effects import Emit, FindSave, Resign, Seal, Send
 from unbroken.coordinator.election import Candidacy, Claim, Election
 from unbroken.coordinator.machine import Charter, Coordinator
 from unbroken.coordinator.status import describe
+from unbroken.coordinator.switchboard import Route, Switchboard
 from unbroken.coordinator.tenure import Tenure
 from unbroken.errors import UnbrokenError
 from unbroken.saves.logs import highest_term
@@ -27,15 +27,18 @@ from unbroken.saves.store import Store, open_store
 from unbroken.wire import messages as m
 from unbroken.wire.etcd import Etcd
 from unbroken.wire.inbox import Inbox
-from unbroken.wire.sockets import Codec, Keys, Network, Socket, drain, encode
+from unbroken.wire.sockets import Keys, Network, Socket, encode
 
 _TICKS = 100
 """In a deadline."""
 _ECHO = 0.05
 """Share of the deadline. A worker that has heard nothing for so long gets an answer to its report."""
 _STATUS_SECONDS = 1.0
-_ROLL_CALLS = (0.001, 0.01, 0.05, 0.25)
-"""Seconds after a connection has closed at which we look for whose it was. ZeroMQ does not say."""
+_REPEAT = 0.2
+"""Share of the deadline. An order that went over a connection which is still open is not sent again sooner."""
+_NAP_SECONDS = 0.002
+"""For each unit of slack. Waking up costs more than a message does, so in a crowd we let a few gather."""
+_BATCH = 256
 _LINGER = 0.3
 """Seconds that we stay once our host is stopping, in case all hosts are and a save is needed."""
 
@@ -95,37 +98,30 @@ class _Shell:
             from_save,
             candidacy.settle,
         )
-        self._candidacy, self._router, self._address, self._tenure, self._host = (
-            candidacy,
-            router,
-            address,
-            tenure,
-            host,
-        )
+        self._candidacy, self._address, self._tenure, self._host = candidacy, address, tenure, host
         self._machine = Coordinator(charter)
         self._inbox = Inbox()
         self._clerk = Clerk(store, self._machine, self._inbox.post)
-        self._audience = Audience(generation, s.deadline, self._send)
-        self._codec = Codec[m.ToCoordinator](m.ToCoordinator)
-        self._routes: dict[str, bytes] = {}
-        self._roll_calls: list[float] = []
+        self._board = Switchboard(router)
+        self._audience = Audience(generation, s.deadline, self._board.send)
+        self._routes: dict[str, Route] = {}
+        self._ordered: dict[Route, tuple[m.ToWorker, float]] = {}
+        self._heard: dict[Route, float] = {}
         self._leave_at: float | None = None
         self._outranked = False
         self._woke = -math.inf
-        router.router_mandatory = True
-        self._monitor = router.get_monitor_socket(zmq.EVENT_DISCONNECTED)
         if candidacy.started:
             self._clerk.record(candidacy.started)
 
     def run(self) -> None:
         deadline, poller = self._machine.charter.deadline, zmq.Poller()
-        for source in (self._router, self._monitor, self._inbox.bell, self._host.fileno()):
+        for source in (self._board.router, self._board.monitor, self._inbox.bell, self._host.fileno()):
             poller.register(source, zmq.POLLIN)
         self._tenure.keep(lambda term: self._inbox.post(partial(self._resign, term)))
         last = time.monotonic()
         status_due = last + (0 if self._candidacy.started else _STATUS_SECONDS / 2)  # A successor knows nothing yet.
         while not self._outranked and not self._may_leave(last):
-            ready = dict(poller.poll(1 if self._roll_calls else math.ceil(1000 * deadline / _TICKS)))
+            ready = dict(poller.poll(1 if self._board.calling else math.ceil(1000 * deadline / _TICKS)))
             now = time.monotonic()
             if now - last > deadline / 2 and (term := self._tenure.rival()):
                 return self._resign(term)  # We were frozen, and the closed connections are not deaths.
@@ -137,40 +133,44 @@ class _Shell:
                 poller.unregister(self._host.fileno())
                 self._leave_at = now + (0 if self._machine.ended else _LINGER)
                 self._machine.closing = self._candidacy.owns_etcd
-            self._take_input(ready, now)
+            taken = self._take_input(ready, now)
             if now >= status_due:
                 status_due, self._clerk.status = now + _STATUS_SECONDS, self._status()
-                self._roll_calls.append(now)
-            self._call_roll(now)
-            self._carry_out()
+                self._call_roll(now)
+            self._take_hang_ups(now)
+            self._carry_out(now)
             self._tenure.weak = self._machine.paused is not None or self._machine.roster.outnumbered()
+            if taken < _BATCH and (slack := m.slack(self._machine.roster.crowd)) > 1:
+                time.sleep(_NAP_SECONDS * slack)
         if not self._outranked:
             # While other hosts' workers remain, one of those hosts takes over.
             self._clerk.status = self._status(stopped=self._machine.closing or not self._machine.roster.live)
             self._clerk.close(deadline)
         return None
 
-    def _take_input(self, ready: dict[object, int], now: float) -> None:
+    def _take_input(self, ready: dict[object, int], now: float) -> int:
         if self._inbox.bell in ready:
             self._inbox.run()
-        if self._monitor in ready and drain(self._monitor):
-            self._roll_calls = sorted({*self._roll_calls[:1], *(now + delay for delay in _ROLL_CALLS)})
-        for route, data, *_ in drain(self._router, most=256):
-            match self._codec.decode(data):
-                case m.Report() as report:
-                    self._routes[report.peer.id] = route
-                    self._machine.hear(report)
-                    if report.deaf > _ECHO * self._machine.charter.deadline:
-                        self._send(route, m.Ping())
-                case m.Watch() as watch:
-                    self._take_watch(route, watch)
+        if self._board.monitor in ready:
+            self._board.note_hang_ups(now)
+        messages, ping = list(self._board.receive(_BATCH)), self._ping()
+        for route, message in messages:
+            if isinstance(message, m.Watch):
+                self._take_watch(route, message)
+                continue
+            self._routes[message.peer.id], self._heard[route] = route, now
+            self._machine.hear(message)
+            if message.deaf > _ECHO * self._machine.charter.deadline:
+                self._board.send(route, ping)
+        return len(messages)
 
     def _take_watch(self, route: bytes, watch: m.Watch) -> None:
         machine, steps = self._machine, self._candidacy.facts.steps
         if watch.steps != steps:
-            self._send(route, m.Refusal(f"steps is {steps} in the live run and {watch.steps} here. Stop it first."))
+            refusal = m.Refusal(f"steps is {steps} in the live run and {watch.steps} here. Stop it first.")
+            self._board.send(route, refusal)
         elif watch.job != self._candidacy.job:
-            self._send(route, m.Refusal("--deadline or --exchange is not that of the live run. Use the same."))
+            self._board.send(route, m.Refusal("--deadline or --exchange is not that of the live run. Use the same."))
         else:
             present = tuple(filter(None, (machine.paused or machine.laid_out, machine.ended)))
             self._audience.hear(route, watch, machine.roster.now, present)
@@ -179,48 +179,60 @@ class _Shell:
                 machine.incident(incident)
 
     def _call_roll(self, now: float) -> None:
-        if self._roll_calls and min(self._roll_calls) <= now:
-            self._roll_calls = [due for due in self._roll_calls if due > now]
-            ping = encode(m.Ping())
-            gone = [worker for worker, route in self._routes.items() if not self._send(route, ping)]
-            for worker in gone:
-                del self._routes[worker]
-            # A rival that stood while we were frozen may win only after we wake, and take our workers then.
-            if gone and now - self._woke < self._machine.charter.deadline and (term := self._tenure.doubt()):
-                self._resign(term)
-            else:
-                self._machine.closed(gone)
-            self._audience.forget_silent(self._machine.roster.now)
-            self._machine.expect(self._audience.workers)
+        """Finds a closed connection whose end we missed, or could not place."""
+        for route in [route for route, heard in self._heard.items() if now - heard > _STATUS_SECONDS]:
+            self._board.send(route, self._ping())
+        self._audience.forget((), self._machine.roster.now)
+        self._machine.expect(self._audience.workers)
 
-    def _carry_out(self) -> None:
+    def _take_hang_ups(self, now: float) -> None:
+        if not (closed := set(self._board.closed(now, self._ping()))):
+            return
+        gone = [worker for worker, route in self._routes.items() if route in closed]
+        for worker in gone:
+            del self._routes[worker]
+        for route in closed:
+            self._heard.pop(route, None)
+            self._ordered.pop(route, None)
+        # A rival that stood while we were frozen may win only after we wake, and take our workers then.
+        if gone and now - self._woke < self._machine.charter.deadline and (term := self._tenure.doubt()):
+            self._resign(term)
+        else:
+            self._machine.closed(gone)
+        self._audience.forget(closed, self._machine.roster.now)
+        self._machine.expect(self._audience.workers)
+
+    def _carry_out(self, now: float) -> None:
         effects = self._machine.effects()
         if any(isinstance(effect, Emit) and not isinstance(effect.event, events.Stepped) for effect in effects):
             self._clerk.status = self._status()  # Whoever hears of a pause may ask for the status at once.
         for effect in effects:
             match effect:
                 case Send():
-                    data = encode(effect.message)
                     for worker in effect.workers:
-                        self._send(self._routes.get(worker, b"?"), data)
+                        self._order(worker, effect.message, now)
                 case Emit():
                     self._clerk.record(effect.event)
                     self._audience.publish(effect.event)
+                    if self._machine.ended:  # Before the workers are dismissed, or their hosts would restart them.
+                        self._audience.flush(now, at_once=True)
                 case FindSave() | Seal():
                     self._clerk.run_errand(effect)
                 case Resign():
-                    return self._resign(effect.term)
-        return None
+                    self._resign(effect.term)
+                    break
+        self._audience.flush(now, at_once=self._outranked or self._leave_at is not None)
 
-    def _send(self, route: bytes, message: bytes | msgspec.Struct) -> bool:
-        """False if the connection has closed."""
-        try:
-            self._router.send_multipart(
-                [route, message if isinstance(message, bytes) else encode(message)], zmq.NOBLOCK
-            )
-        except zmq.ZMQError as error:
-            return error.errno != zmq.EHOSTUNREACH
-        return True
+    def _order(self, worker: str, message: m.ToWorker, now: float) -> None:
+        """Reports that crossed an order ask for it again. In a crowd, that would double what we send."""
+        if (route := self._routes.get(worker)) is not None:
+            last, then = self._ordered.get(route, (None, now))
+            if last is not message or now - then > _REPEAT * self._machine.charter.deadline:
+                self._ordered[route] = message, now
+                self._board.send(route, message)
+
+    def _ping(self) -> m.Ping:
+        return m.Ping(self._machine.roster.crowd)
 
     def _resign(self, term: int) -> None:
         self._outranked = True

@@ -31,10 +31,18 @@ def reign_of(generation: int) -> int:
     return generation // _SPAN
 
 
-def heartbeat(deadline: float, layout: Layout | None) -> float:
+def slack(crowd: int) -> float:
+    """By how much a run of this many workers or hosts stretches its habits, so that they swamp no single process."""
+    return min(max(crowd / 250, 1.0), 4.0)
+
+
+def heartbeat(deadline: float, crowd: int) -> float:
     """Seconds between a worker's reports. Frequent ones show a freeze early, but the coordinator reads them all."""
-    workers = sum(map(len, layout.pools)) if layout else 0
-    return deadline / (40 if workers <= 128 else 10)
+    return deadline / 40 if crowd <= 128 else deadline / 20 * max(slack(crowd), 2)
+
+
+def size_of(layout: Layout | None) -> int:
+    return sum(map(len, layout.pools)) if layout else 0
 
 
 class Turn(NamedTuple):
@@ -60,7 +68,7 @@ class News(msgspec.Struct, frozen=True):
     """What workers remember on behalf of the next coordinator."""
 
     steps: tuple[Stepped, ...] = ()
-    """Reported, and perhaps not yet in the store."""
+    """Reported, and perhaps not yet in the store. Like decisions, they travel without their examples."""
     recorded: int = 0
     """Every step up to this one is in the store's history."""
     saved: int = 0
@@ -173,6 +181,13 @@ class Probe(_Message, frozen=True):
 class Ping(_Message, frozen=True):
     """Needs no answer. Sending it shows whether the connection is open."""
 
+    crowd: int = 0
+    """As `heartbeat` takes it. A worker that has no layout yet cannot know."""
+
+
+class Resend(_Message, frozen=True):
+    """Your `Beat` is like a report that did not come over this connection."""
+
 
 class Dismiss(_Message, frozen=True):
     """Nothing that you hold is needed any more."""
@@ -207,6 +222,7 @@ class Inventory(_Message, frozen=True):
     """The last that it applied."""
     news: News
     layout: Layout | None
+    """None, too, if it stood under this very coordinator."""
     progress: Progress | None = None
     departed: tuple[str, ...] = ()
 
@@ -270,6 +286,15 @@ class Report(_Message, frozen=True):
     """Seconds since it last heard from the coordinator."""
 
 
+class Beat(_Message, frozen=True):
+    """On the wire, this stands for a `Report` that has nothing new."""
+
+    like: int
+    """The serial of the last that was sent in full."""
+    serial: int
+    deaf: float
+
+
 class Incident(msgspec.Struct, frozen=True):
     """A host saw a call into the user's code crash or overrun."""
 
@@ -304,12 +329,13 @@ class Bulletin(_Message, frozen=True):
     events: tuple[Event, ...]
     catching_up: bool = False
     """These follow whatever the host saw last."""
+    hosts: int = 0
 
 
 class Refusal(_Message, frozen=True):
     message: str
 
 
-ToCoordinator = Report | Watch
-ToWorker = Halt | Assign | Work | Learn | Probe | Ping | Dismiss
+ToCoordinator = Report | Beat | Watch
+ToWorker = Halt | Assign | Work | Learn | Probe | Ping | Resend | Dismiss
 ToHost = Bulletin | Refusal

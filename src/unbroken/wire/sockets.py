@@ -3,6 +3,7 @@
 import hashlib
 import hmac
 import os
+import zlib
 from contextlib import suppress
 from typing import Any, Generic, TypeVar
 
@@ -19,6 +20,8 @@ Socket = zmq.Socket[bytes]
 
 LARGEST_FRAME = 64 << 20
 """ZeroMQ hangs up on anyone who announces a larger one, before it allocates anything."""
+_SQUEEZED, _SQUEEZE_ABOVE = b"\xc1", 4096
+"""MessagePack never uses that byte. What is so long lists the workers, and goes to all of them."""
 _NEARBY_BUFFER = 4 << 20
 """A letter that fits is handed over in one go, without waking each side again and again."""
 
@@ -123,13 +126,21 @@ class Codec(Generic[T]):
 
     def decode(self, data: Any) -> T | None:
         try:
+            if data[:1] == _SQUEEZED:
+                data = zlib.decompressobj().decompress(data[1:], LARGEST_FRAME)
             message: T = self._decoder.decode(data)
-        except (msgspec.DecodeError, ValueError, OverflowError, RecursionError):
+        except (msgspec.DecodeError, zlib.error, ValueError, OverflowError, RecursionError):
             return None
         return message
 
 
 encode = msgspec.msgpack.encode
+
+
+def pack(message: msgspec.Struct) -> bytes:
+    """For a message to or from the coordinator."""
+    data = encode(message)
+    return data if len(data) <= _SQUEEZE_ABOVE else _SQUEEZED + zlib.compress(data, 4)
 
 
 class Line(Generic[T]):
@@ -145,7 +156,7 @@ class Line(Generic[T]):
     def send(self, message: msgspec.Struct) -> None:
         self._read_monitor()
         try:
-            self.socket.send(encode(message), zmq.NOBLOCK)
+            self.socket.send(pack(message), zmq.NOBLOCK)
         except zmq.Again:
             if self._closed:  # ZeroMQ may have given up: see `dial`.
                 self._closed = False

@@ -76,6 +76,8 @@ class Member:
         self._prepared: m.Turn | None = None
         self._decision: m.Decision | None = None
         self.layout: Layout | None = None
+        self._stood_under = -1
+        """The reign that has seen our layout stand, and need not be told it by every worker at every halt."""
         self._departed: tuple[str, ...] = ()
         self._steps: dict[int, Stepped] = {}
         self._recorded = self._saved = 0
@@ -107,9 +109,8 @@ class Member:
             return
         if self._halting:
             news = m.News(tuple(self._steps.values()), self._recorded, self._saved)
-            self._answer = m.Inventory(
-                self._prepared, self._decision, news, self.layout, outcome.progress, self._departed
-            )
+            layout = None if m.reign_of(self.turn.generation) == self._stood_under else self.layout
+            self._answer = m.Inventory(self._prepared, self._decision, news, layout, outcome.progress, self._departed)
         elif self._problem is None and outcome.vote is not None:
             self._answer, self._prepared = outcome.vote, task.turn
         elif self._problem is None and not isinstance(task, Compute):
@@ -156,7 +157,7 @@ class Member:
                 return [Load(turn, order)]
             case m.Work():
                 tasks = self._apply((order.decision,) if order.decision else ())
-                self._prepared = None
+                self._prepared, self._stood_under = None, m.reign_of(turn.generation)
                 tasks += [Snapshot(turn)] if order.save else []
                 tasks += [Teach(turn, order.pupils)] if order.pupils else []
                 return [*tasks, Compute(turn, order.regrid)] if order.compute else tasks

@@ -10,6 +10,7 @@ import time
 from functools import partial
 from typing import NoReturn
 
+import msgspec
 import zmq
 
 from unbroken.errors import vital
@@ -80,6 +81,9 @@ class _Shell:
         self._host, self._board = host, board
         self._line: Line[m.ToWorker] | None = None
         self._heard = 0.0
+        self._told_crowd = 0
+        self._said: m.Report | None = None
+        """The last report that went in full."""
         self._poller = zmq.Poller()
         for source in (self.inbox.bell, self._signalled, host.fileno()):
             self._poller.register(source, zmq.POLLIN)
@@ -97,12 +101,22 @@ class _Shell:
                 lost = f"a message from {self._mail.lost_from} was lost"
                 self.member.trouble(m.Problem("broken", lost, self.member.turn.generation))
             if now >= ping:
-                ping = now + self._deadline / _PINGS
+                ping = now + max(self._deadline / _PINGS, self._heartbeat())
                 self._mail.ping()
             if now >= beat:
-                beat, changed = now + m.heartbeat(self._deadline, self.member.layout), True
+                beat, changed = now + self._heartbeat(), True
             if self._line and (changed or health != was):
-                self._line.send(self.member.report(*health[:3], deaf=now - self._heard))
+                self._line.send(self._abridged(self.member.report(*health[:3], deaf=now - self._heard)))
+
+    def _heartbeat(self) -> float:
+        return m.heartbeat(self._deadline, max(self._told_crowd, m.size_of(self.member.layout)))
+
+    def _abridged(self, report: m.Report) -> m.Report | m.Beat:
+        said = self._said
+        if said and msgspec.structs.replace(report, serial=said.serial, deaf=said.deaf) == said:
+            return m.Beat(said.serial, report.serial, report.deaf)
+        self._said = report
+        return report
 
     def _take_local(self, ready: dict[object, int]) -> bool:
         if self.inbox.bell in ready:
@@ -120,6 +134,10 @@ class _Shell:
             match message:
                 case m.Dismiss():
                     self._exit()
+                case m.Ping():
+                    self._told_crowd = message.crowd
+                case m.Resend():
+                    self._said, answered = None, True
                 case m.Probe():
                     self._mail.probe(message.peers)
                 case m.Halt() | m.Assign() | m.Work() | m.Learn():
@@ -134,7 +152,7 @@ class _Shell:
         if self._line is not None:
             self._poller.unregister(self._line.socket)
             self._line.close()
-        self._line = Line(self._network, address, m.ToWorker)
+        self._line, self._said, self._told_crowd = Line(self._network, address, m.ToWorker), None, 0
         self._poller.register(self._line.socket, zmq.POLLIN)
 
     def _exit(self) -> NoReturn:
