@@ -1,25 +1,31 @@
-"""What the first runs on 64 hosts found, each as a small case for the coordinator's rules."""
+"""What the first runs on 64 hosts and with 1,000 workers found, each as a small case."""
 
 import math
 import random
 
 import msgspec
 import pytest
+import torch
 
+from tests.servers import eventually
+from tests.test_security import KEYS, network_of
+from unbroken.coordinator.effects import Emit
 from unbroken.coordinator.machine import Charter, Coordinator
 from unbroken.coordinator.muster import Muster
 from unbroken.coordinator.roster import Roster
 from unbroken.coordinator.speeds import Speeds
-from unbroken.events import Process
+from unbroken.events import Process, Stepped
 from unbroken.exact.digests import Digests
 from unbroken.exact.facts import Cost, Facts, LayerFacts
 from unbroken.exact.order import DataOrder
 from unbroken.exact.verdict import Tally
 from unbroken.plan.layout import Layout, Span
 from unbroken.plan.wishes import Wishes
+from unbroken.saves.shards import share_of
 from unbroken.wire import messages as m
 from unbroken.wire.settings import Cadence
 from unbroken.wire.sockets import encode
+from unbroken.worker.mail import Mail
 
 _LAYER = LayerFacts("Block", Cost(3 << 20, 1 << 20, 2 << 20), 1 << 20, 1 << 10, 0.1, 0.2)
 _FACTS = Facts((_LAYER,), (), DataOrder(10**4, 256, 1, 0, False), 100, None, {}, 100 << 20)
@@ -107,5 +113,27 @@ def test_a_decision_travels_without_the_examples_and_the_history_has_them() -> N
     for worker in "ab":
         room.say(worker, None, m.Holding(4, _STATE.digests))
     room.machine.halt()
-    assert room.machine.ledger.last and room.machine.ledger.last.examples == loaded
+    emitted = [effect.event for effect in room.machine.effects() if isinstance(effect, Emit)]
+    assert [event.examples for event in emitted if isinstance(event, Stepped)] == [loaded]
     assert room.machine.order.news.steps and len(encode(room.machine.order)) < 500
+
+
+def test_a_large_pool_saves_a_small_stage_in_few_shards() -> None:
+    states = {"0": {f"0.{number}": torch.zeros(1000) for number in range(200)}}
+    shares = [share_of(states, place, 125) for place in range(125)]
+    assert sum(map(bool, shares)) == 16 and sum(len(share["0"]) for share in shares if share) == 200
+
+
+def test_in_a_crowd_a_new_peer_has_longer_to_answer_than_one_that_has_answered() -> None:
+    with network_of(KEYS) as network:
+        mail, peer = Mail(network, "a", 5), Mail(network, "b", 5)
+        mail.slack = m.slack(1000)
+        for _ in range(2):
+            mail.connect(0, {}, ())
+            mail.connect(0, {"b": peer.address, "c": "127.0.0.1:1"}, "bc")
+        eventually(lambda: mail.ping() or peer.receive(0) or mail.receive(0) or mail._heard["b"] == 0, "an answer")
+        mail.inbox.close()
+        mail._inboxes = []
+        for now, unheard in ((4, ("b",)), (11, ("b", "c"))):
+            mail.receive(now)
+            assert mail.unheard() == unheard

@@ -21,6 +21,8 @@ __all__ = ["Charter", "Coordinator"]
 
 # As shares of the deadline.
 _CHECKS = 0.01
+_PLANS = 0.15
+"""Between two plans, for each unit of slack. Each of a rack of newcomers would call for one of its own."""
 _LATE_TICK = 0.06
 _SLOW_SAVE = 6
 _RIVAL_FINISHED = 4
@@ -31,7 +33,7 @@ class Coordinator(Phases):
     def __init__(self, charter: Charter) -> None:
         super().__init__(charter)
         self._clock = Stopwatch(charter.deadline)
-        self._checked = 0.0
+        self._checked = self._plan_at = 0.0
 
     @property
     def order(self) -> m.Order:
@@ -57,7 +59,8 @@ class Coordinator(Phases):
         self._evict(self.roster.stalled())
         self._evict(self._cut_off())
         self._go_round_the_quiet()
-        if isinstance(self.order, m.Work) and self.order.compute:
+        if isinstance(self.order, m.Work) and self.order.compute and now >= self._plan_at:
+            self._plan_at = now + _PLANS * deadline * (m.slack(self.roster.crowd) - 1)
             self.look_ahead()
             self.restart_for_a_crowd()
         if self.paused:

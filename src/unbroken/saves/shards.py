@@ -16,6 +16,8 @@ from unbroken.wire.messages import Shard
 
 SHARD_BYTES = 16 << 20
 """A shard is no larger, unless one tensor is. It is what has to be in memory at a time."""
+_ENOUGH_WRITERS, _SMALL_SHARE = 16, 1 << 20
+"""More replicas write only if each gets so many bytes. Every host that starts lists the files of all saves."""
 
 Contents = dict[str, str]
 """The tensors of a shard, and the part of each."""
@@ -23,9 +25,9 @@ Contents = dict[str, str]
 
 def share_of(states: Mapping[str, State], place: int, writers: int) -> dict[str, State]:
     """The tensors that one of several equal replicas writes. The shares are about equal in size."""
-    loads = [0] * writers
     share: dict[str, State] = {}
     sizes = [(-tensor.nbytes, part, name) for part, state in states.items() for name, tensor in state.items()]
+    loads = [0] * min(writers, max(_ENOUGH_WRITERS, -sum(size for size, _, _ in sizes) // _SMALL_SHARE))
     for size, part, name in sorted(sizes):
         lightest = loads.index(min(loads))
         loads[lightest] += 1 - size

@@ -32,8 +32,13 @@ _COPIED_BYTES = 1 << 20
 """Shorter frames are copied. One that is lent to ZeroMQ comes back through a further thread, which takes the GIL."""
 # As shares of the deadline.
 _UNHEARD = 0.6
-_OVERDUE = 0.15
+_PINGS = 0.1
 _IDLE = 4
+_FIRST_CONTACT = 0.5
+"""More, for each unit of slack, for a peer that we dial. When a crowd all dial at once, that can take seconds."""
+
+_OVERDUE = 1.5
+"""Of the time between pings."""
 
 
 class Abandoned(BaseException):
@@ -71,6 +76,7 @@ class Mail:
         self.generation = 0
         self.lost_from = ""
         """A peer from which a letter of this generation went missing."""
+        self.slack = 1.0
         self._network = network
         self._deadline = deadline
         self._codec = Codec[_Ping | _Piece](_Ping | _Piece)
@@ -101,9 +107,11 @@ class Mail:
             self.check(generation)
             watched = set(peers) - {self.me}
             for peer in watched:
+                grace = 0 if peer in self._sockets else _FIRST_CONTACT * (self.slack - 1) * self._deadline
                 if peer in self._sockets and not self._sent[peer] and not self._lately(peer, _UNHEARD / 2):
                     self._hang_up(peer)  # After a cut, TCP's back-off would keep it dead for a while yet.
-                heard = self._heard.get(peer, self._now) if peer in self._watched else self._now
+                heard = self._heard.get(peer, self._now)
+                heard = heard if peer in self._watched else max(heard, self._now + grace)
                 self._heard[peer] = max(heard, self._now - _UNHEARD / 2 * self._deadline)
                 self._socket(peer, addresses[peer])
             self._addresses, self._watched, self._probed = addresses, watched, {}
@@ -118,7 +126,7 @@ class Mail:
 
     def give_way(self) -> None:
         """Lets an overdue heartbeat out. Calls that hold the GIL leave the network thread too little between them."""
-        while time.monotonic() - self._spoke > _OVERDUE * self._deadline:
+        while time.monotonic() - self._spoke > _OVERDUE * self.ping_seconds:
             time.sleep(0.001)
 
     def send(self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
@@ -155,6 +163,10 @@ class Mail:
         return self.wait(generation, lambda: self._letters.pop(key, None))(device)
 
     # For the network thread.
+
+    @property
+    def ping_seconds(self) -> float:
+        return _PINGS * self._deadline * max(self.slack / 2, 1)
 
     def begin(self, generation: int) -> None:
         """Drops all that belongs to earlier generations, and wakes the training thread out of them."""

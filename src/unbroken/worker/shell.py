@@ -28,7 +28,6 @@ from unbroken.worker.member import Member, Task
 from unbroken.worker.trainer import Trainer
 from unbroken.worker.writer import Writer
 
-_PINGS = 10
 _TICKS = 100
 """In a deadline."""
 
@@ -101,15 +100,16 @@ class _Shell:
                 lost = f"a message from {self._mail.lost_from} was lost"
                 self.member.trouble(m.Problem("broken", lost, self.member.turn.generation))
             if now >= ping:
-                ping = now + max(self._deadline / _PINGS, self._heartbeat())
+                self._mail.slack = self.writer.slack = m.slack(self._crowd())
+                ping = now + self._mail.ping_seconds
                 self._mail.ping()
             if now >= beat:
-                beat, changed = now + self._heartbeat(), True
+                beat, changed = now + m.heartbeat(self._deadline, self._crowd()), True
             if self._line and (changed or health != was):
                 self._line.send(self._abridged(self.member.report(*health[:3], deaf=now - self._heard)))
 
-    def _heartbeat(self) -> float:
-        return m.heartbeat(self._deadline, max(self._told_crowd, m.size_of(self.member.layout)))
+    def _crowd(self) -> int:
+        return max(self._told_crowd, m.size_of(self.member.layout))
 
     def _abridged(self, report: m.Report) -> m.Report | m.Beat:
         said = self._said

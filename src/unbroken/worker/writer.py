@@ -36,6 +36,8 @@ class _Copy:
 class Writer:
     def __init__(self, store: Store, worker: str, tell: Callable[[Writing], None]) -> None:
         self._store, self._worker, self._tell = store, worker, tell
+        self.slack = 1.0
+        """A crowd shares one store, so each of its workers writes less often."""
         self._log = evidence_log(store, worker)
         self._changed = threading.Condition()
         self._evidence: list[Evidence] = []
@@ -74,7 +76,7 @@ class Writer:
         closing = False
         while not closing:
             with self._changed:
-                self._changed.wait_for(lambda: self._next or self._closing, _EVIDENCE_SECONDS)
+                self._changed.wait_for(lambda: self._next or self._closing, _EVIDENCE_SECONDS * self.slack)
                 copy, self._next, closing = self._next, None, self._closing
             if copy is not None:
                 with copy.files:
