@@ -1,4 +1,4 @@
-"""`make crowd`: a thousand real workers on one machine, with a tiny model, through a storm. It needs root, for the cuts.
+"""`make crowd`: a thousand real workers on one machine, with a tiny model, through a storm. Needs root.
 
 python benchmarks/crowd.py --workers 1000 --per-host 8 --out benchmarks/results/crowd.jsonl
 
@@ -24,7 +24,7 @@ from statistics import median
 from typing import Any, NamedTuple
 
 import psutil
-from machine import commit, environment, family, processor
+from machine import commit, environment, family, open_sockets, processor
 from settings import ROOT
 
 Line = dict[str, Any]
@@ -75,8 +75,7 @@ class Onlooker:
             for process in family(self._chaos)[::7]:
                 with suppress(psutil.Error, OSError):
                     if process.name() == "ub-worker":
-                        links = [os.readlink(path) for path in Path(f"/proc/{process.pid}/fd").iterdir()]
-                        self.connections = max(self.connections, sum(link.startswith("socket") for link in links))
+                        self.connections = max(self.connections, open_sockets(process.pid))
 
 
 def train(flags: Namespace, scratch: Path) -> Line:

@@ -88,6 +88,11 @@ def peak_memory(pid: int) -> int:
     return 0
 
 
+def open_sockets(pid: int) -> int:
+    """A peer takes two, one each way."""
+    return sum(os.readlink(path).startswith("socket") for path in Path(f"/proc/{pid}/fd").iterdir())
+
+
 def processor() -> str:
     return _field(Path("/proc/cpuinfo"), "model name", "unknown")
 

@@ -30,11 +30,15 @@ from settings import ROOT, add_setting_flags, chosen_setting
 from unbroken.wire.etcd import Etcd, EtcdAway
 
 _HEAD_START = 3.0
-"""Seconds, for the hosts that only coordinate, so that one of them is elected."""
+"""Seconds, and one more for every 100 hosts, for those that only coordinate, so that one of them is elected."""
 _PATIENCE = 45.0
 """For a host that does not come to the start of a run."""
 _STALLED = 120.0
-"""A run with no step for so long is given up."""
+"""A run with no step for so long is given up. Its first step gets twice that."""
+_ASKS = 150
+"""A second, by all hosts together. The run's election needs the same etcd."""
+_ERROR_BYTES = 16 << 10
+"""What is kept of a host's standard error."""
 
 
 class Host:
@@ -42,7 +46,8 @@ class Host:
         self._flags, self._setting, self._index = flags, chosen_setting(flags), flags.index
         self._addresses = [socket.gethostbyname(name) for name in flags.hosts.split(",")]
         self._works, self._records = flags.index < self._setting.workers, flags.index == len(self._addresses) - 1
-        self._etcd = Etcd(flags.etcd, timeout=0.5)
+        self._etcd = Etcd(flags.etcd, timeout=2.0)
+        self._pause = max(0.4, len(self._addresses) / _ASKS)
         self._folder = flags.out / flags.dir.rpartition("/")[2]
         self._folder.mkdir(parents=True, exist_ok=True)
 
@@ -61,43 +66,53 @@ class Host:
                     self._log(label, "ideal", rate=ideal.total)
 
     def _meet(self, label: str) -> None:
-        """The wait for latecomers begins when half are here."""
-        end, here = float("inf"), 0
-        while here < len(self._addresses) and time.monotonic() < end:
-            with suppress(EtcdAway):
-                self._etcd.swap(self._key(label, f"here/{self._index}"), 0, b"1", 0)
-                here = len(self._etcd.under(self._key(label, "here/")))
-            end = min(end, time.monotonic() + _PATIENCE) if 2 * here > len(self._addresses) else end
-            time.sleep(0.4)
+        """The last host calls the roll, and names a time at which all will have read that it has."""
+        self._sign(label, "here")
+        if self._records:
+            end = float("inf")
+            while (here := self._count(label, "here")) < len(self._addresses) and time.monotonic() < end:
+                end = min(end, time.monotonic() + _PATIENCE) if 2 * here > len(self._addresses) else end
+                time.sleep(0.4)
+            self._note(label, "go", time.time() + self._pause + 0.5)
+        while (go := self._read(label, "go")) is None:
+            time.sleep(self._pause if self._works else 0.4)
+        time.sleep(max(go - time.time(), 0) * self._works)
 
     def _train(self, label: str, run: Run) -> None:
+        if self._records:
+            return self._await_end(label)
         with ExitStack() as held:
-            errors = held.enter_context((self._folder / f"errors-{self._index}.txt").open("a"))
-            join = Join(self._command(label, run), self._variables(run), errors)
+            held.callback(_shorten, path := self._folder / f"errors-{self._index}.txt")
+            join = Join(self._command(label, run), self._variables(run), held.enter_context(path.open("a")))
             held.callback(join.kill)
-            time.sleep(_HEAD_START * self._works)
-            if not self._records:
-                self._log(label, "start")
-                join.start()
+            time.sleep((_HEAD_START + len(self._addresses) // 100) * self._works)
+            self._log(label, "start")
+            join.start()
             self._endure(label, run, join)
-            self._note(label, "over")
-            for _ in range(30):
+            for _ in range(60):
                 time.sleep(0.1 * join.running)
-            self._log(label, "end", status=join.status)
+            self._log(label, "end", status=join.status, sockets=join.sockets, coordinator=join.coordinator_load)
+        return self._sign(label, "left")
+
+    def _await_end(self, label: str) -> None:
+        """No single host can end a run for the others, since one in a thousand may be broken."""
+        while 2 * self._count(label, "left") < len(self._addresses) - 1:
+            time.sleep(1)
+        self._note(label, "over", time.time())
 
     def _endure(self, label: str, run: Run, join: Join) -> None:
-        """Until the run is over. A host that is down learns that from etcd."""
+        """Until the run is over. A host that is down, or was late for the faults' origin, asks etcd."""
         waiting, origin = faults_of(run, self._setting.workers), None
         lasting: list[tuple[float, int, ExitStack]] = []
-        step, moved, asked, number = 0, time.time(), 0.0, 0
+        step, moved, asked, number = 0, time.time() + _STALLED, 0.0, 0
         try:
-            while not join.over and (self._records or time.time() - moved < _STALLED):
+            while not join.over and time.time() - moved < _STALLED:
                 now = time.time()
                 if join.step > step or lasting:
                     step, moved = join.step, now
-                if origin is None and waiting and step >= run.warm_up:
-                    origin = self._note(label, "origin")
-                if now - asked > 1 and (lasting or not join.running):
+                if origin is None and (origin := join.times.get(run.warm_up)) and self._index % 100 == 0:
+                    self._note(label, "origin", origin)
+                if now - asked > self._pause and (not join.running or (origin is None and step > run.warm_up)):
                     asked, origin = now, origin or self._read(label, "origin")
                     join.over |= self._read(label, "over") is not None
                 while origin and waiting and origin + waiting[0].at <= time.time():
@@ -109,6 +124,7 @@ class Host:
                 for entry in [entry for entry in lasting if entry[0] <= now]:
                     lasting.remove(entry)
                     entry[2].close()
+                join.measure(now)
                 time.sleep(0.05)
         finally:
             join.over = True
@@ -123,7 +139,9 @@ class Host:
         (self._folder / f"{label}.history").write_text(ask("history").stdout)
         traces = {}
         for step in next((f.partition("=")[2].split(",") for f in run.flags if f.startswith("--trace=")), ()):
-            traces[step] = ask("trace", "--step", step, "--out", str(self._folder / f"{label}-{step}.trace")).stdout
+            path = self._folder / f"{label}-{step}.trace"
+            traces[step] = ask("trace", "--step", step, "--out", str(path)).stdout
+            subprocess.run(["gzip", "-f", path], check=False)
         verdict = ask("verify")
         facts = {"verified": verdict.returncode == 0, "verdict": verdict.stdout + verdict.stderr, "traces": traces}
         self._log(label, "record", plan=msgspec.to_builtins(run), commit=commit(_tree(run)), **facts)
@@ -137,11 +155,22 @@ class Host:
     def _variables(self, run: Run) -> dict[str, str]:
         return {**os.environ, "PYTHONPATH": f"{_tree(run) / 'src'}:{os.environ.get('PYTHONPATH', '')}"}
 
-    def _note(self, label: str, what: str) -> float | None:
-        """Returns the time at which the first host noted it."""
+    def _sign(self, label: str, roll: str) -> None:
+        time.sleep(self._pause * self._index / len(self._addresses) * self._works)  # Not all at once.
+        self._note(label, f"{roll}/{self._index}", 0)
+
+    def _count(self, label: str, roll: str) -> int:
         with suppress(EtcdAway):
-            self._etcd.swap(self._key(label, what), 0, str(time.time()).encode(), 0)
-        return self._read(label, what)
+            return len(self._etcd.under(self._key(label, f"{roll}/")))
+        return 0
+
+    def _note(self, label: str, what: str, value: float) -> None:
+        """The first note counts."""
+        while True:
+            with suppress(EtcdAway):
+                self._etcd.swap(self._key(label, what), 0, str(value).encode(), 0)
+                return
+            time.sleep(self._pause)
 
     def _read(self, label: str, what: str) -> float | None:
         with suppress(EtcdAway):
@@ -156,6 +185,10 @@ class Host:
         line = json.dumps({"run": label, "what": what, "host": self._index, "time": time.time(), **facts})
         with (self._folder / f"host-{self._index}.jsonl").open("a") as file:
             print(line, file=file)
+
+
+def _shorten(path: Path) -> None:
+    path.write_bytes(path.read_bytes()[:_ERROR_BYTES])
 
 
 def _tree(run: Run) -> Path:

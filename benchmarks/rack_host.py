@@ -12,7 +12,12 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from typing import IO, Any
 
+import psutil
+from machine import family, open_sockets
+
 from unbroken.chaos.faults import Fault
+
+_MEASURE_SECONDS = 10
 
 
 class Join:
@@ -21,7 +26,14 @@ class Join:
     def __init__(self, words: Sequence[str], variables: Mapping[str, str], errors: IO[str]) -> None:
         self.layout: dict[str, Any] | None = None
         self.step = 0
+        self.times: dict[int, float] = {}
+        """When each step was first reported, by the coordinator's clock."""
         self.over = False
+        self.sockets = 0
+        """The most that a worker had open."""
+        self.coordinator_load: list[tuple[int, float, float]] = []
+        """While it coordinated: the time, and the share of a core that the coordinator and the whole host used."""
+        self._measured, self._seconds = 0.0, {}
         self._words, self._variables, self._errors = words, variables, errors
         self._process: subprocess.Popen[bytes] | None = None
 
@@ -61,12 +73,28 @@ class Join:
             return here and os.getpgid(process["pid"]) == self._process.pid
         return False
 
+    def measure(self, now: float) -> None:
+        if now - self._measured < _MEASURE_SECONDS or self._process is None:
+            return
+        since, self._measured, host = now - self._measured, now, psutil.cpu_percent() / 100
+        for member in family(self._process.pid):
+            with suppress(psutil.Error, OSError):
+                if member.name() == "ub-worker":
+                    self.sockets = max(self.sockets, open_sockets(member.pid))
+                elif member.name() == "ub-candidate":
+                    before, self._seconds[member.pid] = self._seconds.get(member.pid), sum(member.cpu_times()[:2])
+                    if before is not None:
+                        own = (self._seconds[member.pid] - before) / since
+                        self.coordinator_load.append((round(now), round(own, 2), round(host, 2)))
+
     def _listen(self, lines: IO[bytes]) -> None:
         for line in lines:
             with suppress(ValueError):  # A kill may cut a line short.
                 event = json.loads(line)
                 self.layout = event if event["event"] == "layout" else self.layout
-                self.step = event["step"] if event["event"] == "step" else self.step
+                if event["event"] == "step":
+                    self.times.setdefault(event["step"], event["time"])
+                    self.step = event["step"]
                 self.over |= event["event"] in ("finished", "failed")
 
 

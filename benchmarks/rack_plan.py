@@ -1,5 +1,6 @@
 """What the hosts of a cluster are to measure: a list of runs, each with its faults worked out in advance."""
 
+import math
 import random
 from itertools import islice
 from pathlib import Path
@@ -22,7 +23,7 @@ class Run(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     tree: str = ""
     """A checkout to run in place of this one, by the name of its folder, which lies beside ours."""
     faults: tuple[Fault, ...] = ()
-    """A `slow` with no hosts strikes a whole stage."""
+    """With no hosts, a `slow` strikes a whole stage, an `eighth` random hosts, and the like one random host."""
     seeds: tuple[int, ...] = ()
     """Of storms, which follow one another."""
     gap: float = 15.0
@@ -40,14 +41,19 @@ def faults_of(run: Run, workers: int) -> list[Fault]:
     for seed in run.seeds:
         start, own = drawn[-1].at if drawn else 0.0, islice(storm(seed, workers, run.gap, DEADLINE), run.count)
         drawn += [msgspec.structs.replace(fault, at=start + fault.at) for fault in own]
-    dice, faults = random.Random(0), list(run.faults)
+    dice, chooser = random.Random(0), random.Random(1)
+    counts = {"eighth": math.ceil(workers / 8)} | dict.fromkeys(("crash", "freeze", "cut", "leave"), 1)
+    faults = [
+        msgspec.structs.replace(f, hosts=f.hosts or tuple(chooser.sample(range(workers), counts.get(f.kind, 0))))
+        for f in run.faults
+    ]
     for fault in drawn:
         ailing = {host for earlier in faults if end_of(earlier) >= fault.at for host in earlier.hosts}
         others = sorted(set(range(workers)) - ailing - set(fault.hosts))
         named = [host for host in fault.hosts if host not in ailing]
         hosts = named + dice.sample(others, min(len(fault.hosts) - len(named), len(others)))
         faults.append(msgspec.structs.replace(fault, hosts=tuple(sorted(hosts))))
-    return faults
+    return sorted(faults, key=lambda fault: fault.at)
 
 
 def end_of(fault: Fault) -> float:

@@ -23,7 +23,8 @@ Line = dict[str, Any]
 
 
 def report(logs: Path, series: str) -> Iterator[Line]:
-    lines = [json.loads(line) for path in logs.glob(f"**/{series}/host-*.jsonl") for line in path.open()]
+    texts = dict.fromkeys(line for path in logs.glob(f"**/{series}/host-*.jsonl") for line in path.open())
+    lines = list(map(json.loads, texts))  # A host's log may have been gathered twice.
     workers = {line["host"]: line for line in lines if line["what"] == "host" and line["works"]}
     for label in sorted({line["run"] for line in lines} - {""}):
         own: dict[str, list[Line]] = defaultdict(list)
@@ -53,7 +54,9 @@ def _figures(own: dict[str, list[Line]], heard: Sequence[events.Event], workers:
     start, times = median(line["time"] for line in own["start"]), [steps[n].time for n in sorted(steps)]
     timeline = Timeline([step for step in steps_in(heard) if step.number >= run.warm_up], strikes, len(workers))
     layouts = [event for event in heard if isinstance(event, events.LaidOut)]
-    names = {line["name"] for line in workers.values()}
+    names = {line["name"]: host for host, line in workers.items()}
+    evictions = [event for event in heard if isinstance(event, events.Evicted)]
+    homes = {worker.id: names.get(worker.host) for event in layouts for worker in event.workers}
 
     def since(time: float | None) -> float | None:
         return time and round(time - start, 2)
@@ -63,16 +66,24 @@ def _figures(own: dict[str, list[Line]], heard: Sequence[events.Event], workers:
         "goodput": round(timeline.goodput()),
         "capacity": round(timeline.mean_capacity(), 2),
         "first_step": since(times[0]),
+        "last_start": since(max(line["time"] for line in own["start"])),
         "step_seconds": [round(b - a, 2) for a, b in pairwise(times)],
         "hashes": " ".join(steps[n].hash[:6] for n in sorted(steps)),
         "saves": [event.step for event in heard if isinstance(event, events.Saved)],
         "layouts": [[since(e.time), len(e.workers), e.schedule, 1 + max(w.stage for w in e.workers)] for e in layouts],
         "worker_coordinated": any(event.coordinator.host in names for event in layouts),
-        "evicted": [[since(e.time), e.reason] for e in heard if isinstance(e, events.Evicted)],
+        "evicted": [[since(e.time), e.reason] for e in evictions],
+        "healthy_evicted": sum(_healthy(homes.get(e.worker), e.time, strikes) for e in evictions if e.worker in homes),
+        "most_sockets": max(line.get("sockets", 0) for line in own["end"]),
+        "coordinator_load": sorted([since(t), *load] for x in own["end"] for t, *load in x.get("coordinator", ())),
         "faults": [[s.kind, since(s.time), since(s.until), s.hosts] for s in strikes],
         "lost": [[x.kind, since(x.time), round(x.seconds, 2)] for x in timeline.losses(returns_in(heard))],
         "breakdown_ms": _breakdown(record["traces"]),
     }
+
+
+def _healthy(host: int | None, time: float, strikes: Sequence[Strike]) -> bool:
+    return not any(host in s.hosts and s.disables and s.time - 1 < time < (s.until or time) + 10 for s in strikes)
 
 
 def _strikes(own: dict[str, list[Line]], workers: int) -> list[Strike]:
