@@ -30,8 +30,8 @@ class Setting:
         return replace(self, arguments=(*self.arguments, *arguments))
 
 
-def _gpt(blocks: int, sequence: int, batch: int, micro_batch: int) -> tuple[str, ...]:
-    shape = (f"blocks={blocks}", "width=128", "heads=4", f"sequence={sequence}")
+def _gpt(blocks: int, sequence: int, batch: int, micro_batch: int, width: int = 128) -> tuple[str, ...]:
+    shape = (f"blocks={blocks}", f"width={width}", "heads=4", f"sequence={sequence}")
     return (*shape, f"batch={batch}", f"micro_batch={micro_batch}")
 
 
@@ -39,6 +39,7 @@ SETTINGS = {
     "desk": Setting("examples/gpt.py", _gpt(16, 128, 192, 4), workers=12, stages=4, save_every="10"),
     "rack": Setting("examples/gpt.py", _gpt(32, 1024, 256, 1), workers=64, stages=8, save_every="60s"),
     "larkspur": Setting("examples/gpt.py", _gpt(32, 1024, 2048, 1), workers=512, stages=8, save_every="60s"),
+    "oversize": Setting("examples/gpt.py", _gpt(38, 32, 16, 1, width=1536), workers=22, stages=10, save_every="10"),
     "convnet": Setting("examples/convnet.py", (), workers=12, stages=4, save_every="10"),
     "gru": Setting("examples/gru.py", (), workers=12, stages=4, save_every="10"),
 }

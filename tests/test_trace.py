@@ -18,7 +18,7 @@ def test_a_trace_has_each_pass_once_and_changes_no_bit(tmp_path: Path) -> None:
         trial.finish(run)
     out = tmp_path / "step.json"
     rows = [line.split() for line in unbroken("trace", trial.directory, "--step", 4, "--out", out).output.splitlines()]
-    assert [row[0] for row in rows] == ["compute", "sum", "bubble", "exchange", "commit", "update", "save"]
+    assert [row[0] for row in rows] == ["compute", "sum", "bubble", "exchange", "commit", "update", "save", "load"]
     assert all(float(row[1]) >= 0 for row in rows)
     assert sum(float(row[3].rstrip("%")) for row in rows) == pytest.approx(100, abs=0.5)
 

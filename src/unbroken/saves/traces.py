@@ -7,7 +7,7 @@ import msgspec
 from unbroken.errors import Damaged
 from unbroken.saves.store import Store
 
-Activity = Literal["compute", "sum", "bubble", "exchange", "commit", "update", "save"]
+Activity = Literal["compute", "sum", "bubble", "exchange", "commit", "update", "save", "load"]
 
 _LARGEST = 256 << 20
 

@@ -206,6 +206,7 @@ class Trainer:
         held = self._holding = m.Holding(order.step, self._holding.digests)
         partners = {*givers.values(), *(move.taker for move in giving)}
         mail.connect(generation, order.addresses, partners)
+        began = time.time()
         try:
             self._give(generation, [move for move in giving if move.part in held.digests])
             for index in (index for index in layers if index not in self._model.layers):
@@ -217,6 +218,7 @@ class Trainer:
             for part in (part for part in missing if loaded[part] != order.digests.get(part, loaded[part])):
                 raise _Corrupt(f"{describe_part(part)} did not have the agreed hash once it was loaded")
             self._holding = m.Holding(order.step, held.digests | loaded)
+            self._trace_load(missing if order.digests else [], "peers" if givers else "the save", began)
         finally:
             self._model.keep(self._holding.digests)
         if layers:
@@ -225,6 +227,10 @@ class Trainer:
             mail.connect(generation, order.addresses, partners | self._seat.peers())
             self._seat.open()
         self._shelf.clear()
+
+    def _trace_load(self, parts: list[str], source: str, began: float) -> None:
+        if size := sum(tensor.nbytes for part in parts for tensor in self._model.parts[part].state().values()):
+            self._trace.add("load", f"{size} bytes from {source}", began, time.time() - began)
 
     def _give(self, generation: int, moves: list[m.Transfer]) -> None:
         for move in moves:
