@@ -28,10 +28,13 @@ class Ideal:
     """The total at each micro-batch size, from short trials."""
 
 
-def measure_ideal(setting: Setting, cores: Sequence[int], seconds: float, micro_batch: int | None = None) -> Ideal:
+def measure_ideal(
+    setting: Setting, cores: Sequence[int], seconds: float, micro_batch: int | None = None, memory: int | None = None
+) -> Ideal:
+    variables = TUNING | {"PLAIN_MEMORY": str(memory or psutil.virtual_memory().available // len(cores))}
     words = [sys.executable, str(ROOT / "benchmarks" / "plain.py"), *setting.job_words()]
     with ExitStack() as stack:
-        loops = [stack.enter_context(started(words, [core], TUNING)) for core in cores]
+        loops = [stack.enter_context(started(words, [core], variables)) for core in cores]
         batch = int(_answers(loops)[0])
         tried = {} if micro_batch else _search(loops, batch, seconds / 4)
         best = micro_batch or max(tried, key=tried.__getitem__)
@@ -70,8 +73,11 @@ def main() -> None:
     add_setting_flags(parser)
     parser.add_argument("--seconds", type=float, default=10.0, help="to measure the best size (default: 10)")
     parser.add_argument("--micro-batch", type=int, help="skip the search, and take this size")
+    parser.add_argument(
+        "--mib", type=int, default=0, help="the memory of each core (default: its share of what is free)"
+    )
     flags = parser.parse_args()
-    ideal = measure_ideal(chosen_setting(flags), chosen_cores(flags), flags.seconds, flags.micro_batch)
+    ideal = measure_ideal(chosen_setting(flags), chosen_cores(flags), flags.seconds, flags.micro_batch, flags.mib << 20)
     print(json.dumps({"host": socket.gethostname(), "processor": processor()} | asdict(ideal)))
 
 

@@ -1,20 +1,26 @@
 """One core's part of the ideal: a job trained by an ordinary PyTorch loop, with none of our arithmetic.
 
 ideal.py starts it, sends it lines of "MICRO_BATCH SECONDS", and reads a line of tokens a second for each.
+PLAIN_MEMORY is the bytes that it may use, if there is a limit.
 """
 
+import os
 import select
 import sys
 import time
 from collections.abc import Sequence
+from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
 import torch
-from torch import nn
+from torch import Tensor, nn
 from torch.utils.data import default_collate
 
 from unbroken.job import Job, load_job
+
+_COPIES = 5
+"""Of the weights, that training takes: gradients, Adam's two moments, and room for the rest."""
 
 
 class Chain(nn.Sequential):
@@ -76,10 +82,79 @@ class Loop:
         return tokens / (passes + update * examples / self._job.global_batch)
 
 
+class LayerLoop:
+    """For a model that does not fit. It trains one layer at a time, and adds up their times."""
+
+    def __init__(self, job: Job) -> None:
+        self._job = job
+        print("The model does not fit, so it is measured layer by layer.", file=sys.stderr)
+
+    def accumulate(self, _: int) -> None:
+        torch.ones(512, 512) @ torch.ones(512, 512)  # Only to keep the core busy.
+
+    def rate(self, size: int, seconds: float) -> float:
+        job, total = self._job, 0.0
+        values, target = load(job, torch.randint(len(job.dataset), (size,)).tolist())
+        for index, builder in enumerate(job.layers):
+            if index == 0 or builder is not job.layers[index - 1]:
+                layer = builder()
+            if index == len(job.layers) - 1:
+                layer = _WithLoss(layer, job, target)
+            one_pass, update, values = self._time(layer, values, seconds / len(job.layers))
+            total += one_pass + update * size / job.global_batch
+        return layer.count / total
+
+    def _time(self, layer: nn.Module, inputs: tuple[Any, ...], seconds: float) -> tuple[float, float, tuple[Any, ...]]:
+        """The seconds of a micro-batch and of an update, and the next layer's inputs."""
+        named = [(name, p) for name, p in layer.named_parameters() if p.requires_grad]
+        optimizer = self._job.optimizer(named) if named else None
+        for budget in (0.0, seconds):  # The first round warms up.
+            start, count = time.perf_counter(), 0
+            while not count or time.perf_counter() - start < budget:
+                outputs, count = _both_ways(layer, inputs), count + 1
+            middle = time.perf_counter()
+            if optimizer:
+                if self._job.clip_norm:
+                    nn.utils.clip_grad_norm_(layer.parameters(), self._job.clip_norm, foreach=True)
+                optimizer.step()
+                optimizer.zero_grad(set_to_none=False)
+        return (middle - start) / count, time.perf_counter() - middle, outputs
+
+
+class _WithLoss(nn.Module):
+    def __init__(self, layer: nn.Module, job: Job, target: Any) -> None:
+        super().__init__()
+        self.layer, self.count, self._job, self._target = layer, 0.0, job, target
+
+    def forward(self, *values: Any) -> Tensor:
+        loss, count = self._job.loss(self.layer(*values), self._target)
+        self.count = float(count)
+        return loss
+
+
+def _both_ways(layer: nn.Module, inputs: tuple[Any, ...]) -> tuple[Any, ...]:
+    output = layer(*map(_leaf, inputs))
+    outputs = output if isinstance(output, tuple) else (output,)
+    if roots := [value for value in outputs if isinstance(value, Tensor) and value.requires_grad]:
+        torch.autograd.backward(roots, [torch.ones_like(root) for root in roots])
+    return outputs
+
+
+def _leaf(value: Any) -> Any:
+    """A copy, since a layer may change its input in place."""
+    return value.detach().requires_grad_(value.requires_grad).clone() if isinstance(value, Tensor) else value
+
+
+def fits(job: Job, memory: int) -> bool:
+    sizes = (sum(weight.nbytes for weight in builder().parameters()) for builder in job.layers)
+    return all(_COPIES * size < memory for size in accumulate(sizes))
+
+
 def main() -> None:
     answers, sys.stdout = sys.stdout, sys.stderr  # A job may print.
     job = load_job(Path(sys.argv[1]), sys.argv[3::2])
-    loop = Loop(job)
+    memory = os.environ.get("PLAIN_MEMORY")
+    loop = LayerLoop(job) if memory and not fits(job, int(memory)) else Loop(job)
     print(job.global_batch, file=answers, flush=True)
     while order := sys.stdin.readline().split():
         print(loop.rate(int(order[0]), float(order[1])), file=answers, flush=True)
