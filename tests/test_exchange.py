@@ -4,6 +4,7 @@ import threading
 import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
 
 import pytest
 import torch
@@ -88,6 +89,28 @@ def test_groups_stay_while_their_members_do(holders: list[Holder]) -> None:
     assert generation(1, holders) == generation(2, holders) == generation(3, holders) == {1}
     assert generation(4, holders[1:]) == {4}
     assert generation(5, holders) == {5}
+
+
+def test_buckets_with_the_same_members_share_a_group_in_whatever_order_they_start(holders: list[Holder]) -> None:
+    generation(1, holders)
+
+    def sum_both(holder: Holder) -> list[float]:
+        part = Part("1", {}, dict, [Trainable("v", nn.Parameter(torch.zeros(2)))], None)
+        bucket, mail = Bucket([part], 1, torch.device("cpu")), holder.mail
+        bucket.cells.fill_(2 * holder.value)
+        members = [other.mail.me for other in holders]
+        second = make_exchange(holder._settings, mail, holder.shelf, 1, "1", members, bucket, [holder.exchange])
+        second.open()
+        assert not second._groups.each
+        runs = [holder.exchange.run(1), second.run(1)][:: -1 if holder.value == 10 else 1]
+        waiting = {next(run): run for run in runs}
+        while waiting:
+            run = waiting.pop(mail.wait(1, lambda: next(filter(mail.__contains__, waiting), None)))
+            waiting.update(dict.fromkeys(islice(run, 1), run))
+        return [*holder.bucket.totals.tolist(), *bucket.totals.tolist()]
+
+    with ThreadPoolExecutor(len(holders)) as threads:
+        assert list(threads.map(sum_both, holders)) == [[111] * 5 + [222] * 2] * 3
 
 
 def test_one_member_that_was_inside_a_collective_makes_all_form_anew(holders: list[Holder]) -> None:

@@ -57,6 +57,11 @@ class Member:
         self.held += map(weakref.ref, self.tensors)
         self.pending = self.group.all_reduce(*self.tensors)
 
+    def rest(self) -> None:
+        """Returns once only Gloo's own two threads are left."""
+        while footprint()[0] > self.idle[0] + 2:
+            time.sleep(0.01)
+
     def failed(self) -> bool:
         return isinstance(self.pending.exception(), GroupFailed)
 
@@ -140,6 +145,7 @@ def test_sums_are_exact_in_one_group_after_another(members: list[Remote]) -> Non
         check_all_reduce(members[:size])
         check_all_reduce(members[:size])
         for member in members[:size]:
+            member.rest()
             member.close()
             member.enter([1])
             assert member.failed()

@@ -1,19 +1,16 @@
 """A torch.distributed group that its members can walk away from at any moment.
 
-Gloo's calls block and cannot be cancelled. So one thread makes them, and a second keeps the deadline and
-wakes the first when the group ends. journal/abandoning-gloo.md has the experiments.
+Gloo's calls cannot be cancelled, and forming blocks. So a thread of ours forms the group, and another wakes Gloo
+when the group ends. In between, only Gloo's two threads run. journal/abandoning-gloo.md has the experiments.
 """
 
 import ctypes
 import os
 import secrets
 import threading
-import time
-from collections import deque
 from collections.abc import Callable
-from concurrent.futures import Future
+from concurrent.futures import Future, InvalidStateError
 from contextlib import suppress
-from dataclasses import dataclass
 from datetime import timedelta
 from typing import Any, NoReturn
 
@@ -30,13 +27,6 @@ _Start = Callable[[Any, timedelta], Any]
 
 class GroupFailed(Exception):
     """A member died, stalled or left, or the group was closed. Close it and form another."""
-
-
-@dataclass(frozen=True)
-class _Call:
-    done: Future[None]
-    deadline: float
-    start: _Start | None = None
 
 
 class _Rendezvous(Store):
@@ -65,14 +55,19 @@ class Group:
         self._publish, self._patience = publish, patience
         self._changed = threading.Condition()
         self._known: dict[str, bytes] = {}
-        self._calls: deque[_Call] = deque()
+        self._unfinished: set[Future[None]] = set()
+        """What Gloo has yet to return from, even if we have failed it."""
         self._ended = ""
         self._port: GlooPort | None = None
         self._device: Any = None
         self._backend: Any = None
-        self._formed = self._submit()
+        self._store = _Rendezvous(self._put, self._fetch)  # The backend does not keep its Python half alive.
+        self._formed = self._begin()
+        self._timer = threading.Timer(patience, self._end, [f"the other members took more than {patience:g} s"])
+        self._timer.daemon = True
         _quieten()
-        threading.Thread(target=self._supervise, name="group", daemon=True).start()
+        self._timer.start()
+        threading.Thread(target=self._form, name="group-forming", daemon=True).start()
 
     def learn(self, key: str, value: bytes) -> None:
         """Take in what another member published."""
@@ -95,48 +90,66 @@ class Group:
         """Fail what is unfinished and free everything, in the background."""
         self._end("it was closed")
 
-    def _submit(self, start: _Start | None = None) -> Future[None]:
+    def _begin(self) -> Future[None]:
         done: Future[None] = Future()
         done.set_running_or_notify_cancel()
         with self._changed:
             if self._ended:
                 done.set_exception(self._failure())
             else:
-                self._calls.append(_Call(done, time.monotonic() + self._patience, start))
-                self._changed.notify_all()
+                self._unfinished.add(done)
         return done
+
+    def _submit(self, start: _Start) -> Future[None]:
+        if (done := self._begin()) in self._unfinished:
+            waiting = [start]  # A future keeps its callbacks, and must not keep the tensors.
+            self._formed.add_done_callback(lambda _: self._launch(waiting.pop(), done))
+        return done
+
+    def _launch(self, start: _Start, done: Future[None]) -> None:
+        if self._ended:
+            return self._finish(done, self._failure())
+        try:
+            # Nothing but the timeout ends a wait for half a message.
+            work = start(self._backend, timedelta(seconds=self._patience)).get_future()
+        except RuntimeError as error:
+            return self._finish(done, error)
+        work.add_done_callback(lambda outcome: self._finish(done, _error_in(outcome)))
+        return None
+
+    def _finish(self, done: Future[None], error: Exception | None) -> None:
+        if error:
+            self._end(str(error))
+        else:
+            with suppress(InvalidStateError):
+                done.set_result(None)
+        with self._changed:
+            self._unfinished.remove(done)
+            self._changed.notify_all()
 
     def _end(self, why: str) -> None:
         with self._changed:
-            self._ended = self._ended or why
+            if self._ended:
+                return
+            self._ended, unfinished = why or "Gloo gave no reason", list(self._unfinished)
             self._changed.notify_all()
+        threading.Thread(target=self._clean_up, args=(unfinished,), name="group-ending", daemon=True).start()
 
     def _failure(self) -> GroupFailed:
         return GroupFailed(f"The group failed at member {self._rank} of {self._size}: {self._ended}")
 
-    def _supervise(self) -> None:
-        store = _Rendezvous(self._put, self._fetch)  # The backend does not keep its Python half alive.
-        caller = threading.Thread(target=self._call_backend, args=(store,), name="group-calls", daemon=True)
-        caller.start()
-        self._await_end()
-        while self._calls:
-            self._calls.popleft().done.set_exception(self._failure())
-        while caller.is_alive():
-            self._wake_caller()
-            caller.join(0.1)
-        self._wake_caller()  # Gloo's own threads may still be waiting, and the destructor joins them.
+    def _clean_up(self, unfinished: list[Future[None]]) -> None:
+        for done in unfinished:
+            with suppress(InvalidStateError):
+                done.set_exception(self._failure())
+        while self._unfinished:
+            self._wake_gloo()
+            with self._changed:
+                self._changed.wait_for(lambda: not self._unfinished, 0.1)
         self._backend = self._device = None
+        del self._store, self._timer
 
-    def _await_end(self) -> None:
-        with self._changed:
-            while not self._ended:
-                left = self._calls[0].deadline - time.monotonic() if self._calls else None
-                if left is not None and left <= 0:
-                    self._end(f"the other members took more than {self._patience:g} s")
-                else:
-                    self._changed.wait(left)
-
-    def _wake_caller(self) -> None:
+    def _wake_gloo(self) -> None:
         if self._backend is not None:
             # A receive that times out makes Gloo drop every connection, and fail whatever waits on them.
             for peer in set(range(self._size)) - {self._rank}:
@@ -146,35 +159,23 @@ class Group:
             self._port.stand_in_for_peers()
             hang_up_dialling([GlooPort.parse(value) for value in list(self._known.values())])
 
-    def _call_backend(self, store: Store) -> None:
+    def _form(self) -> None:
+        failure = None
         try:
-            self._form(store)
-            while start := self._advance():
-                # Nothing but the timeout ends a wait for half a message.
-                start(self._backend, timedelta(seconds=self._patience)).wait()
-                del start
+            self._connect()
         except Exception as error:
-            self._end(str(error))
+            failure = GroupFailed(str(error))  # Its traceback would keep the device alive.
+        self._timer.cancel()
+        self._finish(self._formed, failure)
 
-    def _advance(self) -> _Start | None:
-        """Report the oldest call as done and wait for the next. None at the end."""
-        with self._changed:
-            if self._ended:
-                return None
-            done = self._calls.popleft().done
-        done.set_result(None)
-        with self._changed:
-            self._changed.wait_for(lambda: self._ended or self._calls)
-            return None if self._ended else self._calls[0].start
-
-    def _form(self, store: Store) -> None:
+    def _connect(self) -> None:
         self._device = _Gloo.create_device(hostname=self._address, lazy_init=False)
         options = _Gloo._Options()
-        options._devices, options._threads = [self._device], 2
+        options._devices, options._threads = [self._device], 1
         # We keep the deadline. After a timeout of its own, Gloo hands a late connection to freed memory.
         options._timeout = timedelta(days=30)
         _skip_greetings(options)
-        self._backend = _Gloo(store, self._rank, self._size, options)
+        self._backend = _Gloo(self._store, self._rank, self._size, options)
         if self._port:
             self._port.seal()
 
@@ -189,6 +190,14 @@ class Group:
             if self._ended:
                 raise self._failure()
             return self._known[key]
+
+
+def _error_in(outcome: Any) -> Exception | None:
+    try:
+        outcome.value()
+    except RuntimeError as error:
+        return GroupFailed(str(error))
+    return None
 
 
 def _skip_greetings(options: Any) -> None:

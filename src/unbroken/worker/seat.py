@@ -15,6 +15,7 @@ from unbroken.plan.schedule import Agenda, Kind, Pass, lanes
 from unbroken.wire.messages import Assign, Repair, Turn
 from unbroken.wire.settings import Settings
 from unbroken.worker.attempt import Attempt
+from unbroken.worker.exchange import Exchange
 from unbroken.worker.mail import Key, Mail
 from unbroken.worker.torch_exchange import Shelf, make_exchange
 from unbroken.worker.trace import Trace
@@ -60,10 +61,11 @@ class Seat:
         buckets = (
             earlier.step.buckets if earlier else [Bucket(p, batches, model.device, self._repairable) for p in parts]
         )
-        self._exchanges = [
-            make_exchange(settings, mail, shelf, self._generation, share.parts[0], share.holders, bucket)
-            for share, bucket in zip(self.shares, buckets, strict=True)
-        ]
+        made: list[Exchange] = []
+        for share, bucket in zip(self.shares, buckets, strict=True):
+            name, holders = share.parts[0], share.holders
+            made.append(make_exchange(settings, mail, shelf, self._generation, name, holders, bucket, made))
+        self._exchanges = made
 
     def peers(self) -> set[str]:
         peers = set[str]().union(*(exchange.peers() for exchange in self._exchanges))
@@ -159,7 +161,8 @@ class _Post:
 
 
 def _shares(facts: Facts, layout: Layout, stage: int) -> Sequence[Share]:
-    own = {index: span.layers for index, span in enumerate(layout.spans) if span.stage == stage}
+    """In the order in which their backward passes end."""
+    own = {index: span.layers for index, span in reversed(list(enumerate(layout.spans))) if span.stage == stage}
     shares = [Share(tuple(map(str, layers)), layout.pools[stage], frozenset([index])) for index, layers in own.items()]
     for tie in facts.ties:
         if spans := frozenset(index for index, layers in own.items() if set(layers) & set(tie.layers)):

@@ -50,7 +50,11 @@ class Shelf:
 
 
 class TorchExchange(Exchange):
-    """The stock all-reduce, in one group of all members."""
+    """The stock all-reduce, in one group of all members.
+
+    Exchanges with the same members share their groups, which the first of them owns. A group's calls must come in
+    one order everywhere, so each waits for the one `before` it.
+    """
 
     def __init__(
         self,
@@ -61,17 +65,27 @@ class TorchExchange(Exchange):
         bucket: Bucket,
         patience: float,
         shelf: Shelf,
+        earlier: Sequence[Exchange],
     ) -> None:
         super().__init__(mail, generation, name, members, bucket)
         self._patience, self._shelf = patience, shelf
+        alike = [one for one in earlier if isinstance(one, TorchExchange) and one._members == self._members]
+        self._first = alike[0] if alike else None
+        self._before, self._followed = alike[-1]._name if alike else "", False
+        if alike:
+            alike[-1]._followed = True
         self._groups = _Groups()
         self._idle = False
         """Whether we have finished all that we began in the groups."""
 
+    @property
+    def _owner(self) -> "TorchExchange":
+        return self._first or self
+
     def open(self) -> None:
-        if len(self._members) == 1:
+        if len(self._members) == 1 or self._before:
             return
-        self._groups, self._idle = self._shelf.take((self._name, *self._members)), True
+        self._groups, self._idle = self._shelf.take(tuple(self._members)), True
         # The barrier leaves the members' maximum in `_peaks`, so all learn whether all have the same groups.
         self._peaks = [self._groups.formed_in, -self._groups.formed_in]
         for _ in self._barrier((self._name, "open")):
@@ -86,7 +100,7 @@ class TorchExchange(Exchange):
     def close(self) -> None:
         groups, self._groups = self._groups, _Groups()
         if self._idle and groups.each:
-            self._shelf.put((self._name, *self._members), groups)
+            self._shelf.put(tuple(self._members), groups)
         else:
             groups.close()
 
@@ -97,18 +111,23 @@ class TorchExchange(Exchange):
     def _reduce(self, key: Key) -> Iterator[Key]:
         cells, totals = self.bucket.cells, self.bucket.totals
         sums = cells if totals is cells else cells.clone()
-        yield from self._await(self._groups.each[0].all_reduce(sums), key)
+        yield from self._await(self._owner._groups.each[0].all_reduce(sums), key)
         totals.copy_(sums)
 
     def _sum(self, turn: int) -> Iterator[Key]:
         if len(self._members) == 1:
             self.bucket.totals.copy_(self.bucket.cells)
             return
+        if self._before:
+            yield (key := (turn, self._before, "done"))
+            self._mail.take(self._generation, key, self.bucket.cells.device)
         # Gloo can tell a slow step from a dead peer only once everyone has arrived. The peaks ride on this too.
         yield from self._barrier((turn, self._name, "arrived"))
-        self._idle = False
+        self._owner._idle = False
         yield from self._reduce((turn, self._name, "summed"))
-        self._idle = True
+        self._owner._idle = True
+        if self._followed:
+            self._mail.send(self._generation, self._mail.me, (turn, self._name, "done"))
 
     def _form(self) -> None:
         mail, rosters = self._mail, self._rosters()
@@ -164,7 +183,7 @@ class TorchGridExchange(TorchExchange):
         """The totals of `sums`: a reduce-scatter, the later hops, and an all-gather."""
         if depth == len(way):
             return sums.to(self.bucket.total_type)
-        hop, group = way[depth], self._groups.each[depth]
+        hop, group = way[depth], self._owner._groups.each[depth]
         row, kept = self._row(hop), len(hop.kept)
         given = {piece.peer: piece.stop - piece.start for piece in hop.gives} | {self._mail.me: kept}
         slices, copies = [given.get(member, 0) for member in row], [kept] * len(row)
@@ -184,9 +203,17 @@ class TorchGridExchange(TorchExchange):
 
 
 def make_exchange(
-    settings: Settings, mail: Mail, shelf: Shelf, generation: int, name: str, members: Sequence[str], bucket: Bucket
+    settings: Settings,
+    mail: Mail,
+    shelf: Shelf,
+    generation: int,
+    name: str,
+    members: Sequence[str],
+    bucket: Bucket,
+    earlier: Sequence[Exchange] = (),
 ) -> Exchange:
+    """`earlier` are the worker's others, so far. They should be the ones that can start first in a step."""
     if settings.exchange == "zeromq":
         return Exchange(mail, generation, name, members, bucket)
     kind = TorchExchange if settings.exchange == "torch" else TorchGridExchange
-    return kind(mail, generation, name, members, bucket, _GROUP_PATIENCE * settings.deadline, shelf)
+    return kind(mail, generation, name, members, bucket, _GROUP_PATIENCE * settings.deadline, shelf, earlier)
