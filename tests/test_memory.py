@@ -4,7 +4,9 @@ import re
 from collections import defaultdict
 from pathlib import Path
 
-from tests.harness import Command, sets
+import psutil
+
+from tests.harness import ROOT, Command, sets
 from tests.inprocess import path
 
 MIB = 1 << 20
@@ -48,3 +50,13 @@ def test_memory_decides_the_stages_and_is_kept_to(tmp_path: Path) -> None:
         for worker in workers:
             peak = re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{worker['pid']}/status").read_text())
             assert peak and int(peak[1]) << 10 <= 700 * MIB
+
+
+def test_a_worker_holds_the_code_of_every_layer_from_its_start(tmp_path: Path) -> None:
+    """The last layers run no convolution, whose code is tens of megabytes. A later layout may give them one."""
+    job = [ROOT / "benchmarks/jobs/images.py", *sets(steps=10**6)]
+    with Command("run", *job, "--dir", tmp_path, "--json", "--deadline", 60, "--workers", 5, "--stages", 5) as run:
+        workers = run.wait_for("layout")["workers"]
+        run.wait_for("step")
+        held = [psutil.Process(worker["pid"]).memory_info().shared for worker in workers]
+    assert max(held) - min(held) < 8 * MIB

@@ -48,6 +48,8 @@ class Survey(msgspec.Struct, frozen=True):
     bits: BitsIdentity
     sources: dict[str, str]
     """Hashes of the job file and of the neighbours that it imported."""
+    code: frozenset[tuple[str, int]] = frozenset()
+    """See host/code.py."""
 
 
 def job_differences(run: JobIdentity, ours: JobIdentity) -> Iterator[str]:

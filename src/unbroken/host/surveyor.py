@@ -22,6 +22,7 @@ from unbroken.exact.identity import Survey, bits_differences, job_differences
 from unbroken.exact.kernels import probe_kernels
 from unbroken.exact.probe import Probe, probe_layer
 from unbroken.exact.survey import SAMPLING_SECONDS, assemble, empty_model, sample_examples, source_digest
+from unbroken.host.code import BLOCK, Block, map_code, resident_code
 from unbroken.host.linux import die_with_parent
 from unbroken.job import Job
 from unbroken.wire import frames
@@ -41,6 +42,8 @@ class _Probed(msgspec.Struct, frozen=True):
     samples: list[tuple[frames.Forms, list[bytes]]]
     libraries: int
     """Bytes of mapped files, mostly PyTorch's code, that running the layer brought into memory."""
+    code: frozenset[Block]
+    """Left out if an earlier layer was of the same make."""
 
 
 class _Failure(msgspec.Struct, frozen=True):
@@ -62,22 +65,25 @@ def survey(file: JobFile, patience: float, memory: int) -> Survey:
         first, second = [frames.unpack(*sample, model.device) for sample in before.samples] if before else ((), ())
         probe, outputs = probe_layer(model, index, (first, second), probes)
         samples = [(forms, [bytes(frame) for frame in data]) for forms, data in map(frames.pack, outputs)]
-        yield _Probed(probe, samples, psutil.Process().memory_info().shared)
+        known = any(other.make == probe.make for other in probes)
+        yield _Probed(probe, samples, psutil.Process().memory_info().shared, frozenset() if known else resident_code())
 
     probes: list[Probe] = []
-    last = None
+    last, code, most_code = None, frozenset[Block](), 0
     for index in range(len(model.job.layers)):
         (answer,) = apart(f"layer {index}", lambda: probed(index, last))  # noqa: B023
         last = msgspec.msgpack.decode(answer, type=_Probed)
         probes.append(last.probe)
         libraries = max(libraries, last.libraries)
+        code, most_code = code | last.code, max(most_code, len(last.code))
     (kernels,) = apart("PyTorch", lambda: iter([probe_kernels()]))
     examples: dict[int, str] = {}
     with suppress(JobFailed):  # An example that hangs or crashes is left for its step to report.
         for answer in apart("the data set", lambda: sample_examples(model), 8 * SAMPLING_SECONDS):
             examples.update([msgspec.msgpack.decode(answer, type=tuple[int, str])])
-    footprint = max(resident + libraries, reserved)
-    return assemble(model, file, probes, msgspec.msgpack.decode(kernels), examples, footprint)
+    footprint = max(resident + libraries + (len(code) - most_code) * BLOCK, reserved)
+    surveyed = assemble(model, file, probes, msgspec.msgpack.decode(kernels), examples, footprint)
+    return msgspec.structs.replace(surveyed, code=code)
 
 
 def open_surveyed(file: JobFile, surveyed: Survey, patience: float, memory: int, restarted: bool) -> Job:
@@ -96,6 +102,7 @@ def open_surveyed(file: JobFile, surveyed: Survey, patience: float, memory: int,
     for index, hashed in islice(sample_examples(empty_model(job)), -(-len(known) // _RESAMPLED) if restarted else 0):
         if known.get(index, hashed) != hashed:
             raise Refused(f"A worker cannot start, because example {index} of the data set has changed. Put it back.")
+    map_code(surveyed.code)
     return job
 
 
