@@ -2,6 +2,7 @@
 
 import os
 import signal
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -79,6 +80,39 @@ def test_a_fault_while_the_others_wait_for_a_pupil_that_failed(tmp_path: Path) -
             settled(run, 4, without=[first, giver] if action == "kill" else [first])
         trial.finish(run)
         assert not run.all("restored")
+
+
+@pytest.mark.parametrize("missed", [0, 1, 3])
+def test_a_worker_that_was_away_is_sent_only_what_it_missed(tmp_path: Path, missed: int) -> None:
+    """That is the updates, with the one of the step in which it returns. If they are many, its state is smaller."""
+    with Trial(tmp_path, "--max-stages", 1, job=VARIED, micro_batches=4) as trial, ExitStack() as held:
+        run = trial.run(4)
+        with trial.before_a_step(run, 4) as (step, layout):
+            since, given = len(run.events), len(trial.diary("give"))
+            os.kill(away := min(pids(layout)), signal.SIGSTOP)
+            run.wait_for("evicted", since=since)
+            held.enter_context(trial.gate(step + missed + (not missed)))
+            if not missed:
+                _wake(trial, away)
+        if missed:
+            eventually(lambda: trial.diary("begin")[-1].step == step + missed, "the others to go on")
+            _wake(trial, away)
+        held.close()
+        assert pids(settled(run, 4, since=since)) == pids(layout)
+        updates = [entry.step for entry in trial.diary("update") if entry.pid == away and entry.step >= step]
+        if missed < 2:
+            assert updates == list(range(step, step + missed + 1)) and len(trial.diary("give")) == given
+        else:
+            assert len(trial.diary("give")) > given
+        trial.finish(run)
+
+
+def _wake(trial: Trial, pid: int) -> None:
+    """Returns when it has been reporting for a while."""
+    reports = trial.arm("reporting", "sleep", only=pid, again=True)
+    os.kill(pid, signal.SIGCONT)
+    eventually(lambda: len(reports.firings()) > 15, "its reports")
+    trial.disarm("reporting")
 
 
 def test_a_builder_that_holds_the_gil_holds_nobody_up(tmp_path: Path) -> None:

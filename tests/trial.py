@@ -181,6 +181,13 @@ class Trial:
         yield step, layout
         gate.unlink()
 
+    @contextmanager
+    def gate(self, step: int) -> Iterator[None]:
+        """Nobody begins this step meanwhile."""
+        (gate := self._traps / f"gate {step}").touch()
+        yield
+        gate.unlink()
+
     def finish(self, *hosts: Command) -> None:
         """Lets the run end, and checks that its faults struck and changed no bit."""
         (self._traps / "hurry").touch()

@@ -59,6 +59,7 @@ PHASES = {
     "gloo-forming": Point("unbroken.worker.group:Group", "learn"),
     "gloo-all-reduce": Point("unbroken.worker.group:Group", "all_reduce", after=True),
     "gloo-all-to-all": Point("unbroken.worker.group:Group", "all_to_all", after=True),
+    "reporting": Point("unbroken.worker.member:Member", "report"),
     "voted": Point("unbroken.wire.sockets:Line", "send", _is_vote, after=True),
     "decided": Point("unbroken.worker.member:Member", "obey", lambda _, order: getattr(order, "decision", None)),
     "applying": Point("torch.optim:AdamW", "step", after=True),

@@ -27,6 +27,7 @@ _PATHS = (
     *("repair with some work dropped", "repair offered work of two generations", "second half carried into a repair"),
     *("kept tensor sent again", "balance off: tensors of a corrupt state", "set aside", "back from a hiccup"),
     *("pupil applied an update", "pupil joined with no transfer", "corruption found in catchup"),
+    *("back within the halt", "part brought up to date by updates: 1", "part brought up to date by updates: 2"),
     *("layout with quotas by speed", "layout settled with everyone in it"),
     *(f"fault: {kind}" for kind in KINDS),
 )

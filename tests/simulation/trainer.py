@@ -37,6 +37,7 @@ class Trainer:
         self._mail = worker.mail
         self._attempt: Attempt | None = None
         self._applied: Mapping[str, int] | None = None
+        self._kept: dict[tuple[int, str], int] = {}
         self._unhashed = False
 
     def perform(self, task: Task) -> Activity[Outcome]:
@@ -57,7 +58,7 @@ class Trainer:
         progress = self._attempt.progress() if self._attempt and isinstance(task, Check) else None
         if progress:
             self._run.checks.offers[task.turn.generation][self._me] = progress
-        return Outcome(self.holding, vote, problem, progress)
+        return Outcome(self.holding, vote, problem, progress, tuple(self._kept))
 
     def check(self) -> None:
         for part, digests in self.holding.digests.items():
@@ -129,6 +130,9 @@ class Trainer:
         wrong = self.miscomputes and self.seat is not None and self._has_replicas(self.seat.seating)
         self.miscomputes = False
         yield from self._apply(attempt.step.number, attempt.step.totals, task.decision.verdict, wrong)
+        step, parts = attempt.step.number, [p for p in task.decision.keep if p in self.states and self.seat]
+        self._kept = {(s, p): x for (s, p), x in self._kept.items() if 0 < step - s < m.KEPT_UPDATES and p in parts}
+        self._kept |= {(step, part): attempt.step.totals[part] for part in parts}
         self._run.checks.applied(self._me, task.decision.attempt, None if wrong else self.holding)
 
     def _apply(self, step: int, totals: Mapping[str, int], verdict: Verdict, wrong: bool = False) -> Activity[None]:
@@ -186,12 +190,16 @@ class Trainer:
         giving = [move for move in seating.moves[self._me] if move.giver == self._me]
         givers = {move.part: move.giver for move in seating.moves[self._me] if move.taker == self._me}
         wanted = {*needed, *(move.part for move in giving)}
+        behind = {
+            move.part: move.updates for move in seating.moves[self._me] if move.taker == self._me and move.updates
+        }
+        old = {part: self.states[part] for part in behind}
         self._keep([p for p, d in self.holding.digests.items() if p in wanted and order.digests.get(p) == d])
         held = self.holding = m.Holding(order.step, self.holding.digests)
         self._mail.connect(generation, seating.peers[self._me])
         missing = [part for part in needed if part not in held.digests]
         try:
-            self.states |= {part: built(part) for part in missing}
+            self.states |= {part: built(part) for part in missing} | old
             if self.misbuilds and layers and not order.digests and self._has_replicas(seating):
                 self._world.note(self._me, "layer built wrong")
                 self._run.faults.struck["misbuild"] += 1
@@ -199,9 +207,13 @@ class Trainer:
             self._unhashed = not order.digests
             for move in giving:
                 yield from self._worker.reach("giving")
-                self._mail.send(generation, move.taker, ("state", move.part), self.states[move.part])
+                if not move.updates:
+                    self._mail.send(generation, move.taker, ("state", move.part), self.states[move.part])
+                for step in range(order.step - move.updates + 1, order.step + 1):
+                    self._mail.send(generation, move.taker, ("update", step, move.part), self._kept[step, move.part])
             yield self._world.about(5 * _MOMENT if missing else _MOMENT)
-            yield from self._fetch(order, missing, givers)
+            yield from self._fetch(order, [part for part in missing if part not in behind], givers)
+            yield from self._replay(order, behind)
             loaded = {part: digests_of(part, self.states[part]) for part in missing}
             if any(digests != order.digests.get(part, digests) for part, digests in loaded.items()):
                 raise Corrupt("a part did not have the agreed hash once it was loaded")
@@ -221,6 +233,13 @@ class Trainer:
             self._mail.check(order.turn.generation)
             self.states |= states
 
+    def _replay(self, order: m.Assign, behind: dict[str, int]) -> Activity[None]:
+        for part, missed in behind.items():
+            for verdict in order.verdicts[-missed:]:
+                total = yield from self._mail.take(order.turn.generation, ("update", verdict.step, part))
+                self.states[part] = updated(self.states[part], total, verdict)
+            self._world.paths[f"part brought up to date by updates: {missed}"] += 1
+
     def _has_replicas(self, seating: Seating) -> bool:
         return len(seating.layout.pools[seating.stages[self._me]]) > 1
 
@@ -233,4 +252,4 @@ class Trainer:
 
     def _forget(self) -> None:
         self.seat = self._applied = self._attempt = None
-        self.holding, self.states = m.Holding(), {}
+        self.holding, self.states, self._kept = m.Holding(), {}, {}

@@ -65,6 +65,7 @@ class Vigil:
             if run.faults.spared_workers() and run.workers[worker].line is self._leader:
                 raise Violation("healthy", f"{worker} was set aside, but no fault has touched a worker")
         run.world.paths["back from a hiccup"] += len((self._aside - roster.aside) & roster.live.keys())
+        run.world.paths["back within the halt"] += len((self._aside - roster.aside) & self._leader.machine.team.members)
         self._aside = set(roster.aside)
 
     def _check_deaf(self) -> None:

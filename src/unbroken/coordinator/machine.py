@@ -71,7 +71,7 @@ class Coordinator(Phases):
 
     def hear(self, report: m.Report) -> None:
         worker = report.peer.id
-        known = worker in self.roster.live
+        known, was_aside = worker in self.roster.live, worker in self.roster.aside
         if m.reign_of(report.turn.generation) > m.reign_of(self.charter.generation):
             self.out.ask(Resign(m.term_of(report.turn.generation)))
         elif self.ended:
@@ -79,6 +79,8 @@ class Coordinator(Phases):
         elif self.roster.hear(report, needed=self.paused is not None):
             if not known:
                 self.muster.arrived(report)
+            if was_aside:
+                self._take_back_at_once(worker)
             # A halt that all have answered waits for time or the store. A look at every worker on every
             # heartbeat would be more than a core can do for a thousand, so that is left to `tick`.
             idle = known and self.team.halted and not self.team.unanswered
@@ -207,6 +209,12 @@ class Coordinator(Phases):
         pools = layout.pools if layout else ()
         placed = [w for w in (*self.team.members, *self.placement.school.courses) if self.team.has_reached(w, 1)]
         return self.roster.cut_off(placed, lambda w: next((len(p) for p in pools if w in p), len(placed)))
+
+    def _take_back_at_once(self, worker: str) -> None:
+        """If the others have not gone on yet, it keeps its place and its passes."""
+        layout = self.placement.layout
+        if self.team.halted and worker not in self.roster.aside and layout and worker in layout.workers:
+            self.team.add([worker])
 
     def _go_round_the_quiet(self) -> None:
         """Does not wait out the deadline for workers that the rest can do without."""

@@ -137,11 +137,12 @@ class Phases:
             return None
         layout, repair = self.placement.choose(workers, team.reports(), state, self._may_repair)
         self.restore.needed, self._may_repair, self._repairing = False, True, repair is not None
-        moves = tuple(transfers(self.charter.facts, layout, state, team.holdings()))
+        whole = transfers(self.charter.facts, layout, state, team.holdings())
+        moves, verdicts = self.placement.absences.cheapen(whole, team.reports(), state.step)
         team.members = {*layout.workers, *(move.giver for move in moves)}
         addresses = {worker: report.peer.address for worker, report in team.reports().items()}
-        news = self.ledger.news(whole=True)
-        return team.issue(m.Assign(team.next_turn(), news, layout, addresses, state.step, state.digests, moves, repair))
+        turn, news = team.next_turn(), self.ledger.news(whole=True)
+        return team.issue(m.Assign(turn, news, layout, addresses, state.step, state.digests, moves, repair, verdicts))
 
     def _pause(self, whole: bool) -> None:
         if self.roster.leaving and not self.saving.save:
@@ -211,7 +212,9 @@ class Phases:
             )
         if len({norm for tally in tallies for norm in tally.norms.items()}) != len(self.state.digests):
             return self._distrust("replicas got different sums of the gradient")
-        decision = self.ledger.decide(m.Decision(order.turn, verdict, self.roster.now - self._step_began))
+        keep = self.placement.parts_to_keep(self.team.members, step)
+        decision = self.ledger.decide(m.Decision(order.turn, verdict, self.roster.now - self._step_began, keep))
+        self.placement.absences.decided(decision)
         self._step_began = self.roster.now
         if step < self.charter.facts.steps and not self._stopping():
             self._graduating = self.placement.school.worth_waiting_for(self.state.step)

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Mapping, Sequence, Set
 
 from unbroken import events
+from unbroken.coordinator.absences import Absences
 from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.recovery import current_parts
 from unbroken.coordinator.repair import Mended, mend
@@ -33,11 +34,12 @@ class Placement:
         self.planner = Planner(charter.facts, charter.wishes)
         self.speeds = Speeds(charter.facts, charter.deadline)
         self.school = School(charter.facts)
+        self.absences = Absences()
         self.halt_wanted = False
         self._charter, self._facts, self._roster = charter, charter.facts, roster
         self._costs = Costs(charter.facts)
         self._awaited: set[str] = set()
-        """Newcomers that cannot catch up in the background. The next halt takes them in."""
+        """Newcomers that cannot catch up in the background, or need not. The next halt takes them in."""
         self._proposal: Layout | None = None
         self._considered: Set[str] = set()
         """The workers that the proposal was made for."""
@@ -131,7 +133,10 @@ class Placement:
         self.school.forget_all_but(self._roster.live.keys() - team)
         held = {worker: frozenset(self._roster.live[worker].holding.digests) for worker in team}
         held |= {worker: frozenset(self._facts.parts(course.order.layers)) for worker, course in courses.items()}
-        everyone = [self._candidate(worker, held.get(worker, frozenset())) for worker in sorted(workers)]
+        back = {w: self.absences.nearly_current(self._roster.live[w].holding, step) for w in workers - held.keys()}
+        everyone = [
+            self._candidate(worker, held.get(worker) or back.get(worker, frozenset())) for worker in sorted(workers)
+        ]
         plan = self.planner.plan(self.planner.usable(everyone), self.layout)
         seconds, newcomers = self.planner.predict(self.layout, everyone), set(plan.layout.workers) - held.keys()
         self._rebalanced = [then for then in self._rebalanced if 0 <= step - then < _RESTLESS_STEPS]
@@ -140,8 +145,13 @@ class Placement:
         self._proposal = plan.layout if better or newcomers or courses else None
         if len(workers) > 2 * len(team):  # Then waiting for them costs less than going on without them.
             self._awaited |= newcomers
+        elif not self.school.fed():  # A halt would set the pupils back.
+            self._awaited |= {w for w in newcomers if back[w] and self._has_most(back[w], plan.layout, w)}
         self._head_start = seconds - plan.seconds if len(plan.layout.workers) > 2 * len(team) else 0.0
         return self._enrol(newcomers - self._awaited, plan.layout, step, generation)
+
+    def parts_to_keep(self, team: Set[str], step: int) -> tuple[str, ...]:
+        return self.absences.parts_to_keep(self._roster.away({*team, *self.school.courses}), step)
 
     def abandons_step(self, step: int, elapsed: float) -> bool:
         """Whether so many have come that it is quicker to start the step again with them. Each time it takes more."""
@@ -172,6 +182,10 @@ class Placement:
             else:
                 self._awaited.add(worker)
         return orders
+
+    def _has_most(self, parts: Set[str], layout: Layout, worker: str) -> bool:
+        needed = self._facts.parts(layout.layers_of(layout.stage_of(worker)))
+        return 2 * sum(part in parts for part in needed) >= len(needed)
 
     def _candidate(self, worker: str, parts: frozenset[str] = frozenset()) -> Candidate:
         peer = self._roster.live[worker].peer

@@ -2,10 +2,10 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Container, Iterable
 from dataclasses import dataclass, field
 
-from unbroken.wire.messages import Report, heartbeat
+from unbroken.wire.messages import Holding, Report, heartbeat
 
 CLOSED = "its connection closed"
 
@@ -109,6 +109,11 @@ class Roster:
 
     def missing(self) -> dict[str, str]:
         return {worker: entry.reason for worker, entry in self._entries.items() if entry.reason}
+
+    def away(self, present: Container[str]) -> list[Holding]:
+        """What the others held when we last heard, unless they are known to be gone."""
+        entries = (entry for worker, entry in self._entries.items() if worker not in present)
+        return [entry.report.holding for entry in entries if entry.reason != CLOSED and not entry.report.leaving]
 
     def outnumbered(self) -> bool:
         """Whether most workers have gone silent. Then it may be the coordinator that is cut off."""

@@ -93,13 +93,15 @@ class Step:
         norms = {part: math.hypot(*(slot.norm for slot in self.slots_of(part))) for part in self._model.parts}
         return Tally(self.losses, self.examples, norms, fits, finite, self._trouble(finite))
 
-    def apply(self, verdict: Verdict) -> None:
+    def apply(self, verdict: Verdict, only: Container[str] | None = None) -> None:
         model, where = self._model, f"at step {self.number}"
         rate = None
         if model.job.learning_rate is not None:
             with model.calls("learning_rate", where, "rate", self.number):
                 rate = float(model.job.learning_rate(self.number - 1))
         for name, part in model.parts.items():
+            if only is not None and name not in only:
+                continue
             for trainable in part.trainables:
                 slot = self._slots[trainable.parameter]
                 trainable.parameter.grad = slot.gradient(verdict.factor)

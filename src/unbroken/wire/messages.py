@@ -14,6 +14,8 @@ from unbroken.exact.verdict import Tally, Verdict
 from unbroken.plan.layout import Layout, Routes
 from unbroken.plan.schedule import Pass
 
+KEPT_UPDATES = 2
+"""For a worker that is away. Three would be as large as Adam's state."""
 _SPAN = 10**6
 
 
@@ -62,6 +64,8 @@ class Decision(msgspec.Struct, frozen=True):
     attempt: Turn
     verdict: Verdict
     seconds: float
+    keep: tuple[str, ...] = ()
+    """Parts whose summed gradient is to be kept, for a worker that is away."""
 
 
 class News(msgspec.Struct, frozen=True):
@@ -95,6 +99,8 @@ class Transfer(msgspec.Struct, frozen=True, array_like=True):
     part: str
     giver: str
     taker: str
+    updates: int = 0
+    """If not 0, the taker has the part as it was so many steps ago, and is sent only those updates."""
 
 
 class Repair(msgspec.Struct, frozen=True):
@@ -129,6 +135,8 @@ class Assign(_Message, frozen=True):
     transfers: tuple[Transfer, ...]
     """What a worker neither holds nor is given comes from the save of `step`."""
     repair: Repair | None = None
+    verdicts: tuple[Verdict, ...] = ()
+    """Of the steps whose updates are transferred."""
 
 
 class Pupil(msgspec.Struct, frozen=True):
@@ -225,6 +233,8 @@ class Inventory(_Message, frozen=True):
     """None, too, if it stood under this very coordinator."""
     progress: Progress | None = None
     departed: tuple[str, ...] = ()
+    kept: tuple[tuple[int, str], ...] = ()
+    """The updates that it can give, by step and part."""
 
 
 class Vote(_Message, frozen=True):

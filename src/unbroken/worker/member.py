@@ -59,6 +59,7 @@ class Outcome:
     vote: m.Vote | None = None
     problem: m.Problem | None = None
     progress: m.Progress | None = None
+    kept: tuple[tuple[int, str], ...] = ()
 
 
 class Member:
@@ -110,7 +111,9 @@ class Member:
         if self._halting:
             news = m.News(tuple(self._steps.values()), self._recorded, self._saved)
             layout = None if m.reign_of(self.turn.generation) == self._stood_under else self.layout
-            self._answer = m.Inventory(self._prepared, self._decision, news, layout, outcome.progress, self._departed)
+            self._answer = m.Inventory(
+                self._prepared, self._decision, news, layout, outcome.progress, self._departed, outcome.kept
+            )
         elif self._problem is None and outcome.vote is not None:
             self._answer, self._prepared = outcome.vote, task.turn
         elif self._problem is None and not isinstance(task, Compute):

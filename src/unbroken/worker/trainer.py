@@ -1,6 +1,7 @@
 """Carries out a worker's tasks on real tensors. All of it runs on the training thread."""
 
 import time
+from collections.abc import Sequence
 
 import torch
 
@@ -28,7 +29,7 @@ from unbroken.worker.member import Apply, CatchUp, Check, Compute, Load, Outcome
 from unbroken.worker.seat import Seat
 from unbroken.worker.torch_exchange import Shelf
 from unbroken.worker.trace import Trace
-from unbroken.worker.transfer import Courier
+from unbroken.worker.transfer import Courier, Kept, update_of
 from unbroken.worker.writer import Writer
 
 _BLOCK = 16 << 20
@@ -62,6 +63,7 @@ class Trainer:
         """At the step after the one that we hold."""
         self._applied: Step | None = None
         """Until the next is begun, its totals can be passed to pupils."""
+        self._kept = Kept()
         self._trace = Trace()
         self._voted, self._stage = 0.0, 0
 
@@ -82,7 +84,7 @@ class Trainer:
             self._attempt = None
             problem = m.Problem("failed", str(error), generation, error.status)
         progress = self._attempt.progress() if self._attempt and isinstance(task, Check) else None
-        return Outcome(self._holding, vote, problem, progress)
+        return Outcome(self._holding, vote, problem, progress, tuple(self._kept.updates))
 
     def _dispatch(self, task: Task) -> m.Vote | None:
         match task:
@@ -125,6 +127,7 @@ class Trainer:
         before, generation = self._holding.digests, decision.attempt.generation
         with self._trace("update"):
             self._apply(step, decision.verdict)
+            self._kept.add(step, [p for p in decision.keep if p in before], self._seat.room if self._seat else 0)
         after, stretches = self._holding.digests, self._trace.take()
         self._writer.testify(
             Evidence(self._mail.me, step.number, generation, before, after, step.examples, step.losses)
@@ -150,7 +153,7 @@ class Trainer:
                 if pupil.fresh:
                     courier.give_state(part, pupil.id, copy=True)
                 elif self._applied:
-                    courier.give_update(part, pupil.id, self._applied)
+                    courier.give_update(part, pupil.id, self._applied.number, update_of(part, self._applied))
 
     def _catch_up(self, order: m.Learn) -> None:
         parts, courier = self._facts.parts(order.layers), Courier(self._model, self._mail, order.turn.generation)
@@ -184,7 +187,7 @@ class Trainer:
         for share in seat.shares:
             states = {name: self._model.parts[name].state() for name in share.parts}
             ours |= share_of(states, share.holders.index(self._mail.me), len(share.holders))
-        self._writer.save(turn, self._holding.step, ours, seat.room)
+        self._writer.save(turn, self._holding.step, ours, seat.room - self._kept.size)
         self._check()
 
     def _load(self, order: m.Assign) -> None:
@@ -200,30 +203,33 @@ class Trainer:
         givers = {move.part: move.giver for move in order.transfers if move.taker == mail.me}
         # What we give stays until the layout stands, in case its taker dies.
         wanted = {*needed, *(move.part for move in giving)}
-        self._keep(
-            [p for p, digests in self._holding.digests.items() if p in wanted and order.digests.get(p) == digests]
-        )
+        current = [p for p, digests in self._holding.digests.items() if p in wanted and order.digests.get(p) == digests]
+        behind = [move.part for move in order.transfers if move.taker == mail.me and move.updates]
+        self._keep(current, also=behind)
         held = self._holding = m.Holding(order.step, self._holding.digests)
         partners = {*givers.values(), *(move.taker for move in giving)}
         mail.connect(generation, order.addresses, partners)
         began = time.time()
         try:
-            self._give(generation, [move for move in giving if move.part in held.digests])
+            self._give(order, [move for move in giving if move.part in held.digests])
             for index in (index for index in layers if index not in self._model.layers):
                 self._model.build(index, at_start=not order.digests)
-            self._give(generation, [move for move in giving if move.part not in held.digests])
+            self._give(order, [move for move in giving if move.part not in held.digests])
             missing = [part for part in needed if part not in held.digests]
-            self._fetch(order, missing, givers)
+            fetched = [part for part in missing if part not in behind]
+            self._fetch(order, fetched, givers)
+            self._replay(order, behind)
             loaded = {part: self._model.parts[part].digests() for part in missing}
             for part in (part for part in missing if loaded[part] != order.digests.get(part, loaded[part])):
                 raise _Corrupt(f"{describe_part(part)} did not have the agreed hash once it was loaded")
             self._holding = m.Holding(order.step, held.digests | loaded)
-            self._trace_load(missing if order.digests else [], "peers" if givers else "the save", began)
+            self._trace_load(fetched if order.digests else [], "peers" if givers else "the save", began)
         finally:
             self._model.keep(self._holding.digests)
         if layers:
             self._seat = Seat(self._model, self._facts, order, mail, self._shelf, self._settings, self._attempt)
             self._stage = self._seat.stage
+            self._kept.fit(self._seat.room)
             mail.connect(generation, order.addresses, partners | self._seat.peers())
             self._seat.open()
         self._shelf.clear()
@@ -232,9 +238,20 @@ class Trainer:
         if size := sum(tensor.nbytes for part in parts for tensor in self._model.parts[part].state().values()):
             self._trace.add("load", f"{size} bytes from {source}", began, time.time() - began)
 
-    def _give(self, generation: int, moves: list[m.Transfer]) -> None:
+    def _give(self, order: m.Assign, moves: list[m.Transfer]) -> None:
+        courier = Courier(self._model, self._mail, order.turn.generation)
         for move in moves:
-            Courier(self._model, self._mail, generation).give_state(move.part, move.taker)
+            if not move.updates:
+                courier.give_state(move.part, move.taker)
+            for step in range(order.step - move.updates + 1, order.step + 1):
+                courier.give_update(move.part, move.taker, step, self._kept.updates[step, move.part])
+
+    def _replay(self, order: m.Assign, parts: list[str]) -> None:
+        """Applies the updates that we missed. All of our parts missed the same ones."""
+        courier = Courier(self._model, self._mail, order.turn.generation)
+        missed = max((move.updates for move in order.transfers if move.taker == self._mail.me), default=0)
+        for verdict in order.verdicts[len(order.verdicts) - missed :]:
+            courier.take_update(parts, verdict, self._facts.order.micro_batches).apply(verdict, only=parts)
 
     def _fetch(self, order: m.Assign, missing: list[str], givers: dict[str, str]) -> None:
         generation, parts = order.turn.generation, self._model.parts
@@ -257,9 +274,9 @@ class Trainer:
             if self._model.parts[name].digests() != digests:
                 raise _Corrupt(f"the state of {describe_part(name)} changed between two updates")
 
-    def _keep(self, parts: list[str]) -> None:
+    def _keep(self, parts: list[str], also: Sequence[str] = ()) -> None:
         self._holding = m.Holding(self._holding.step, {part: self._holding.digests[part] for part in parts})
-        self._model.keep(parts)
+        self._model.keep([*parts, *also])
 
     def _stand_up(self) -> None:
         if self._seat is not None:
@@ -268,7 +285,7 @@ class Trainer:
 
     def _forget(self) -> None:
         self._stand_up()
-        self._attempt, self._holding = None, m.Holding()
+        self._attempt, self._holding, self._kept = None, m.Holding(), Kept()
         self._model.keep(())
 
     def _announce(self, call: str) -> None:

@@ -1,6 +1,6 @@
-"""State on its way between workers: whole parts, and the updates with which a newcomer keeps up."""
+"""State on its way between workers: whole parts, and the updates with which a newcomer or an absentee keeps up."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 import msgspec
 import torch
@@ -9,10 +9,43 @@ from unbroken.exact.model import Model
 from unbroken.exact.step import Step
 from unbroken.exact.summation import Bucket
 from unbroken.exact.verdict import Verdict
-from unbroken.worker.mail import Mail
+from unbroken.wire.messages import KEPT_UPDATES
+from unbroken.worker.mail import Letter, Mail
 
 _NAMES = msgspec.msgpack.Decoder(list[str])
 _GRIDS = msgspec.msgpack.Decoder(list[tuple[int, int]])
+
+
+def update_of(part: str, step: Step) -> Letter:
+    """The summed gradient of a step that we have just applied: a third of the size of Adam's state."""
+    slots = step.slots_of(part)
+    grids = msgspec.msgpack.encode([(slot.grid, slot.peak) for slot in slots])
+    return Letter(tuple(slot.copy_of_totals() for slot in slots), grids)
+
+
+class Kept:
+    """The last updates of the parts that an absent worker also holds, as far as there is room."""
+
+    def __init__(self) -> None:
+        self.updates: dict[tuple[int, str], Letter] = {}
+
+    @property
+    def size(self) -> int:
+        return sum(t.nbytes for update in self.updates.values() for t in update.tensors if t is not None)
+
+    def add(self, step: Step, parts: Collection[str], room: int) -> None:
+        recent = range(step.number - KEPT_UPDATES + 1, step.number)
+        self.updates = {
+            (s, part): update for (s, part), update in self.updates.items() if s in recent and part in parts
+        }
+        for part in parts:
+            # At most half of the room, since saves and pupils need some too.
+            if 2 * (self.size + 8 * sum(slot.trainable.cells for slot in step.slots_of(part))) <= room:
+                self.updates[step.number, part] = update_of(part, step)
+
+    def fit(self, room: int) -> None:
+        if 2 * self.size > room:
+            self.updates = {}
 
 
 class Courier:
@@ -30,12 +63,8 @@ class Courier:
         named = zip(_NAMES.decode(letter.note), letter.tensors, strict=True)
         self._model.parts[part].load({name: tensor for name, tensor in named if tensor is not None})
 
-    def give_update(self, part: str, taker: str, step: Step) -> None:
-        """The summed gradient of a step that we have just applied: a third of the size of Adam's state."""
-        slots = step.slots_of(part)
-        totals = tuple(slot.copy_of_totals() for slot in slots)
-        grids = msgspec.msgpack.encode([(slot.grid, slot.peak) for slot in slots])
-        self._mail.send(self._generation, taker, ("update", step.number, part), totals, grids)
+    def give_update(self, part: str, taker: str, step: int, update: Letter) -> None:
+        self._mail.send(self._generation, taker, ("update", step, part), update.tensors, update.note)
 
     def take_update(self, parts: Iterable[str], verdict: Verdict, micro_batches: int) -> Step:
         """The step as if we had computed it, ready to be applied."""
