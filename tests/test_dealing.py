@@ -1,4 +1,7 @@
-"""Micro-batches are dealt to a pool by quota, and stay in their home pipelines where they can."""
+"""Micro-batches are dealt to a pool by quota, so that a worker has few neighbours."""
+
+import random
+from collections import Counter
 
 from hypothesis import given
 from hypothesis import strategies as st
@@ -15,19 +18,18 @@ def test_no_move_of_one_micro_batch_would_finish_sooner(micro_batches: int, spee
 
 
 @given(st.lists(st.integers(0, 30), min_size=1, max_size=10), st.integers(0, 4))
-def test_each_worker_gets_its_quota_and_as_much_of_its_home_as_fits(quotas: list[int], wider: int) -> None:
-    pipelines = len(quotas) + wider
-    places = deal(quotas, pipelines)
+def test_each_worker_gets_its_quota(quotas: list[int], wider: int) -> None:
+    places = deal(quotas, len(quotas) + wider)
     assert [places.count(place) for place in range(len(quotas))] == quotas and len(places) == sum(quotas)
-    for place, quota in enumerate(quotas):
-        home = places[place::pipelines]
-        assert home.count(place) == min(quota, len(home))
 
 
-@given(st.integers(1, 100), st.integers(1, 12))
-def test_even_pools_are_rigid_pipelines(micro_batches: int, workers: int) -> None:
-    assert deal(share_out(micro_batches, [1.0] * workers), workers) == [m % workers for m in range(micro_batches)]
+@given(st.integers(1, 20), st.integers(1, 12))
+def test_even_pools_are_rigid_pipelines(rounds: int, workers: int) -> None:
+    places = deal([rounds] * workers, workers)
+    assert places == places[:workers] * rounds
 
 
-def test_a_missing_workers_share_goes_round_the_others() -> None:
-    assert deal(share_out(24, [1.0] * 3), 4)[3::4] == [0, 1, 2, 0, 1, 2]
+@given(st.randoms())
+def test_a_worker_has_few_neighbours_in_the_next_pool_however_large(draw: random.Random) -> None:
+    ours, theirs = (deal(share_out(2048, [draw.uniform(0.5, 1) for _ in range(n)]), 64) for n in (64, 61))
+    assert max(Counter(place for place, _ in set(zip(ours, theirs, strict=True))).values()) <= 3

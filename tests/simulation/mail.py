@@ -44,6 +44,12 @@ class Mail:
         self.peers, self.probed = [self._worker.run.workers[peer] for peer in sorted(peers)], []
         self.unheard = self.reached = ()
 
+    def watch(self, generation: int, peers: Iterable[str]) -> None:
+        self.check(generation)
+        for peer in sorted(set(peers) - {peer.name for peer in self.peers}):
+            self._heard[peer] = self._worker.clock.now
+            self.peers.append(self._worker.run.workers[peer])
+
     def send(self, generation: int, name: str, key: Hashable, letter: Any) -> None:
         """A cut holds a letter up, as TCP would."""
         self.check(generation)

@@ -1,14 +1,17 @@
-"""worker/attempt.py and worker/seat.py on symbolic tensors, around the real `Agenda` and `Repair`."""
+"""worker/attempt.py and worker/seat.py on symbolic tensors, around the real `Agenda`, `Errands` and `Post`."""
 
 from collections.abc import Mapping
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
-from tests.simulation.seating import Dealing, Seating
+from tests.simulation.seating import Seating
 from tests.simulation.symbols import State, Step
 from tests.simulation.world import Activity
-from unbroken.plan.layout import Layout
+from unbroken.plan.errands import Errands, Pace
+from unbroken.plan.layout import Layout, Quotas
 from unbroken.plan.schedule import Agenda, Kind, Pass, successor
 from unbroken.wire import messages as m
+from unbroken.worker.mail import Key, Letter
+from unbroken.worker.post import Mates, Post
 
 if TYPE_CHECKING:
     from tests.simulation.worker import Worker
@@ -24,6 +27,7 @@ class Attempt:
         self.sent: dict[Pass, int] = {}
         self.balance = 0
         self._layout, self._repairable = layout, repairable
+        self._forwards: dict[Pass, tuple[int, int]] = {}
 
     def run(self, one: Pass, tensor: int, states: Mapping[str, State], split: bool) -> tuple[Pass, int] | None:
         layers = self._layout.spans[one.span].layers
@@ -32,19 +36,30 @@ class Attempt:
             self.halves.remove(one)
             return None
         if one.kind == Kind.FORWARD:
-            self.balance -= hash((one, tensor)) if one.span else 0
+            balance = -hash((one, tensor)) if one.span else 0
             made = self.step.forward(layers, one.micro_batch, tensor, states)
         else:
-            self.balance -= hash((one, tensor))
+            del self._forwards[one._replace(kind=Kind.FORWARD)]
+            balance = -hash((one, tensor))
             made = self.step.backward(layers, one.micro_batch, tensor, states, split)
             self.halves += [one._replace(kind=Kind.WEIGHTS)] if split else []
         self.done.add(one)
-        if (following := successor(one, len(self._layout.spans))) is None:
-            return None
-        self.balance += hash((following, made))
-        if self._repairable:
-            self.sent[following] = made
-        return following, made
+        if following := successor(one, len(self._layout.spans)):
+            balance += hash((following, made))
+            if self._repairable:
+                self.sent[following] = made
+        if one.kind == Kind.FORWARD:
+            self._forwards[one] = tensor, balance
+        self.balance += balance
+        return (following, made) if following else None
+
+    def forget(self, forward: Pass) -> int:
+        tensor, balance = self._forwards.pop(forward)
+        self.step.forget(self._layout.spans[forward.span].layers, forward.micro_batch)
+        self.done.remove(forward)
+        self.sent.pop(forward._replace(span=forward.span + 1), None)
+        self.balance -= balance
+        return tensor
 
     def progress(self) -> m.Progress | None:
         if not self._repairable:
@@ -57,52 +72,68 @@ class Seat:
         self.seating, self.attempt = seating, earlier
         run, layout, stage = worker.run, seating.layout, seating.stages[worker.name]
         self.parts = run.facts.parts(seating.layers[worker.name])
-        room = run.scenario.memory - run.costs.stage_memory(layout, stage)
-        self._repairable = worker.repairs and room >= run.costs.repair_memory(layout, stage)
+        self._stage, self._dealing = stage, seating.usual
+        self._allowance = run.costs.allowance(layout, stage, run.scenario.memory, worker.repairs)
+        self._apart, self._letters = self._allowance.repairs, _Letters(worker)
+        self._mates = Mates(self._letters, order.turn.generation, seating.mates[worker.name])
+        self._pace = Pace(run.facts, layout, stage)
         self._worker, self._mail, self._world, self._repair = worker, worker.mail, worker.world, order.repair
         self._owed = 0.0
         """Seconds of passes that have run, and that we have not slept for yet."""
+
+    def deal(self, quotas: Quotas) -> None:
+        run, self._dealing = self._worker.run, self.seating.dealt(quotas)
+        self._allowance = run.costs.allowance(self._dealing.layout, self._stage, run.scenario.memory, self._apart)
+        self._world.paths["quotas changed with no halt"] += 1
 
     def compute(self, turn: m.Turn, number: int, regrid: bool) -> Activity[float]:
         worker, seating = self._worker, self.seating
         repair, self._repair = self._repair, None
         if repair is None or self.attempt is None:
-            repairable = self._repairable and not regrid
+            repairable = self._allowance.repairs and not regrid
             self.attempt = Attempt(Step(worker.run.facts, number), seating.layout, turn.generation, repairable)
             self._world.paths["attempt that cannot be kept"] += not repairable
-        dealing = seating.repairing if repair else seating.usual
+        dealing = seating.repairing if repair else self._dealing
         agenda = Agenda(seating.layout, dealing.lanes[worker.name], self.attempt.done, self.attempt.halves)
-        post = _Post(worker, turn, dealing, repair)
+        errands = Errands(turn.number, agenda, self._pace, self._mates.names, self._allowance.errands)
+        post = Post(self._letters, turn, dealing.routes, repair, self._mates, errands, None, lambda: worker.clock.now)
         self._world.paths["second half carried into a repair"] += len(self.attempt.halves)
         for following, tensor in self.attempt.sent.items():
-            self._world.paths["kept tensor sent again"] += post.send(following, tensor)
-        busy = yield from self._work_off(agenda, self.attempt, post)
+            self._world.paths["kept tensor sent again"] += not (repair and repair.is_done(following))
+            post.send(following, tensor)
+        post.tell()
+        yield from self._work_off(agenda, self.attempt, post, repair is not None)
         if repair:
             yield from worker.reach("repaired")
         yield from self._exchange(turn, self.attempt.step)
-        return busy
+        return errands.busy
 
-    def _work_off(self, agenda: Agenda, attempt: Attempt, post: "_Post") -> Activity[float]:
-        worker, generation, busy = self._worker, post.turn.generation, 0.0
-        while not agenda.finished:
+    def _work_off(self, agenda: Agenda, attempt: Attempt, post: Post, repairing: bool) -> Activity[None]:
+        worker, generation = self._worker, post.turn.generation
+        while post.awaited or not all(map(post.errands.has_finished, agenda.spans)):
             self._mail.check(generation)
+            if post.needs_attention():
+                post.attend(attempt)
+                continue
             if (one := agenda.take(post)) is None:
                 yield from self._mail.wait(generation)
                 continue
-            takes = one.kind == Kind.BACKWARD or (one.kind == Kind.FORWARD and one.span > 0)
-            tensor, split = self._mail.letters.pop((post.turn.number, one)) if takes else 0, agenda.splits(one)
+            post.tell()
+            tensor, split, errand = post.take(one) or 0, agenda.splits(one), one[:2] in post.errands.givers
             seconds = self._seconds(one, split)
-            busy, self._owed = busy + seconds, self._owed + seconds
+            self._owed += seconds
             if self._owed >= worker.run.scenario.bunch:
                 owed, self._owed = self._owed, 0.0
                 yield owed
             if worker.hang:
                 yield from worker.call()
             if made := attempt.run(one, tensor, worker.trainer.states, split):
-                post.send(*made)
+                post.send(*made, made_by=one)
+            post.errands.ran(one, split, seconds)
+            if errand:
+                self._world.paths["errand in a repair" if repairing else "errand"] += 1
             if worker.run.traps:
-                yield from worker.reach("repair" if post.repair else "pass")
-        return busy
+                yield from worker.reach("errand" if errand else "repair" if repairing else "pass")
 
     def _exchange(self, turn: m.Turn, step: Step) -> Activity[None]:
         worker = self._worker
@@ -127,16 +158,18 @@ class Seat:
         return seconds * run.scenario.pace / self._worker.speed * (1 + _JITTER * self._world.random.random())
 
 
-class _Post:
-    def __init__(self, worker: "Worker", turn: m.Turn, dealing: Dealing, repair: m.Repair | None) -> None:
-        self.turn, self.repair = turn, repair
-        self._mail, self._routes = worker.mail, dealing.routes
+class _Letters:
+    """The simulated mail, in the shape that `Post` expects."""
 
-    def __contains__(self, one: object) -> bool:
-        return (self.turn.number, one) in self._mail.letters
+    def __init__(self, worker: "Worker") -> None:
+        self.me, self._mail = worker.name, worker.mail
 
-    def send(self, one: Pass, tensor: int) -> bool:
-        if self.repair and self.repair.is_done(one):
-            return False
-        self._mail.send(self.turn.generation, self._routes[one.span][one.micro_batch], (self.turn.number, one), tensor)
-        return True
+    def __contains__(self, key: Key) -> bool:
+        return key in self._mail.letters
+
+    def send(self, generation: int, peer: str, key: Key, tensors: Any = (), note: bytes = b"") -> None:
+        self._mail.send(generation, peer, key, Letter(tensors, note))
+
+    def take(self, generation: int, key: Key, device: None) -> Letter:
+        self._mail.check(generation)
+        return self._mail.letters.pop(key)

@@ -5,8 +5,11 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 
+import msgspec
+
 from unbroken.exact.facts import Facts
-from unbroken.plan.layout import Routes
+from unbroken.plan.errands import mates_of
+from unbroken.plan.layout import Layout, Quotas, Routes
 from unbroken.plan.schedule import Lane, lanes
 from unbroken.wire import messages as m
 
@@ -22,6 +25,7 @@ class Exchange:
 
 @dataclass(frozen=True)
 class Dealing:
+    layout: Layout
     routes: Routes
     lanes: dict[str, list[Lane]]
 
@@ -35,8 +39,12 @@ class Seating:
         self.holders |= {tie.name: layout.holders(tie.layers) for tie in facts.ties}
         self.peers: dict[str, set[str]] = defaultdict(set)
         self.moves: dict[str, list[m.Transfer]] = defaultdict(list)
-        self.usual = self._deal(layout.routes())
-        self.repairing = self._deal(order.repair.routes(layout)) if order.repair else self.usual
+        self.usual = self._deal(layout, layout.routes())
+        self.repairing = self._deal(layout, order.repair.routes(layout)) if order.repair else self.usual
+        self.mates = {worker: mates_of(layout, worker) for worker in self.stages}
+        self._dealt: dict[Quotas, Dealing] = {}
+        for worker, mates in self.mates.items():
+            self.peers[worker].update(mates)
         self._exchanges: dict[tuple[int, str], Exchange] = {}
         for chain in self.holders.values():
             self._link(chain)
@@ -56,10 +64,16 @@ class Seating:
             exchange.waiting.pop()()
         return exchange
 
-    def _deal(self, routes: Routes) -> Dealing:
+    def dealt(self, quotas: Quotas) -> Dealing:
+        if quotas not in self._dealt:
+            layout = msgspec.structs.replace(self.layout, quotas=quotas)
+            self._dealt[quotas] = self._deal(layout, layout.routes())
+        return self._dealt[quotas]
+
+    def _deal(self, layout: Layout, routes: Routes) -> Dealing:
         for chain in zip(*routes, strict=False):
             self._link(chain)
-        return Dealing(routes, lanes(self.layout, routes, range(len(routes))))
+        return Dealing(layout, routes, lanes(layout, routes, range(len(routes))))
 
     def _link(self, chain: Sequence[str]) -> None:
         for one, other in pairwise(chain):

@@ -98,6 +98,12 @@ class Step:
             for part in self._parts[layer]:
                 self.sums[part] += gradient
 
+    def forget(self, layers: range, batch: int) -> None:
+        for layer in layers:
+            del self._graphs[layer, batch]
+        if layers[0] == 0:
+            del self._examples[batch]
+
     def tally(self, fits: bool) -> Tally:
         norms = {part: float(total % 2**32) for part, total in self.totals.items()}
         return Tally(dict(self._losses), dict(self._examples), norms, fits, True, None)

@@ -108,6 +108,9 @@ class Trainer:
     def _compute(self, seat: Seat, task: Compute) -> Activity[m.Vote]:
         self._keep(seat.parts)
         self._applied = None
+        if task.quotas:
+            seat.deal(task.quotas)
+            self._mail.watch(task.turn.generation, seat.seating.peers[self._me])
         try:
             busy = yield from seat.compute(task.turn, self.holding.step + 1, task.regrid)
         finally:

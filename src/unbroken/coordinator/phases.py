@@ -194,7 +194,8 @@ class Phases:
             self.saving.agreed(self.state)
         pupils = self.placement.school.feed(step, fresh_too=not self._graduating) if decision else ()
         compute = not (last or self._graduating)
-        team.issue(m.Work(turn, self.ledger.news(whole=False), decision, save, compute, False, pupils))
+        quotas = self.placement.deal_again() if decision and compute else ()
+        team.issue(m.Work(turn, self.ledger.news(whole=False), decision, save, compute, False, pupils, quotas))
 
     def _after_votes(self, order: m.Work) -> None:
         votes = {w: report.answer for w, report in self.team.reports().items() if isinstance(report.answer, m.Vote)}

@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable, Mapping, Sequence, Set
 
+import msgspec
+
 from unbroken import events
 from unbroken.coordinator.absences import Absences
 from unbroken.coordinator.charter import Charter
@@ -11,7 +13,7 @@ from unbroken.coordinator.roster import Roster
 from unbroken.coordinator.school import School
 from unbroken.coordinator.speeds import Speeds
 from unbroken.plan.costs import Costs
-from unbroken.plan.layout import Layout
+from unbroken.plan.layout import Layout, Quotas, share_out
 from unbroken.plan.planner import Candidate, Planner
 from unbroken.wire import messages as m
 
@@ -23,6 +25,8 @@ _HALT_SECONDS = 0.5
 """What a new layout costs at 64 hosts. A larger gain pays even if it lasts for one step."""
 _WAIT_SHARE = 0.08
 """Of a step, for which all would rather wait for a newcomer than do without it for longer."""
+_DEALING_GAIN = 0.02
+"""What other quotas must take off the time of a pool's last worker. They need no halt."""
 _URGENT_CHANGE = 0.3
 """Of a speed. Then a new layout is planned at once, and not while the next step runs."""
 
@@ -122,6 +126,21 @@ class Placement:
         change = self.speeds.observe(self.layout, busy, self._roster.now)
         self._stale, self._step_seconds = self._stale or change > 0, max(busy.values())
         return change > _URGENT_CHANGE or change * self._step_seconds > 2 * _HALT_SECONDS
+
+    def deal_again(self) -> Quotas:
+        """Those for the next step, or none if they stay as they are."""
+        assert self.layout is not None
+        quotas = []
+        for pool, old in zip(self.layout.pools, self.layout.quotas, strict=True):
+            speeds = [self.speeds.next_of(worker) for worker in pool]
+            new = share_out(sum(old), speeds)
+            before, after = (max(n / speed for n, speed in zip(q, speeds, strict=True)) for q in (old, new))
+            quotas.append(new if after < (1 - _DEALING_GAIN) * before else old)
+        layout = msgspec.structs.replace(self.layout, quotas=tuple(quotas))
+        if layout.quotas == self.layout.quotas or not self._fits(layout):
+            return ()
+        self.layout = layout
+        return layout.quotas
 
     def look_ahead(self, team: Set[str], step: int, generation: int) -> dict[str, m.Learn]:
         """Plans for everyone who is here, if anything has changed. Returns the first orders of new pupils."""

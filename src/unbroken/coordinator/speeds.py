@@ -1,4 +1,8 @@
-"""How fast each worker is, from the time that its passes take. Noise changes no belief."""
+"""How fast each worker is, from the time that its passes take. Noise changes no belief.
+
+A belief moves seldom, since layouts are planned from it. Quotas cost nothing to change, so they also follow the latest
+sample, as far as samples have been seen to foretell the next.
+"""
 
 import math
 import statistics
@@ -17,6 +21,8 @@ _DRIFT, _DOUBTS, _SAMPLES = math.log(1.04), 4, range(4, 11)
 """A smaller change is believed when the mean of a few samples is so many standard errors out."""
 _CROWD, _CLEAR = 16, 6
 """So many workers can be judged together. Their errors must then exceed the noise by this, over the count's root."""
+_FADE = 0.8
+"""For each step, of the evidence on how long errors last."""
 _SLOW = 0.75
 _FORGET = 12
 """Deadlines without a sample, after which a worker gets another chance."""
@@ -37,9 +43,19 @@ class Speeds:
         self._records: dict[str, _Record] = {}
         self._work: dict[str, float] = {}
         self._busy: dict[str, float] = {}
+        self._products = self._squares = self._pairs = 0.0
 
     def of(self, worker: str) -> float:
         return math.exp(self._records[worker].believed) if worker in self._records else 1.0
+
+    def next_of(self, worker: str) -> float:
+        """The best guess for the next step."""
+        record = self._records.get(worker)
+        if record is None or not self._squares:
+            return self.of(worker)
+        # The slope of each error on the one before, less what chance alone could give.
+        lasting = min(max(self._products / self._squares - 1 / math.sqrt(self._pairs), 0.0), 1.0)
+        return math.exp(record.believed + lasting * (record.samples[-1] - record.believed))
 
     def slow(self) -> dict[str, float]:
         return {worker: round(self.of(worker), 2) for worker in self._records if self.of(worker) < _SLOW}
@@ -58,11 +74,19 @@ class Speeds:
         self._work, self._busy = {}, {}
         # Measured against what we believe, so that the scale stays put when some workers slow down.
         usual = statistics.median_high(speed - math.log(self.of(worker)) for worker, speed in speeds.items())
+        self._weigh_errors({worker: speed - usual for worker, speed in speeds.items()})
         changes = [self._sample(worker, speed - usual, now) for worker, speed in speeds.items()]
         for worker in self._records.keys() - speeds.keys():
             if now - self._records[worker].sampled > _FORGET * self._deadline:
                 changes.append(abs(self._records.pop(worker).believed))
         return max(*changes, self._revise_together())
+
+    def _weigh_errors(self, speeds: Mapping[str, float]) -> None:
+        records = ((self._records[worker], speed) for worker, speed in speeds.items() if worker in self._records)
+        pairs = [(record.samples[-1] - record.believed, speed - record.believed) for record, speed in records]
+        self._products = _FADE * self._products + math.fsum(before * after for before, after in pairs)
+        self._squares = _FADE * self._squares + math.fsum(before**2 for before, _ in pairs)
+        self._pairs = _FADE * self._pairs + len(pairs)
 
     def _revise_together(self) -> float:
         """Two samples prove little about one worker. But many workers show how large the noise is."""

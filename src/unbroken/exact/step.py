@@ -81,6 +81,13 @@ class Step:
                         one.run()
                 self._add_gradients(index, micro_batch)
 
+    def forget(self, layers: range, micro_batch: int) -> None:
+        """Undoes a forward pass that did not reach the loss."""
+        for index in layers:
+            del self._graphs[index, micro_batch]
+        if layers[0] == 0:
+            del self.examples[micro_batch]
+
     def slots_of(self, part: str) -> list[Slot]:
         return [self._slots[trainable.parameter] for trainable in self._model.parts[part].trainables]
 

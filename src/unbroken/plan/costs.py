@@ -1,6 +1,7 @@
 """The time and memory that a stretch of layers costs one worker."""
 
 from collections.abc import Iterable
+from typing import NamedTuple
 
 import numpy
 from numpy.typing import NDArray
@@ -15,6 +16,16 @@ _ACTIVATION_SLACK = 1.25
 """For fragmentation, and for micro-batches larger than the one that was measured."""
 _BUFFERS = 80 << 20
 """The most that messages in flight, a shard being written and holes in the heap take."""
+
+
+class Allowance(NamedTuple):
+    """What a worker does with the memory that its stage leaves."""
+
+    repairs: bool
+    errands: int
+    """How many it may take in a step."""
+    room: int
+    """Bytes still to spare."""
 
 
 class Costs:
@@ -69,6 +80,16 @@ class Costs:
             sent = self._outputs[span.stop] + self._outputs[span.start]
             total += quota * sent + self.sums[ends] / 2 + min(span.window, quota) * self.activations[ends]
         return int(total)
+
+    def allowance(self, layout: Layout, stage: int, memory: int, repairs: bool) -> Allowance:
+        room, spans = memory - self.stage_memory(layout, stage), [s for s in layout.spans if s.stage == stage]
+        repairs = repairs and room >= self.repair_memory(layout, stage)
+        room -= repairs * self.repair_memory(layout, stage)
+        # One errand runs at a time. Of each other, the letters are held: before it runs, or for a repair after.
+        running = int(max(self.activations[span.start, span.stop] for span in spans))
+        letters = max(self._outputs[span.start] + self._outputs[span.stop] for span in spans) + 1
+        errands = min(max(room - running, 0) // 2 // letters, max(layout.quotas[stage]))
+        return Allowance(repairs, errands, room - (running + errands * letters if errands else 0))
 
 
 def _sums(values: list[float] | list[int] | list[bool]) -> Table:

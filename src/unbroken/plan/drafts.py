@@ -39,12 +39,10 @@ class Candidate:
 class Pool:
     workers: tuple[Candidate, ...]
     micro_batches: int
-    dealt: tuple[int, ...] = ()
-    """Quotas to keep, instead of the best."""
 
     @cached_property
     def quotas(self) -> tuple[int, ...]:
-        return self.dealt or share_out(self.micro_batches, [worker.speed for worker in self.workers])
+        return share_out(self.micro_batches, [worker.speed for worker in self.workers])
 
     @cached_property
     def turns(self) -> float:

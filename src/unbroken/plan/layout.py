@@ -2,6 +2,7 @@
 
 import heapq
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import Literal
 
 import msgspec
@@ -9,6 +10,9 @@ import msgspec
 Schedule = Literal["gpipe", "1f1b", "interleaved", "zb-h1", "zb-v"]
 Routes = Sequence[Sequence[str]]
 """For each span, the worker that takes each micro-batch."""
+Quotas = tuple[tuple[int, ...], ...]
+
+_GOLDEN = (5**0.5 - 1) / 2
 
 
 class Span(msgspec.Struct, frozen=True, array_like=True):
@@ -31,8 +35,8 @@ class Layout(msgspec.Struct, frozen=True):
     spans: tuple[Span, ...]
     """In the order of the model."""
     pools: tuple[tuple[str, ...], ...]
-    """The workers of each stage. Those at the same place in their pools form a home pipeline."""
-    quotas: tuple[tuple[int, ...], ...]
+    """The workers of each stage. Those at about the same place in their pools are neighbours."""
+    quotas: Quotas
     """How many micro-batches each of those workers takes in a step."""
     schedule: Schedule
 
@@ -47,6 +51,17 @@ class Layout(msgspec.Struct, frozen=True):
     def routes(self) -> Routes:
         owners = [self.owners(stage) for stage in range(len(self.pools))]
         return [owners[span.stage] for span in self.spans]
+
+    def neighbours(self, worker: str, routes: Routes) -> set[str]:
+        """Those that it sends passes to or gets them from, and those beside them, whom other quotas may bring in."""
+        found, stage = set[str](), self.stage_of(worker)
+        for index in (index for index, span in enumerate(self.spans) if span.stage == stage):
+            ours = [m for m, owner in enumerate(routes[index]) if owner == worker]
+            for other in (other for other in (index - 1, index + 1) if 0 <= other < len(self.spans)):
+                pool = self.pools[self.spans[other].stage]
+                for place in {pool.index(routes[other][m]) for m in ours}:
+                    found.update(pool[max(place - 1, 0) : place + 2])
+        return found - {worker}
 
     def stage_of(self, worker: str) -> int:
         return next(stage for stage, pool in enumerate(self.pools) if worker in pool)
@@ -80,16 +95,17 @@ def share_out(micro_batches: int, speeds: Sequence[float]) -> tuple[int, ...]:
 def deal(quotas: Sequence[int], pipelines: int) -> list[int]:
     """For each micro-batch, the place in the pool of the worker that takes it.
 
-    Micro-batch m is at home in pipeline m % pipelines, and stays there while the quota allows. That keeps a
-    worker's peers few. What a worker gives away or takes on is spread evenly over the step.
+    All pools put the micro-batches in the same order, and each worker takes the next stretch. So it has only two or
+    three neighbours in the next pool, and other quotas leave it nearly the same ones.
     """
     places = [-1] * sum(quotas)
-    spare = []
-    for place, quota in enumerate(quotas):
-        home = range(place, len(places), pipelines)
-        kept = min(quota, len(home))
-        for turn in range(kept):
-            places[home[turn * len(home) // kept]] = place
-        spare += [((turn + 0.5) / (quota - kept), place) for turn in range(quota - kept)]
-    takers = iter(sorted(spare))
-    return [place if place >= 0 else next(takers)[1] for place in places]
+    takers = (place for place, quota in enumerate(quotas) for _ in range(quota))
+    for micro_batch, place in zip(_dealing_order(len(places), pipelines), takers, strict=True):
+        places[micro_batch] = place
+    return places
+
+
+@lru_cache(maxsize=4)
+def _dealing_order(micro_batches: int, pipelines: int) -> list[int]:
+    """Pipeline by pipeline. Multiples of the golden ratio spread any stretch of it evenly over the step."""
+    return sorted(range(micro_batches), key=lambda m: (m % pipelines * _GOLDEN % 1, m // pipelines * _GOLDEN % 1))

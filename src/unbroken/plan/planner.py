@@ -113,12 +113,9 @@ class Planner:
         return Plan(forecast.layout(best), forecast.seconds(best))
 
     def predict(self, layout: Layout, workers: Sequence[Candidate]) -> float:
-        """The seconds of a step in a layout as it is, quotas included."""
+        """The seconds of a step in a layout, with the best quotas."""
         known = {worker.id: worker for worker in workers}
-        pools = [
-            Pool(tuple(known[worker] for worker in pool), self._batches, quotas)
-            for pool, quotas in zip(layout.pools, layout.quotas, strict=True)
-        ]
+        pools = [Pool(tuple(known[worker] for worker in pool), self._batches) for pool in layout.pools]
         return self._forecast(workers).seconds(Draft(layout.cuts, tuple(pools)))
 
     def _forecast(self, workers: Sequence[Candidate]) -> Forecast:

@@ -78,6 +78,9 @@ class Agenda:
         self._spans, self._pipelines = len(layout.spans), max(map(len, layout.pools))
         self._room = sum(lane.window for lane in own)
         self._halves = deque(halves)
+        self._errands: list[Pass] = []
+        """The forward passes of micro-batches that mates have handed to us."""
+        self._follow_up: Pass | None = None
         self._waiting: dict[int, deque[int]] = {}
         self._held: dict[int, list[int]] = {}
         for span, lane in self._lanes.items():
@@ -89,8 +92,35 @@ class Agenda:
     def finished(self) -> bool:
         return all(map(self.has_finished, self._lanes))
 
+    @property
+    def spans(self) -> Iterable[int]:
+        return self._lanes.keys()
+
     def has_finished(self, span: int) -> bool:
-        return not (self._waiting[span] or self._held[span] or any(half.span == span for half in self._halves))
+        return not any(self.left(span))
+
+    def left(self, span: int) -> tuple[int, int, int]:
+        """How many passes of each kind."""
+        forwards = len(self._waiting[span]) + sum(one.span == span for one in self._errands)
+        begun = len(self._held[span]) + (self._follow_up is not None and self._follow_up.span == span)
+        return forwards, forwards + begun, sum(half.span == span for half in self._halves)
+
+    def own_left(self, span: int) -> int:
+        """How many micro-batches, without errands."""
+        return len(self._waiting[span]) + len(self._held[span])
+
+    def spare(self, arrived: Container[Pass]) -> list[Pass]:
+        """The next passes of the micro-batches that need nothing more from anyone, the most urgent first."""
+        last = self._spans - 1
+        found = [Pass(span, m, Kind.BACKWARD) for span, held in self._held.items() if span < last for m in held]
+        found += [Pass(last, m, Kind.FORWARD) for m in self._waiting.get(last, ())]
+        return sorted((one for one in found if not last or one in arrived), key=self._due)
+
+    def give_up(self, one: Pass) -> None:
+        (self._waiting if one.kind == Kind.FORWARD else self._held)[one.span].remove(one.micro_batch)
+
+    def adopt(self, span: int, micro_batch: int) -> None:
+        self._errands.append(Pass(span, micro_batch, Kind.FORWARD))
 
     def splits(self, one: Pass) -> bool:
         lane = self._lanes[one.span]
@@ -98,11 +128,17 @@ class Agenda:
 
     def take(self, arrived: Container[Pass], idle: bool = True) -> Pass | None:
         """The pass to run now, given those whose input is here. Second halves wait until the worker is `idle`."""
+        if (chosen := self._follow_up) is not None:  # At once, so that an errand needs no place in a window.
+            self._follow_up = None
+            return chosen
         crowded = len(self._halves) + sum(map(len, self._held.values())) > self._room
         chosen = min(self._ready(arrived), key=self._due, default=None)
         if self._halves and (crowded or (idle and chosen is None)):
             return self._halves.popleft()
-        if chosen is not None and chosen.kind == Kind.FORWARD:
+        if chosen is not None and chosen in self._errands:
+            self._errands.remove(chosen)
+            self._follow_up = chosen._replace(kind=Kind.BACKWARD)
+        elif chosen is not None and chosen.kind == Kind.FORWARD:
             self._held[chosen.span].append(self._waiting[chosen.span].popleft())
         elif chosen is not None:
             self._held[chosen.span].remove(chosen.micro_batch)
@@ -111,7 +147,12 @@ class Agenda:
         return chosen
 
     def _ready(self, arrived: Container[Pass]) -> list[Pass]:
-        ready = []
+        ready = [
+            one
+            for one in self._errands
+            if one.span == 0 or one in arrived
+            if one.span == self._spans - 1 or one._replace(kind=Kind.BACKWARD) in arrived
+        ]
         for span, waiting in self._waiting.items():
             if waiting and sum(m < waiting[0] for m in self._held[span]) < self._lanes[span].window:
                 forward = Pass(span, waiting[0], Kind.FORWARD)
@@ -123,9 +164,8 @@ class Agenda:
 
     def _due(self, one: Pass) -> float:
         """When it would run if each pipeline took in one micro-batch, and moved all on by one span, at each tick."""
-        return one.micro_batch / self._pipelines + (
-            one.span if one.kind == Kind.FORWARD else 2 * self._spans - one.span
-        )
+        forward = one.kind == Kind.FORWARD and one not in self._errands
+        return one.micro_batch / self._pipelines + (one.span if forward else 2 * self._spans - one.span)
 
 
 class Timed(NamedTuple):

@@ -11,7 +11,7 @@ import msgspec
 from unbroken.events import Event, Stepped
 from unbroken.exact.digests import Digests
 from unbroken.exact.verdict import Tally, Verdict
-from unbroken.plan.layout import Layout, Routes
+from unbroken.plan.layout import Layout, Quotas, Routes
 from unbroken.plan.schedule import Pass
 
 KEPT_UPDATES = 2
@@ -162,6 +162,8 @@ class Work(_Message, frozen=True):
     """Compute the same step again, on new grids."""
     pupils: tuple[Pupil, ...] = ()
     """They are sent what they need right after the update."""
+    quotas: Quotas = ()
+    """From this step on, in place of the layout's."""
 
 
 class Learn(_Message, frozen=True):
@@ -242,7 +244,7 @@ class Vote(_Message, frozen=True):
 
     tally: Tally
     busy: float
-    """Seconds spent on passes."""
+    """Seconds that its quota of passes took, or would have taken without errands."""
     balance: int = 0
     """See `Attempt.balance`. Modulo 2**64."""
 

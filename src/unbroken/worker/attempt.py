@@ -24,6 +24,8 @@ class Attempt:
         """Hashes of what we made, less those of what we took. Over all voters they cancel, unless someone took
         tensors from a lost worker that are not what its replacement computed."""
         self._layout, self._repairable = layout, repairable
+        self._forwards: dict[Pass, tuple[Tensors, int]] = {}
+        """The inputs of those that wait for their backward pass, and what each added to the balance."""
 
     def run(self, one: Pass, inputs: Tensors, split: Container[int] | None) -> tuple[Pass, Tensors] | None:
         """Returns the pass that waits for this one, and its inputs.
@@ -36,20 +38,32 @@ class Attempt:
             self.halves.remove(one)
             return None
         if one.kind == Kind.FORWARD:
-            self.balance -= _hash(one, inputs) if one.span else 0
+            balance = -_hash(one, inputs) if one.span else 0
             outputs = self.step.forward(layers, one.micro_batch, inputs)
         else:
-            self.balance -= _hash(one, inputs)
+            del self._forwards[one._replace(kind=Kind.FORWARD)]
+            balance = -_hash(one, inputs)
             outputs = self.step.backward(layers, one.micro_batch, inputs, split or ())
             self.halves += [one._replace(kind=Kind.WEIGHTS)] if split is not None else []
         self.done.add(one)
-        if (following := successor(one, len(self._layout.spans))) is None:
-            return None
-        outputs = tuple(None if t is None else dense(t).requires_grad_(t.requires_grad) for t in outputs)
-        self.balance += _hash(following, outputs)
-        if self._repairable:
-            self.sent[following] = outputs
-        return following, outputs
+        if following := successor(one, len(self._layout.spans)):
+            outputs = tuple(None if t is None else dense(t).requires_grad_(t.requires_grad) for t in outputs)
+            balance += _hash(following, outputs)
+            if self._repairable:
+                self.sent[following] = outputs
+        if one.kind == Kind.FORWARD:
+            self._forwards[one] = inputs, balance
+        self.balance += balance
+        return (following, outputs) if following else None
+
+    def forget(self, forward: Pass) -> Tensors:
+        """Undoes a forward pass, for another worker to run again. Returns its inputs."""
+        inputs, balance = self._forwards.pop(forward)
+        self.step.forget(self._layout.spans[forward.span].layers, forward.micro_batch)
+        self.done.remove(forward)
+        self.sent.pop(forward._replace(span=forward.span + 1), None)
+        self.balance -= balance
+        return inputs
 
     def progress(self) -> Progress | None:
         if not self._repairable:

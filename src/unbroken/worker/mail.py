@@ -116,6 +116,14 @@ class Mail:
                 self._socket(peer, addresses[peer])
             self._addresses, self._watched, self._probed = addresses, watched, {}
 
+    def watch(self, generation: int, peers: Iterable[str]) -> None:
+        """Further peers that this generation depends on."""
+        with self._lock:
+            self.check(generation)
+            for peer in set(peers) - self._watched - {self.me}:
+                self._heard[peer] = self._now
+                self._watched.add(peer)
+
     def introduce(self, peer: str, address: str) -> None:
         """A further peer, which we do not depend on."""
         self._addresses = {**self._addresses, peer: address}

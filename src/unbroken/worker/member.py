@@ -7,7 +7,7 @@ always run, so an update is never half applied. The others are dropped when thei
 from dataclasses import dataclass
 
 from unbroken.events import Stepped
-from unbroken.plan.layout import Layout
+from unbroken.plan.layout import Layout, Quotas
 from unbroken.wire import messages as m
 
 
@@ -41,6 +41,7 @@ class Snapshot(Task):
 @dataclass(frozen=True, eq=False)
 class Compute(Task):
     regrid: bool
+    quotas: Quotas = ()
 
 
 @dataclass(frozen=True, eq=False)
@@ -163,7 +164,7 @@ class Member:
                 self._prepared, self._stood_under = None, m.reign_of(turn.generation)
                 tasks += [Snapshot(turn)] if order.save else []
                 tasks += [Teach(turn, order.pupils)] if order.pupils else []
-                return [*tasks, Compute(turn, order.regrid)] if order.compute else tasks
+                return [*tasks, Compute(turn, order.regrid, order.quotas)] if order.compute else tasks
             case m.Learn():
                 self._prepared = None
                 return [CatchUp(turn, order)]

@@ -4,19 +4,22 @@ import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
+import msgspec
+
 from unbroken.exact.facts import Facts
 from unbroken.exact.model import Model
 from unbroken.exact.step import Step
 from unbroken.exact.summation import Bucket
-from unbroken.exact.tensors import Tensors
 from unbroken.plan.costs import Costs
-from unbroken.plan.layout import Layout
-from unbroken.plan.schedule import Agenda, Kind, Pass, lanes
-from unbroken.wire.messages import Assign, Repair, Turn
+from unbroken.plan.errands import Errands, Pace, mates_of
+from unbroken.plan.layout import Layout, Quotas
+from unbroken.plan.schedule import Agenda, Pass, lanes
+from unbroken.wire.messages import Assign, Turn
 from unbroken.wire.settings import Settings
 from unbroken.worker.attempt import Attempt
 from unbroken.worker.exchange import Exchange
 from unbroken.worker.mail import Key, Mail
+from unbroken.worker.post import Mates, Post
 from unbroken.worker.torch_exchange import Shelf, make_exchange
 from unbroken.worker.trace import Trace
 
@@ -47,17 +50,18 @@ class Seat:
         self.stage = layout.stage_of(mail.me)
         self.shares = _shares(facts, layout, self.stage)
         self.attempt = earlier
-        costs = Costs(facts)
-        self.room = settings.memory - costs.stage_memory(layout, self.stage)
-        """Bytes to spare."""
-        self._repairable = settings.repair and self.room >= costs.repair_memory(layout, self.stage)
-        self.room -= self._repairable * costs.repair_memory(layout, self.stage)
+        self._costs, self._memory = Costs(facts), settings.memory
+        self.allowance = self._costs.allowance(layout, self.stage, settings.memory, settings.repair)
+        self._apart = self.allowance.repairs
         self._model, self._mail, self._generation, self._repair = model, mail, order.turn.generation, order.repair
         self._splittable = {index for index, layer in enumerate(facts.layers) if layer.deferrable}
         self._spans = [index for index, span in enumerate(layout.spans) if span.stage == self.stage]
         self._routes = layout.routes()
         self._lanes = lanes(layout, self._routes, self._spans)[mail.me]
+        self._mates = Mates(mail, self._generation, mates_of(layout, mail.me))
+        self._pace = Pace(facts, layout, self.stage)
         batches, parts = facts.order.micro_batches, [[model.parts[p] for p in share.parts] for share in self.shares]
+<<<<<<< HEAD
         buckets = (
             earlier.step.buckets if earlier else [Bucket(p, batches, model.device, self._repairable) for p in parts]
         )
@@ -66,14 +70,26 @@ class Seat:
             name, holders = share.parts[0], share.holders
             made.append(make_exchange(settings, mail, shelf, self._generation, name, holders, bucket, made))
         self._exchanges = made
+=======
+        buckets = earlier.step.buckets if earlier else [Bucket(p, batches, model.device, self._apart) for p in parts]
+        self._exchanges = [
+            make_exchange(settings, mail, shelf, self._generation, share.parts[0], share.holders, bucket)
+            for share, bucket in zip(self.shares, buckets, strict=True)
+        ]
+>>>>>>> 4bf9b6b (Hand micro-batches to mates within a step, and change quotas with no halt)
 
     def peers(self) -> set[str]:
-        peers = set[str]().union(*(exchange.peers() for exchange in self._exchanges))
+        peers = set(self._mates.names).union(*(exchange.peers() for exchange in self._exchanges))
         for routes in (self._routes, *([self._repair.routes(self.layout)] if self._repair else ())):
-            for span in self._spans:
-                ours = [m for m, worker in enumerate(routes[span]) if worker == self._mail.me]
-                peers.update(route[m] for route in routes[max(span - 1, 0) : span + 2] for m in ours)
+            peers |= self.layout.neighbours(self._mail.me, routes)
         return peers
+
+    def deal(self, quotas: Quotas) -> None:
+        """Between two steps."""
+        layout = self.layout = msgspec.structs.replace(self.layout, quotas=quotas)
+        self._routes = layout.routes()
+        self._lanes = lanes(layout, self._routes, self._spans)[self._mail.me]
+        self.allowance = self._costs.allowance(layout, self.stage, self._memory, self._apart)
 
     def open(self) -> None:
         for exchange in self._exchanges:
@@ -84,80 +100,65 @@ class Seat:
             exchange.close()
 
     def compute(self, turn: Turn, number: int, regrid: bool, trace: Trace) -> float:
-        """Runs our passes of a step, and sums the gradients over all holders. Returns the seconds in passes."""
+        """Runs our passes of a step, and sums the gradients over all holders. Returns `Errands.busy`."""
         repair, self._repair = self._repair, None
         if repair is None or self.attempt is None:
             with trace("update", "clear"):
                 step = Step(self._model, [exchange.bucket for exchange in self._exchanges], number, regrid)
             # New grids are known only to those that were there, so such an attempt cannot be handed on.
-            self.attempt = Attempt(step, self.layout, self._generation, self._repairable and not regrid)
+            self.attempt = Attempt(step, self.layout, self._generation, self.allowance.repairs and not regrid)
         routes = repair.routes(self.layout) if repair else self._routes
         own = lanes(self.layout, routes, self._spans)[self._mail.me] if repair else self._lanes
         agenda = Agenda(self.layout, own, self.attempt.done, self.attempt.halves)
-        post = _Post(self._mail, turn, routes, repair)
+        errands = Errands(turn.number, agenda, self._pace, self._mates.names, self.allowance.errands)
+        post = Post(self._mail, turn, routes, repair, self._mates, errands, self._model.device, time.monotonic)
         for following, tensors in self.attempt.sent.items():
             post.send(following, tensors)
-        return self._work_off(agenda, self.attempt, post, trace)
+        post.tell()
+        self._work_off(agenda, self.attempt, post, trace)
+        return errands.busy
 
-    def _work_off(self, agenda: Agenda, attempt: Attempt, post: "_Post", trace: Trace) -> float:
+    def _work_off(self, agenda: Agenda, attempt: Attempt, post: Post, trace: Trace) -> None:
         """Each share's exchange starts when its passes are done, and goes on between the others."""
         unstarted = dict(zip(self._exchanges, self.shares, strict=True))
         waiting: dict[Key, Iterator[Key]] = {}
-        busy = 0.0
 
-        def ready() -> Pass | Iterator[Key] | None:
+        def ready() -> Post | Pass | Iterator[Key] | None:
+            if post.needs_attention():
+                return post
             if chosen := agenda.take(post, idle=False):
                 return chosen
             if (key := next((key for key in waiting if key in self._mail), None)) is not None:
                 return waiting.pop(key)
             for exchange, share in unstarted.items():
-                if all(map(agenda.has_finished, share.spans)):
+                if all(map(post.errands.has_finished, share.spans)):
                     del unstarted[exchange]
                     return exchange.run(post.turn.number)
             return agenda.take(post)
 
-        while unstarted or waiting:
+        while unstarted or waiting or post.awaited:
             with trace("exchange" if agenda.finished else "bubble", "wait"):
                 chosen = self._mail.wait(self._generation, ready)
-            if isinstance(chosen, Pass):
-                busy += self._run(chosen, agenda.splits(chosen), attempt, post, trace)
-                continue
-            with trace("exchange"):
-                if (awaited := next(chosen, None)) is not None:
-                    waiting[awaited] = chosen
-        return busy
+            if isinstance(chosen, Post):
+                post.attend(attempt)
+            elif isinstance(chosen, Pass):
+                self._run(chosen, agenda.splits(chosen), attempt, post, trace)
+            else:
+                with trace("exchange"):
+                    if (awaited := next(chosen, None)) is not None:
+                        waiting[awaited] = chosen
 
-    def _run(self, one: Pass, split: bool, attempt: Attempt, post: "_Post", trace: Trace) -> float:
+    def _run(self, one: Pass, split: bool, attempt: Attempt, post: Post, trace: Trace) -> None:
         start, began, summed = time.perf_counter(), time.time(), attempt.step.summing
-        takes = one.kind == Kind.BACKWARD or (one.kind == Kind.FORWARD and one.span > 0)
-        inputs = self._mail.take(self._generation, post.key(one), self._model.device).tensors if takes else ()
-        if made := attempt.run(one, inputs, self._splittable if split else None):
-            post.send(*made)
+        post.tell()
+        if made := attempt.run(one, post.take(one), self._splittable if split else None):
+            post.send(*made, made_by=one)
         seconds, summing = time.perf_counter() - start, attempt.step.summing - summed
-        trace.add("compute", f"{one.kind.name.lower()} {one.span}.{one.micro_batch}", began, seconds)
+        post.errands.ran(one, split, seconds)
+        whose = " for a mate" if one[:2] in post.errands.givers else ""
+        trace.add("compute", f"{one.kind.name.lower()} {one.span}.{one.micro_batch}{whose}", began, seconds)
         if summing:
             trace.add("sum", "", began + seconds - summing, summing)
-        return seconds
-
-
-@dataclass(frozen=True)
-class _Post:
-    """The letters of one turn that carry a pass's inputs."""
-
-    mail: Mail
-    turn: Turn
-    routes: Sequence[Sequence[str]]
-    repair: Repair | None
-
-    def key(self, one: Pass) -> Key:
-        return (self.turn.number, one.span, one.micro_batch, int(one.kind))
-
-    def __contains__(self, one: object) -> bool:
-        return isinstance(one, Pass) and self.key(one) in self.mail
-
-    def send(self, one: Pass, inputs: Tensors) -> None:
-        if not (self.repair and self.repair.is_done(one)):
-            self.mail.send(self.turn.generation, self.routes[one.span][one.micro_batch], self.key(one), inputs)
 
 
 def _shares(facts: Facts, layout: Layout, stage: int) -> Sequence[Share]:

@@ -111,6 +111,9 @@ class Trainer:
     def _compute(self, seat: Seat, task: Compute) -> m.Vote:
         self._keep(self._facts.parts(seat.layout.layers_of(seat.stage)))
         self._applied = None
+        if task.quotas:
+            seat.deal(task.quotas)
+            self._mail.watch(task.turn.generation, seat.peers())
         try:
             busy = seat.compute(task.turn, self._holding.step + 1, task.regrid, self._trace)
         finally:
@@ -127,7 +130,7 @@ class Trainer:
         before, generation = self._holding.digests, decision.attempt.generation
         with self._trace("update"):
             self._apply(step, decision.verdict)
-            self._kept.add(step, [p for p in decision.keep if p in before], self._seat.room if self._seat else 0)
+            self._kept.add(step, [p for p in decision.keep if p in before], self._seat.allowance.room if self._seat else 0)
         after, stretches = self._holding.digests, self._trace.take()
         self._writer.testify(
             Evidence(self._mail.me, step.number, generation, before, after, step.examples, step.losses)
@@ -187,7 +190,11 @@ class Trainer:
         for share in seat.shares:
             states = {name: self._model.parts[name].state() for name in share.parts}
             ours |= share_of(states, share.holders.index(self._mail.me), len(share.holders))
-        self._writer.save(turn, self._holding.step, ours, seat.room - self._kept.size)
+<<<<<<< HEAD
+        self._writer.save(turn, self._holding.step, ours, seat.allowance.room - self._kept.size)
+=======
+        self._writer.save(turn, self._holding.step, ours, seat.allowance.room)
+>>>>>>> 4bf9b6b (Hand micro-batches to mates within a step, and change quotas with no halt)
         self._check()
 
     def _load(self, order: m.Assign) -> None:
@@ -229,7 +236,7 @@ class Trainer:
         if layers:
             self._seat = Seat(self._model, self._facts, order, mail, self._shelf, self._settings, self._attempt)
             self._stage = self._seat.stage
-            self._kept.fit(self._seat.room)
+            self._kept.fit(self._seat.allowance.room)
             mail.connect(generation, order.addresses, partners | self._seat.peers())
             self._seat.open()
         self._shelf.clear()

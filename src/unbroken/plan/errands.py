@@ -1,0 +1,158 @@
+"""Within a step, a worker that has fallen behind hands micro-batches to a mate in its pool that is ahead.
+
+An errand is one micro-batch in one span, once all that its passes need is here: the input, and the gradient that came
+back. The giver forgets its forward pass, as if it had been lost, and the mate runs both passes, as in a repair. The
+result returns through the giver, so no other worker need know. journal/errands.md has the designs that lost to this.
+
+A worker's sums are final only when no errand can come any more. So mates tell each other which spans they may still
+hand over, along with how much they have left to do.
+"""
+
+import math
+from collections.abc import Container, Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from unbroken.exact.facts import Facts
+from unbroken.plan.butterfly import hops
+from unbroken.plan.layout import Layout
+from unbroken.plan.schedule import Agenda, Kind, Pass
+
+_LEAD = 1.3
+"""A giver must have so many times its mate's work left. A forward pass is wasted, and speeds do not last."""
+_LEAST_SECONDS = 0.02
+"""Less is not worth a letter."""
+_BULLETINS = 8
+"""In a step."""
+_MEMORY = 0.2
+"""Of a step's work, over which a worker's pace is averaged."""
+
+
+class Standing(msgspec.Struct, frozen=True, array_like=True):
+    """What a worker tells a mate."""
+
+    turn: int
+    left: float
+    """Seconds of passes that it has yet to run."""
+    each: float | None
+    """Seconds that it needs for a micro-batch in all of the stage's spans. None if it takes no errands."""
+    open: frozenset[int]
+    """The spans of which it may still hand over some."""
+    given: tuple[tuple[int, int], ...]
+    """New errands for this mate, each a span and a micro-batch."""
+
+
+def mates_of(layout: Layout, worker: str) -> list[str]:
+    """Its row in the pool's exchange, with which it is in touch anyway."""
+    way = hops(layout.pools[layout.stage_of(worker)], worker, range(0))
+    return sorted({piece.peer for hop in way[:1] for piece in (*hop.gives, *hop.takes)})
+
+
+class Pace:
+    """How long this worker's passes take of late. Work is counted in seconds as the survey measured them."""
+
+    def __init__(self, facts: Facts, layout: Layout, stage: int) -> None:
+        self._work: dict[int, tuple[float, ...]] = {}
+        for index, span in enumerate(layout.spans):
+            if span.stage == stage:
+                costs = [(x.forward, x.backward, x.deferrable) for x in facts.layers[span.start : span.stop]]
+                self._work[index] = tuple(map(math.fsum, zip(*costs, strict=True)))
+        self.each = sum(map(self.of_errand, self._work)) or 1e-9
+        self._horizon = _MEMORY * self.each * facts.order.micro_batches / len(layout.pools[stage])
+        self._seconds = self._done = 0.0
+
+    @property
+    def factor(self) -> float | None:
+        return self._seconds / self._done if self._done else None
+
+    def of_errand(self, span: int) -> float:
+        return self._work[span][Kind.FORWARD] + self._work[span][Kind.BACKWARD]
+
+    def left(self, agenda: Agenda) -> float:
+        return sum(n * cost for s, costs in self._work.items() for n, cost in zip(agenda.left(s), costs, strict=True))
+
+    def ran(self, one: Pass, split: bool, seconds: float) -> float:
+        """Returns the pass's work."""
+        work = self._work[one.span][one.kind] - split * self._work[one.span][Kind.WEIGHTS]
+        kept = math.exp(-work / self._horizon)
+        self._seconds, self._done = self._seconds * kept + seconds, self._done * kept + work
+        return work
+
+
+@dataclass
+class _Mate:
+    open: frozenset[int]
+    free_at: float = math.inf
+    each: float | None = None
+    untold: tuple[tuple[int, int], ...] = ()
+
+
+class Errands:
+    """One worker's part in them, in one turn. It has no sockets or clocks."""
+
+    def __init__(self, turn: int, agenda: Agenda, pace: Pace, mates: Sequence[str], capacity: int) -> None:
+        """It stops offering to help after `capacity` errands."""
+        self.givers: dict[tuple[int, int], str] = {}
+        """Of the errands that we took, by span and micro-batch."""
+        self._turn, self._agenda, self._pace, self._capacity = turn, agenda, pace, capacity
+        self._open = frozenset(agenda.spans)
+        self._mates = {mate: _Mate(self._open) for mate in mates}
+        self._planned = self._left_when_told = pace.left(agenda)
+        self._work = self._seconds = 0.0
+
+    @property
+    def busy(self) -> float:
+        """The seconds that our own quota took, or would have taken."""
+        return self._seconds * self._planned / self._work if self._work else self._seconds
+
+    def ran(self, one: Pass, split: bool, seconds: float) -> None:
+        self._work += self._pace.ran(one, split, seconds)
+        self._seconds += seconds
+
+    def hear(self, name: str, standing: Standing, now: float) -> None:
+        if standing.turn == self._turn:
+            mate = self._mates[name]
+            mate.open, mate.free_at, mate.each = standing.open, now + standing.left, standing.each
+            for span, micro_batch in standing.given:
+                self.givers[span, micro_batch] = name
+                self._agenda.adopt(span, micro_batch)
+
+    def has_finished(self, span: int) -> bool:
+        return self._agenda.has_finished(span) and not any(span in mate.open for mate in self._mates.values())
+
+    def choose(self, arrived: Container[Pass], now: float) -> tuple[str, Pass] | None:
+        """A pass to hand over, and to whom. We always keep one to go on with."""
+        factor, willing = self._pace.factor or 0.0, [name for name, mate in self._mates.items() if mate.each]
+        left = factor * self._pace.left(self._agenda) if willing else 0.0
+        if all(_LEAD * (self._mates[name].free_at - now) >= left for name in willing):
+            return None
+        if (one := next((one for one in self._agenda.spare(arrived)[:0:-1] if one.span in self._open), None)) is None:
+            return None
+        seconds, name = min((self._seconds_with(one, name, now), name) for name in willing)
+        margin = max(factor * self._pace.of_errand(one.span) / 2, _LEAST_SECONDS)
+        return (name, one) if _LEAD * seconds + margin < left else None
+
+    def hand_over(self, name: str, one: Pass, now: float) -> None:
+        self._agenda.give_up(one)
+        self._mates[name].free_at = now + self._seconds_with(one, name, now)
+        self._mates[name].untold += ((one.span, one.micro_batch),)
+
+    def bulletins(self) -> dict[str, Standing]:
+        """What to tell whom now."""
+        factor, left = self._pace.factor, self._pace.left(self._agenda)
+        still = frozenset(span for span in self._open if self._agenda.own_left(span) > 1)
+        moved = abs(left - self._left_when_told)
+        due = still != self._open or (moved > self._planned / _BULLETINS and moved * (factor or 0) > _LEAST_SECONDS)
+        self._open, self._left_when_told = still, left if due else self._left_when_told
+        each = factor * self._pace.each if factor and len(self.givers) < self._capacity else None
+        told = {}
+        for name, mate in self._mates.items():
+            if due or mate.untold:
+                told[name], mate.untold = Standing(self._turn, left * (factor or 0), each, still, mate.untold), ()
+        return told
+
+    def _seconds_with(self, one: Pass, name: str, now: float) -> float:
+        """What a mate would have left to do with this errand."""
+        mate = self._mates[name]
+        return max(mate.free_at - now, 0.0) + (mate.each or 0.0) * self._pace.of_errand(one.span) / self._pace.each

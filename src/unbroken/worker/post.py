@@ -1,0 +1,116 @@
+"""The letters of one turn: the inputs of passes, and all that goes with errands."""
+
+from collections import Counter
+from collections.abc import Callable, Sequence
+
+import msgspec
+import torch
+
+from unbroken.exact.tensors import Tensors
+from unbroken.plan.errands import Errands, Standing
+from unbroken.plan.layout import Routes
+from unbroken.plan.schedule import Kind, Pass
+from unbroken.wire.messages import Repair, Turn
+from unbroken.worker.attempt import Attempt
+from unbroken.worker.mail import Key, Mail
+
+_STANDING = msgspec.msgpack.Decoder(Standing)
+
+
+class Mates:
+    """The bulletins between a worker and its mates. They are numbered throughout a generation."""
+
+    def __init__(self, mail: Mail, generation: int, names: Sequence[str]) -> None:
+        self.names = names
+        self._mail, self._generation = mail, generation
+        self._told: Counter[str] = Counter()
+        self._heard: Counter[str] = Counter()
+
+    def tell(self, name: str, standing: Standing) -> None:
+        key = ("standing", self._mail.me, self._told[name])
+        self._mail.send(self._generation, name, key, note=msgspec.msgpack.encode(standing))
+        self._told[name] += 1
+
+    def speaker(self) -> str | None:
+        return next((name for name in self.names if ("standing", name, self._heard[name]) in self._mail), None)
+
+    def listen(self, name: str, device: torch.device) -> Standing:
+        letter = self._mail.take(self._generation, ("standing", name, self._heard[name]), device)
+        self._heard[name] += 1
+        return _STANDING.decode(letter.note)
+
+
+class Post:
+    def __init__(
+        self,
+        mail: Mail,
+        turn: Turn,
+        routes: Routes,
+        repair: Repair | None,
+        mates: Mates,
+        errands: Errands,
+        device: torch.device,
+        clock: Callable[[], float],
+    ) -> None:
+        self._clock = clock
+        self.turn, self.errands = turn, errands
+        self.awaited: set[Pass] = set()
+        """Results of errands, which we pass on."""
+        self._mail, self._routes, self._repair, self._mates, self._device = mail, routes, repair, mates, device
+
+    def __contains__(self, one: object) -> bool:
+        return isinstance(one, Pass) and self._key(one) in self._mail
+
+    def take(self, one: Pass) -> Tensors:
+        if one.kind == Kind.WEIGHTS or (one.kind, one.span) == (Kind.FORWARD, 0):
+            return ()
+        return self._mail.take(self.turn.generation, self._key(one), self._device).tensors
+
+    def send(self, one: Pass, inputs: Tensors, made_by: Pass | None = None) -> None:
+        taker = self._routes[one.span][one.micro_batch]
+        if made_by and (giver := self.errands.givers.get(made_by[:2])):
+            if one.kind == Kind.FORWARD:
+                return  # The giver sent the same long ago.
+            taker = self._mail.me if one.span == made_by.span else giver
+        if not self._stands(one):
+            self._send(taker, one, inputs)
+
+    def needs_attention(self) -> bool:
+        news = self._mates.speaker() is not None or any(map(self.__contains__, self.awaited))
+        return news or self.errands.choose(self, self._clock()) is not None
+
+    def attend(self, attempt: Attempt) -> None:
+        """Call it between passes, for as long as it is needed."""
+        while (name := self._mates.speaker()) is not None:
+            self.errands.hear(name, self._mates.listen(name, self._device), self._clock())
+        for one in [one for one in self.awaited if one in self]:
+            self.awaited.remove(one)
+            self.send(one, self.take(one))
+        if handed := self.errands.choose(self, self._clock()):
+            self._hand_over(*handed, attempt)
+        self.tell()
+
+    def tell(self) -> None:
+        for name, standing in self.errands.bulletins().items():
+            self._mates.tell(name, standing)
+
+    def _hand_over(self, mate: str, one: Pass, attempt: Attempt) -> None:
+        self.errands.hand_over(mate, one, self._clock())
+        forward, letters = one._replace(kind=Kind.FORWARD), {one: self.take(one)}
+        if one != forward:
+            letters[forward] = attempt.forget(forward)
+        for which, tensors in letters.items():
+            if which.span or which != forward:
+                self._send(mate, which, tensors)
+        result = Pass(one.span - 1, one.micro_batch, Kind.BACKWARD)
+        if one.span and not self._stands(result) and self._routes[result.span][result.micro_batch] != self._mail.me:
+            self.awaited.add(result)
+
+    def _stands(self, one: Pass) -> bool:
+        return self._repair is not None and self._repair.is_done(one)
+
+    def _send(self, taker: str, one: Pass, inputs: Tensors) -> None:
+        self._mail.send(self.turn.generation, taker, self._key(one), inputs)
+
+    def _key(self, one: Pass) -> Key:
+        return (self.turn.number, one.span, one.micro_batch, int(one.kind))
