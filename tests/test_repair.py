@@ -22,10 +22,12 @@ def patient(folder: Path, *flags: object, **given: object) -> Trial:
 
 
 def passes(trial: Trial, run: Command, step: int, dead: Collection[int]) -> Counter[tuple[object, ...]]:
-    """How often the survivors ran each pass of a step."""
+    """How often the survivors ran each pass of a step. A forward pass that is handed to a mate counts there."""
     run.wait_for("step", lambda event: event["step"] == step)
-    entries = trial.diary("forward", "backward", "half")
-    return Counter((e.what, *e.details) for e in entries if e.step == step and e.pid not in dead)
+    entries = [e for e in trial.diary("forward", "backward", "half", "forget") if e.step == step and e.pid not in dead]
+    counts = Counter((e.what, *e.details) for e in entries if e.what != "forget")
+    counts.subtract(("forward", *e.details) for e in entries if e.what == "forget")
+    return counts
 
 
 def layouts_within(run: Command, step: int, before: Event) -> list[Event]:

@@ -80,6 +80,7 @@ _DIARY: dict[Point, Callable[..., tuple[object, ...]]] = {
     Point("unbroken.exact.step:Step", "forward"): lambda s, layers, m, *_: ("forward", s.number, layers[0], m),
     Point("unbroken.exact.step:Step", "backward"): lambda s, layers, m, *_: ("backward", s.number, layers[0], m),
     Point("unbroken.exact.step:Step", "second_half"): lambda s, layers, m: ("half", s.number, layers[0], m),
+    Point("unbroken.exact.step:Step", "forget"): lambda s, layers, m: ("forget", s.number, layers[0], m),
     PHASES["giving"]: lambda *_: ("give", 0),
     PHASES["keeping-up"]: lambda _, __, verdict, *___: ("update", verdict.step),
 }
