@@ -61,22 +61,12 @@ class Seat:
         self._mates = Mates(mail, self._generation, mates_of(layout, mail.me))
         self._pace = Pace(facts, layout, self.stage)
         batches, parts = facts.order.micro_batches, [[model.parts[p] for p in share.parts] for share in self.shares]
-<<<<<<< HEAD
-        buckets = (
-            earlier.step.buckets if earlier else [Bucket(p, batches, model.device, self._repairable) for p in parts]
-        )
+        buckets = earlier.step.buckets if earlier else [Bucket(p, batches, model.device, self._apart) for p in parts]
         made: list[Exchange] = []
         for share, bucket in zip(self.shares, buckets, strict=True):
             name, holders = share.parts[0], share.holders
             made.append(make_exchange(settings, mail, shelf, self._generation, name, holders, bucket, made))
         self._exchanges = made
-=======
-        buckets = earlier.step.buckets if earlier else [Bucket(p, batches, model.device, self._apart) for p in parts]
-        self._exchanges = [
-            make_exchange(settings, mail, shelf, self._generation, share.parts[0], share.holders, bucket)
-            for share, bucket in zip(self.shares, buckets, strict=True)
-        ]
->>>>>>> 4bf9b6b (Hand micro-batches to mates within a step, and change quotas with no halt)
 
     def peers(self) -> set[str]:
         peers = set(self._mates.names).union(*(exchange.peers() for exchange in self._exchanges))

@@ -130,7 +130,8 @@ class Trainer:
         before, generation = self._holding.digests, decision.attempt.generation
         with self._trace("update"):
             self._apply(step, decision.verdict)
-            self._kept.add(step, [p for p in decision.keep if p in before], self._seat.allowance.room if self._seat else 0)
+            room = self._seat.allowance.room if self._seat else 0
+            self._kept.add(step, [part for part in decision.keep if part in before], room)
         after, stretches = self._holding.digests, self._trace.take()
         self._writer.testify(
             Evidence(self._mail.me, step.number, generation, before, after, step.examples, step.losses)
@@ -190,11 +191,7 @@ class Trainer:
         for share in seat.shares:
             states = {name: self._model.parts[name].state() for name in share.parts}
             ours |= share_of(states, share.holders.index(self._mail.me), len(share.holders))
-<<<<<<< HEAD
         self._writer.save(turn, self._holding.step, ours, seat.allowance.room - self._kept.size)
-=======
-        self._writer.save(turn, self._holding.step, ours, seat.allowance.room)
->>>>>>> 4bf9b6b (Hand micro-batches to mates within a step, and change quotas with no halt)
         self._check()
 
     def _load(self, order: m.Assign) -> None:
