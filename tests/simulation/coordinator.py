@@ -42,22 +42,18 @@ def _planner(shape: Shape, wishes: Wishes) -> Planner:
 class Leader(Process):
     """A coordinator's process."""
 
-    def __init__(self, run: "Run", home: "Host", generation: int) -> None:
+    def __init__(self, run: "Run", home: "Host", generation: int, vacancy: float) -> None:
         super().__init__(run.world, f"c{len(run.leaders)}", home.name)
         scenario, process = run.scenario, events.Process(home.name, len(run.leaders))
         self.run, self.home = run, home
-        self.machine = Coordinator(
-            Charter(
-                run.facts, scenario.wishes, scenario.cadence, DEADLINE, scenario.memory, generation, process, settle=0.5
-            )
-        )
+        terms = (scenario.wishes, scenario.cadence, DEADLINE, scenario.memory, generation, process)
+        self.machine = Coordinator(Charter(run.facts, *terms, settle=0.5, vacancy=vacancy))
         self.machine.placement.planner = _planner(scenario.shape, scenario.wishes)
         self.tenure = Tenure(Ballot(run.etcd, self), Claim(generation, self.name), DEADLINE)
         self.vigil = Vigil(self)
         self.clerk = Clerk(self)
         self._hosts: dict[str, tuple[Host, int, float]] = {}
-        self._last = self._renew_at = self.world.now
-        self._woke = -DEADLINE
+        self._last = self._renew_at = self._woke = self.world.now
         self._ticks = 0
         self._leave_at = float("inf")
 
@@ -104,7 +100,9 @@ class Leader(Process):
             self.world.after(self.world.about(0.01), host, host.listen)
 
     def _closed(self, worker: str) -> None:
-        if self.world.now - self._woke < DEADLINE and (term := self.tenure.doubt()):
+        if term := self.tenure.explains(
+            self.world.now - self._woke < DEADLINE, self.machine.roster.out_of_touch([worker])
+        ):
             return self._resign(term, "resigned on waking")
         return self.machine.closed([worker])
 
@@ -120,7 +118,7 @@ class Leader(Process):
         self.vigil.tick()
         self.tenure.weak = self.machine.paused is not None or self.machine.roster.outnumbered()
         if self.world.now >= self._renew_at:
-            self._renew_at = self.world.now + DEADLINE / 10
+            self._renew_at = self.world.now + 0.99 * self.tenure.pause
             if term := self.tenure.rival():
                 return self._resign(term, "resigned for a claim in etcd")
         if self.world.now > self._leave_at and not self.machine.roster.leaving and not self.machine.owes_save():

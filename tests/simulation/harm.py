@@ -217,10 +217,7 @@ class Harm:
             host.stand(Ballot(self._run.etcd, self._run.etcd).look().revision)
 
     def empty_etcd(self) -> None:
-        run = self._run
-        run.etcd.empty()
-        if any(c.alive and h.alive and h.followed is not c for c in run.leaders.values() for h in run.hosts):
-            run.faults.struck["rival"] += 1  # A host that has yet to find the winner will elect another.
+        self._run.etcd.empty()
 
     def forget_terms(self) -> None:
         """Only the workers still know how far the generations have come."""

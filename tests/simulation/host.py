@@ -9,7 +9,7 @@ from tests.simulation.etcd import Ballot
 from tests.simulation.store import Client
 from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE, Process
-from unbroken.coordinator.election import Office
+from unbroken.coordinator.election import Office, doubt_seconds
 from unbroken.saves.contract import StoreError
 from unbroken.saves.logs import highest_term
 from unbroken.wire import messages as m
@@ -19,7 +19,7 @@ if TYPE_CHECKING:
     from tests.simulation.run import Run
 
 _TICK = DEADLINE / 10
-_LOOK, _DOUBT, _UNANSWERED = 0.3 * DEADLINE, 0.4 * DEADLINE, 0.3 * DEADLINE
+_DOUBT = doubt_seconds(DEADLINE)
 
 
 @dataclass
@@ -66,7 +66,7 @@ class Host(Process):
             self.world.after(0, worker, worker.leave)
 
     def stand(self, revision: int) -> None:
-        self.world.after(self.world.about(0.05), self, self._elect, revision)
+        self.world.after(self.world.about(0.05), self, self._elect, revision, self.awake - self._heard)
 
     def _tick(self) -> None:
         for slot in self._slots:
@@ -109,12 +109,13 @@ class Host(Process):
                 self.followed = line
                 for worker in self.workers:
                     self.world.after(0, worker, worker.follow, line)
-        elif line is not self.followed or not line or self._refuses(line) or self.awake - self._heard > _LOOK:
+        elif line is not self.followed or not line or self._refuses(line) or self.awake - self._heard > _DOUBT:
             with suppress(EtcdAway):
                 self._consider(self._ballot.look())
             if not self._seeking:
                 self._seeking = True
-                self.world.after(self.world.about(0.04) * (1 + min(self.awake - self._heard, 5)), self, self._seek)
+                slowness = 1 + min((self.awake - self._heard) / 2, 5)
+                self.world.after(self.world.about(0.04) * slowness, self, self._seek)
 
     def _seek(self) -> None:
         self._seeking = False
@@ -132,11 +133,12 @@ class Host(Process):
             self._ballot.doubt(claim, office.revision)
         elif office.revision != self._doubt[0]:
             self._doubt = office.revision, self.awake
-        return office.revision == self._doubt[0] and self.awake - self._doubt[1] > _UNANSWERED
+        return office.revision == self._doubt[0] and self.awake - self._doubt[1] > _DOUBT
 
     def _consider(self, office: Office) -> None:
         claim, silence = office.claim, self.awake - self._heard
-        dead = claim is not None and (self._refuses(self.run.leaders[claim.address]) or self._stays_in_doubt(office))
+        died = claim is not None and not claim.doubted and self._refuses(self.run.leaders[claim.address])
+        dead = claim is not None and (self._stays_in_doubt(office) or died)
         if claim is not None:
             self.term = max(self.term, m.term_of(claim.generation))
             if not dead and self.run.leaders[claim.address] is not self._line:
@@ -160,16 +162,14 @@ class Host(Process):
         self._line, self._heard = leader, self.awake
         self.listen()
 
-    def _elect(self, revision: int) -> None:
+    def _elect(self, revision: int, vacancy: float) -> None:
         term = self.term
         with suppress(StoreError):
             term = max(term, highest_term(Client(self.run.storage, self)))
-        leader = Leader(self.run, self, m.first_generation(term + 1, self.world.random.getrandbits(32)))
+        leader = Leader(self.run, self, m.first_generation(term + 1, self.world.random.getrandbits(32)), vacancy)
         if not leader.tenure.win(revision):
             return leader.kill()
         self.world.paths["two coordinators at once"] += any(other.alive for other in self.run.leaders.values())
-        if "empty_etcd" in self.run.faults.struck and any(other.running for other in self.run.leaders.values()):
-            self.run.faults.struck["rival"] += 1  # An etcd that is emptied during an election lets two win it.
         self.run.leaders[leader.name], self.term = leader, term + 1
         leader.start()
         return self._connect(leader)

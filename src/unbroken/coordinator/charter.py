@@ -21,3 +21,5 @@ class Charter:
     from_save: int | None = None
     settle: float = 0.0
     """Seconds to wait for more hosts at a cold start."""
+    vacancy: float = 0.0
+    """Seconds for which the last coordinator had been silent."""

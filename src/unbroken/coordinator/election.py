@@ -31,6 +31,8 @@ class Candidacy(msgspec.Struct, frozen=True):
     settle: float
     owns_etcd: bool = False
     """Then no coordinator can be elected once this host has gone."""
+    vacancy: float = 0.0
+    """Seconds for which the host has heard no coordinator."""
 
 
 class Claim(msgspec.Struct, frozen=True):
@@ -88,6 +90,14 @@ class Election:
 
     def _signature(self, body: bytes) -> bytes:
         return self._keys.sign(b"claim " + body).hex().encode()
+
+
+def doubt_seconds(deadline: float) -> float:
+    """Silence after which a host doubts the claim, and then again how long the coordinator has to clear the doubt.
+
+    Hosts hear from it ten times a deadline. A false alarm costs a layout, and evicts nobody.
+    """
+    return max(0.15 * deadline, min(0.35 * deadline, 0.75))
 
 
 def lease_seconds(deadline: float) -> int:

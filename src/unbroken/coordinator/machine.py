@@ -58,6 +58,9 @@ class Coordinator(Phases):
         self._checked = now
         self._evict(self.roster.stalled())
         self._evict(self._cut_off())
+        if self.muster.absent and self.muster.overdue():
+            self.evict_absent()
+            self.placement.halt_wanted |= isinstance(self.order, m.Work)  # A layout event follows each eviction.
         self._go_round_the_quiet()
         if isinstance(self.order, m.Work) and self.order.compute and now >= self._plan_at:
             self._plan_at = now + _PLANS * deadline * (m.slack(self.roster.crowd) - 1)

@@ -1,9 +1,10 @@
-"""How long to wait for more workers before the first layout, or the first after a pause."""
+"""How long to wait for more workers before the first layout, or the first after a pause, and when to give them up."""
 
 from collections.abc import Set
 
 from unbroken.coordinator.charter import Charter
-from unbroken.coordinator.roster import CLOSED, Roster
+from unbroken.coordinator.election import doubt_seconds
+from unbroken.coordinator.roster import CLOSED, SILENCE, Roster
 from unbroken.plan.layout import Layout
 from unbroken.wire.messages import Report
 
@@ -14,6 +15,10 @@ _MISSED_STEPS = 6
 """What a latecomer's absence is reckoned to cost, in ideal steps. journal/starting.md has the reasoning."""
 _FINDING_SECONDS = 0.7
 """A live host finds a new coordinator within this time of the others, whatever the deadline."""
+_FEW = 0.25
+"""If no more than this share is missing, going on without them costs little, and they get half of that time."""
+_AFTER_A_CRASH = 0.3
+"""The share of the deadline in which workers must report, if the last coordinator went without falling silent."""
 
 
 class Muster:
@@ -25,6 +30,12 @@ class Muster:
         """When the last came that had been in the run before. Only that is a sign that more of them are near."""
         self._charter, self._roster = charter, roster
         self._expected = 0
+        self.absent: set[str] = set()
+        """Workers of an earlier coordinator that have not reported. The run goes on, but they are not evicted yet."""
+        deadline, vacancy = charter.deadline, charter.vacancy
+        self._in_a_hurry = doubt_seconds(deadline) < vacancy < deadline
+        self._due = SILENCE * deadline - vacancy if self._in_a_hurry else _AFTER_A_CRASH * deadline
+        """When the absent are evicted. Their silence counts from when the last coordinator's began."""
 
     def expect(self, workers: int) -> None:
         if workers > self._expected:
@@ -33,6 +44,7 @@ class Muster:
 
     def arrived(self, report: Report) -> None:
         self._arrival = self._roster.now
+        self.absent.discard(report.peer.id)
         if report.turn.generation:
             self._return = self._roster.now
 
@@ -40,11 +52,20 @@ class Muster:
         """Nobody could arrive while we were frozen."""
         self._arrival += seconds
         self._return += seconds
+        self._due += seconds
+
+    def overdue(self) -> bool:
+        return self._roster.now >= self._due
 
     def should_wait(self, team: Set[str], layout: Layout | None, whole: bool) -> bool:
         """`layout` is the run's last, and `whole` says that the team holds all of the state."""
         since = self._arrival if layout is None else self._return
-        self.gathering = self.gathering and self._roster.now - since < self._patience(team, layout, whole)
+        waited = self._roster.now - since
+        # The deadline began to run before we were elected.
+        if self._in_a_hurry and layout is not None and self.overdue() and waited > _FINDING_SECONDS:
+            self.gathering = False
+        self.gathering = self.gathering and waited < self._patience(team, layout, whole)
+        self._in_a_hurry &= self.gathering or layout is None
         return self.gathering
 
     def _for_strangers(self, workers: int) -> float:
@@ -63,5 +84,6 @@ class Muster:
         if not absent:
             return 0
         if all_here and (whole or all(reasons.get(worker) == CLOSED for worker in absent)):
-            return min(_STRAGGLERS * deadline, _FINDING_SECONDS)
+            few = whole and len(absent) <= _FEW * len(layout.workers)
+            return min(_STRAGGLERS * deadline, _FINDING_SECONDS / (2 if few else 1))
         return deadline * (_STRAGGLERS if whole else 0.5)

@@ -10,7 +10,7 @@ from unbroken.wire.messages import Holding, Report, heartbeat
 CLOSED = "its connection closed"
 
 # As shares of the deadline.
-_SILENCE, _BEAT = 0.8, 0.1
+SILENCE, _BEAT = 0.8, 0.1
 """Workers report ten times a deadline, so this keeps an eviction within it."""
 _DEAF = 0.7
 """How long a worker may go on reporting without taking the order that each of its reports is answered with."""
@@ -121,6 +121,11 @@ class Roster:
             return False
         return sum(entry.reason.startswith("silent") for entry in self._entries.values()) > len(self.live)
 
+    def out_of_touch(self, workers: Iterable[str]) -> bool:
+        """Whether any of them has missed our word for so long that its host may have looked for another."""
+        entries = (self._entries[worker] for worker in workers if worker in self.live)
+        return any(max(self.now - e.heard, e.report.deaf) > 2 * _BEAT * self._deadline for e in entries)
+
     def stalled(self) -> dict[str, str]:
         """Workers to evict for silence, a hung call or deafness, with the reasons."""
         found = {}
@@ -129,7 +134,7 @@ class Roster:
             if entry.reason:
                 if silence > _MEMORY:
                     del self._entries[worker]
-            elif silence > _SILENCE:
+            elif silence > SILENCE:
                 found[worker] = f"silent for {self.now - entry.heard:.1f} s"
             elif entry.report.stuck:
                 found[worker] = f"stuck in {entry.report.stuck}"

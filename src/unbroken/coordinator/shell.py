@@ -97,6 +97,7 @@ class _Shell:
             process,
             from_save,
             candidacy.settle,
+            candidacy.vacancy,
         )
         self._candidacy, self._address, self._tenure, self._host = candidacy, address, tenure, host
         self._machine = Coordinator(charter)
@@ -109,7 +110,8 @@ class _Shell:
         self._heard: dict[Route, float] = {}
         self._leave_at: float | None = None
         self._outranked = False
-        self._woke = -math.inf
+        self._woke = time.monotonic()
+        """Or won. For a deadline after either, a rival may have won too."""
         if candidacy.started:
             self._clerk.record(candidacy.started)
 
@@ -195,7 +197,8 @@ class _Shell:
             self._heard.pop(route, None)
             self._ordered.pop(route, None)
         # A rival that stood while we were frozen may win only after we wake, and take our workers then.
-        if gone and now - self._woke < self._machine.charter.deadline and (term := self._tenure.doubt()):
+        unsure = now - self._woke < self._machine.charter.deadline
+        if gone and (term := self._tenure.explains(unsure, self._machine.roster.out_of_touch(gone))):
             self._resign(term)
         else:
             self._machine.closed(gone)

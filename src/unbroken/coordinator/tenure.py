@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import msgspec
 
-from unbroken.coordinator.election import Claim, Election, lease_seconds
+from unbroken.coordinator.election import Claim, Election, doubt_seconds, lease_seconds
 from unbroken.wire.etcd import EtcdAway
 from unbroken.wire.messages import term_of
 
@@ -19,7 +19,7 @@ class Tenure:
         """The office has been out of our hands, so a rival may have come and gone. The shell clears this."""
         self._election, self._claim = election, claim
         self._seconds = lease_seconds(deadline)
-        self._pause = deadline / 10
+        self.pause = doubt_seconds(deadline) / 3
         self._lease = 0
 
     def win(self, revision: int) -> bool:
@@ -34,7 +34,7 @@ class Tenure:
 
         def watch() -> None:
             while not (rival := self.rival()):
-                time.sleep(self._pause)
+                time.sleep(self.pause)
             lost(rival)
 
         threading.Thread(target=watch, name="tenure", daemon=True).start()
@@ -57,6 +57,10 @@ class Tenure:
     def doubt(self) -> int:
         """Like `rival`, but our own term if the office has lapsed, since nobody can say who had it meanwhile."""
         return self.rival() or (term_of(self._claim.generation) if self.lapsed else 0)
+
+    def explains(self, unsure: bool, out_of_touch: bool) -> int:
+        """The term of a rival to whom workers that hang up may have gone, or 0. A plain crash waits for no etcd."""
+        return self.doubt() if unsure else self.rival() if out_of_touch else 0
 
     def give_up(self) -> None:
         with suppress(EtcdAway):

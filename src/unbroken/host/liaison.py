@@ -9,7 +9,7 @@ from functools import partial
 import msgspec
 import zmq
 
-from unbroken.coordinator.election import Candidacy, Claim, Election, Office
+from unbroken.coordinator.election import Candidacy, Claim, Election, Office, doubt_seconds
 from unbroken.errors import Refused
 from unbroken.events import Event
 from unbroken.host.admission import refuses_connections
@@ -20,10 +20,6 @@ from unbroken.wire.inbox import Inbox
 from unbroken.wire.sockets import Line, Network
 
 # As shares of the deadline.
-_LOOK = 0.3
-"""Silence after which we ask etcd who coordinates."""
-_DOUBT, _UNANSWERED = 0.4, 0.3
-"""Silence after which we doubt the coordinator's claim, and how long it then has to clear the doubt."""
 _OWN_FROZEN = 0.6
 _CALM = 12
 """When we have challenged no living coordinator for so long, the back-off starts anew."""
@@ -52,6 +48,7 @@ class Liaison:
         self._network, self._election, self._forker, self._warn = network, election, forker, warn
         self._candidacy = candidacy
         self._deadline = candidacy.settings.deadline
+        self._patience = doubt_seconds(self._deadline)
         self._line: Line[m.ToHost] | None = None
         self._own: Claim | None = None
         self._now = self._heard = self._stand_at = self._challenge_at = self._back_off = 0.0
@@ -76,7 +73,7 @@ class Liaison:
         if self._line is None:
             return []
         events = [event for message in self._line.receive() for event in self._take(self._line, message)]
-        if self._line.dropped() or self.silence > _LOOK * self._deadline:
+        if self._line.dropped() or self.silence > self._patience:
             self._lost.set()
         return events
 
@@ -117,19 +114,18 @@ class Liaison:
         while self._lost.wait():
             try:
                 office = self._election.look()
-                dead = office.claim is not None and refuses_connections(office.claim.address)
-                self._inbox.post(partial(self._consider, office, dead or self._stays_in_doubt(office)))
+                self._inbox.post(partial(self._consider, office, self._stays_in_doubt(office) or _has_died(office)))
                 away_since, warned = None, False
             except EtcdAway as error:
                 away_since = away_since or time.monotonic()
                 if not warned and time.monotonic() - away_since > self._deadline:
                     warned = True
                     self._warn(f"This host has no coordinator, and cannot elect one. {error}")
-            time.sleep(random.uniform(0.02, 0.06) * (1 + min(self.silence, 5)))
+            time.sleep(random.uniform(0.02, 0.06) * (1 + min(self.silence / 2, 5)))
 
     def _stays_in_doubt(self, office: Office) -> bool:
         claim, line = office.claim, self._line
-        if claim is None or line is None or claim.address != line.address or self.silence < _DOUBT * self._deadline:
+        if claim is None or line is None or claim.address != line.address or self.silence < self._patience:
             return False
         if claim.weak:  # It will be challenged, which needs the entry to stay as it is.
             return False
@@ -137,7 +133,7 @@ class Liaison:
             self._election.doubt(claim, office.revision)
         elif office.revision != self._doubt[0]:
             self._doubt = office.revision, self._now
-        return office.revision == self._doubt[0] and self._now - self._doubt[1] > _UNANSWERED * self._deadline
+        return office.revision == self._doubt[0] and self._now - self._doubt[1] > self._patience
 
     def _consider(self, office: Office, dead: bool) -> None:
         if not self._lost.is_set():
@@ -163,7 +159,7 @@ class Liaison:
         if not self.may_stand or self._now < self._stand_at:
             return
         self._stand_at = self._now + _STAND_SECONDS
-        candidacy = msgspec.structs.replace(self._candidacy, revision=revision)
+        candidacy = msgspec.structs.replace(self._candidacy, revision=revision, vacancy=self.silence)
         self.candidates.append(self._forker.start(Candidate(candidacy)))
 
     def _note(self, claim: Claim) -> None:
@@ -179,3 +175,8 @@ class Liaison:
         self._line, self._heard = Line(self._network, address, m.ToHost), self._now
         self.poller.register(self._line.socket, zmq.POLLIN)
         self.newly_connected = True
+
+
+def _has_died(office: Office) -> bool:
+    """Asking a machine that is cut off takes a timeout, which would put off the end of a doubt."""
+    return office.claim is not None and not office.claim.doubted and refuses_connections(office.claim.address)

@@ -1,11 +1,14 @@
 """A small client of etcd's JSON gateway.
 
-A call asks the member that last answered, then each of the others once, and gives each one timeout.
+A call asks the member that last answered. If that takes a moment, it asks all the others too, and takes the first
+answer. Only a swap, which must not be made twice, goes to one member after the other.
 """
 
 import http.client
+import queue
 import re
 import socket
+import threading
 import time
 from dataclasses import dataclass
 from typing import Any, TypeVar
@@ -16,6 +19,9 @@ from unbroken.errors import Refused
 
 ANSWER_LIMIT = 16 << 20
 NOT_FOUND = 5  # gRPC's code
+_MOMENT = 0.1
+"""Seconds."""
+_TROUBLE = (OSError, http.client.HTTPException, ValueError)
 
 
 class EtcdAway(Exception):
@@ -104,23 +110,23 @@ class Etcd:
             "compare": [{"key": key.encode(), "target": "MOD", "mod_revision": str(revision)}],
             "success": [{"request_put": {"key": key.encode(), "value": value, **term}}],
         }
-        answer, repeated = self._ask("kv/txn", request, _Transaction)
+        answer, repeated = self._ask_in_turn("kv/txn", request, _Transaction)
         if repeated and not answer.succeeded:
             raise EtcdAway(f"etcd lost its answer to a change of {key}. Read the key to see who holds it.")
         return answer.succeeded
 
     def grant(self, seconds: int) -> int:
-        return self._ask("lease/grant", {"TTL": str(seconds)}, _Lease)[0].id
+        return self._ask("lease/grant", {"TTL": str(seconds)}, _Lease).id
 
     def renew(self, lease: int) -> bool:
         """False if the lease has expired, or etcd never knew it."""
-        return self._ask("lease/keepalive", {"ID": str(lease)}, _Renewal)[0].result.seconds > 0
+        return self._ask("lease/keepalive", {"ID": str(lease)}, _Renewal).result.seconds > 0
 
     def revoke(self, lease: int) -> None:
         self._ask("lease/revoke", {"ID": str(lease)}, _Revocation)
 
     def version(self) -> str:
-        return self._ask("maintenance/status", {}, _Status)[0].version
+        return self._ask("maintenance/status", {}, _Status).version
 
     def local_address(self) -> str:
         """This machine's IPv4 address on the route to etcd."""
@@ -136,26 +142,63 @@ class Etcd:
         raise EtcdAway(f"There is no route to etcd ({'; '.join(problems)}). Check --etcd.")
 
     def _range(self, request: dict[str, Any]) -> list[Entry]:
-        pairs = self._ask("kv/range", request, _Range)[0].kvs
+        pairs = self._ask("kv/range", request, _Range).kvs
         return [Entry(pair.key.decode(errors="replace"), pair.value, pair.mod_revision) for pair in pairs]
 
-    def _ask(self, path: str, request: dict[str, Any], kind: type[Answer]) -> tuple[Answer, bool]:
+    def _ask(self, path: str, request: dict[str, Any], kind: type[Answer]) -> Answer:
+        """A member that is cut off must not hold us up. So until it times out, those that fail are asked again."""
+        if len(self._members) == 1:
+            return self._ask_in_turn(path, request, kind)[0]
+        body, first, over = msgspec.json.encode(request), self._first, threading.Event()
+        outcomes: queue.SimpleQueue[tuple[int, Answer | Exception]] = queue.SimpleQueue()
+
+        def keep_asking(index: int) -> None:
+            pause = 0.0 if index == first else _MOMENT
+            while not over.wait(pause):
+                try:
+                    return outcomes.put((index, self._ask_one(index, path, body, kind)))
+                except _TROUBLE as error:
+                    outcomes.put((index, error))
+                pause = _MOMENT
+            return None
+
+        for index in range(len(self._members)):
+            threading.Thread(target=keep_asking, args=(index,), name="etcd", daemon=True).start()
+        problems: dict[int, Exception] = {}
+        try:
+            while len(problems) < len(self._members):
+                index, outcome = outcomes.get()
+                if not isinstance(outcome, Exception):
+                    self._first = index
+                    return outcome
+                problems[index] = outcome
+        finally:
+            over.set()
+        raise self._away(problems)
+
+    def _ask_in_turn(self, path: str, request: dict[str, Any], kind: type[Answer]) -> tuple[Answer, bool]:
         """The answer, and whether a member that failed may have acted on the request too."""
         body = msgspec.json.encode(request)
-        first, repeated, problems = self._first, False, []
+        first, repeated, problems = self._first, False, dict[int, Exception]()
         for turn in range(len(self._members)):
             index = (first + turn) % len(self._members)
-            host, port = self._members[index]
             try:
-                answer = _decode(_post((host, port), f"/v3/{path}", body, self._timeout), kind)
-            except (OSError, http.client.HTTPException, ValueError) as error:
+                answer = self._ask_one(index, path, body, kind)
+            except _TROUBLE as error:
                 repeated |= not isinstance(error, ConnectionRefusedError | socket.gaierror)
-                problems.append(f"{host}:{port}: {str(error)[:200]!r}")
+                problems[index] = error
             else:
                 if turn:
                     self._first = index
                 return answer, repeated
-        raise EtcdAway(f"etcd does not answer ({'; '.join(problems)}).")
+        raise self._away(problems)
+
+    def _ask_one(self, index: int, path: str, body: bytes, kind: type[Answer]) -> Answer:
+        return _decode(_post(self._members[index], f"/v3/{path}", body, self._timeout), kind)
+
+    def _away(self, problems: dict[int, Exception]) -> EtcdAway:
+        said = ("{}:{}: {!r}".format(*self._members[index], str(error)[:200]) for index, error in problems.items())
+        return EtcdAway(f"etcd does not answer ({'; '.join(said)}).")
 
 
 def _parse(endpoint: str) -> tuple[str, int]:
