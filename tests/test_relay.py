@@ -1,9 +1,13 @@
-"""What a host shows of the events that it is told."""
+"""What a host shows of the events that it is told, and `history` of those that were recorded."""
 
 from pathlib import Path
 
+from tests.harness import sets, unbroken
+from tests.keepsakes import JOB
 from unbroken.events import Event, Restored, Saved
 from unbroken.host.relay import Relay
+from unbroken.observe.history import history
+from unbroken.saves.logs import history_log, read_reigns
 from unbroken.saves.store import open_store
 
 
@@ -15,3 +19,16 @@ def test_a_rivals_earlier_saves_are_not_shown_after_later_ones_but_real_steps_ba
         relay.put(event)
     relay.close()
     assert shown == [ours, back]
+
+
+def test_history_tells_the_same_story_and_the_record_keeps_everything(tmp_path: Path) -> None:
+    unbroken("reference", JOB, "--dir", tmp_path, *sets(steps=1))
+    store, ours, back = open_store(str(tmp_path)), Saved(27, 470, "manifest"), Restored(40, 460)
+    reigns = [[ours], [Restored(14, 450), Saved(20, 460, "manifest")], [back]]
+    for number, reign in enumerate(reigns):
+        log = history_log(store, 10**18 + number)
+        for event in reign:
+            log.append(event)
+        log.flush()
+    assert list(history(str(tmp_path), examples=False))[-2:] == [ours, back]
+    assert read_reigns(store)[-3:] == reigns

@@ -86,3 +86,8 @@ class Failed(_Event, frozen=True, tag="failed"):
 
 
 Event = Started | LaidOut | Stepped | Saved | Evicted | Paused | Restored | Finished | Warned | Failed
+
+
+def is_overtaken(event: Event, shown: Saved | None) -> bool:
+    """What the other side of a partition did before the last save that was `shown`. It would look like going back."""
+    return isinstance(event, Saved | Restored) and bool(shown and event.step < shown.step and event.time < shown.time)

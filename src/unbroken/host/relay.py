@@ -7,7 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from unbroken.errors import UnbrokenError
-from unbroken.events import Event, Finished, Restored, Saved, Stepped, Warned
+from unbroken.events import Event, Finished, Restored, Saved, Stepped, Warned, is_overtaken
 from unbroken.saves.logs import read_steps
 from unbroken.saves.store import Store
 
@@ -36,7 +36,7 @@ class Relay:
 
     def _run(self) -> None:
         while event := self._events.get():
-            if isinstance(event, Saved | Restored) and self._is_overtaken(event):
+            if is_overtaken(event, self._saved):
                 continue
             if isinstance(event, Saved):
                 self._saved = event
@@ -45,10 +45,6 @@ class Relay:
                     self._fill(range(self._step + 1, event.step + (not isinstance(event, Stepped))))
                 self._step = max(self._step or 0, event.step)
             self._show(event)
-
-    def _is_overtaken(self, event: Saved | Restored) -> bool:
-        """After a partition we hear what the other side did meanwhile. Shown late, it would look like going back."""
-        return self._saved is not None and event.step < self._saved.step and event.time < self._saved.time
 
     def _fill(self, missed: range) -> None:
         """Shows the steps that were reported while this host was out of touch."""

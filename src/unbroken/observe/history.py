@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from unbroken.errors import Refused
-from unbroken.events import Event, Stepped
+from unbroken.events import Event, Saved, Stepped, is_overtaken
 from unbroken.saves.logs import read_history
 from unbroken.saves.record import RunRecord, read_run
 from unbroken.saves.store import Store, StoreError, open_store
@@ -21,6 +21,10 @@ def open_run(directory: str) -> tuple[Store, RunRecord]:
 
 
 def history(directory: str, examples: bool) -> Iterator[Event]:
-    """A step that was computed again after a restore appears again."""
+    """A step that was computed again after a restore appears again. `verify` reads the store, and misses nothing."""
+    saved = None
     for event in read_history(open_run(directory)[0]):
+        if is_overtaken(event, saved):
+            continue
+        saved = event if isinstance(event, Saved) else saved
         yield event.brief() if isinstance(event, Stepped) and not examples else event
