@@ -34,6 +34,12 @@ class Cluster:
 
 @contextmanager
 def cluster(folder: Path, workers: list[int], *flags: object) -> Iterator[Cluster]:
+    """Host N reaches the run's directory through the link `folder`/doorN."""
+
+    def join(host: int) -> Command:
+        (door := folder / f"door{host}").symlink_to(folder)
+        return trial.join(endpoint, workers[host], "--dir", door / "run", prefix=network.prefix(host))
+
     if reason := why_no_cuts():
         pytest.skip(reason)
     with Network(len(workers) + 1) as network, Trial(folder, *flags) as trial:
@@ -42,9 +48,9 @@ def cluster(folder: Path, workers: list[int], *flags: object) -> Iterator[Cluste
         command = [*network.prefix(len(workers)), etcd_binary(), f"--data-dir={folder / 'etcd'}", *urls]
         with subprocess.Popen(command, stderr=subprocess.DEVNULL) as etcd:
             try:
-                hosts = [trial.join(endpoint, workers[0], prefix=network.prefix(0))]
+                hosts = [join(0)]
                 hosts[0].wait_for("layout" if workers[0] else "paused")
-                hosts += [trial.join(endpoint, n, prefix=network.prefix(i)) for i, n in enumerate(workers) if i]
+                hosts += map(join, range(1, len(workers)))
                 yield Cluster(trial, network, hosts, settled(hosts[0], sum(workers)))
                 trial.finish(*hosts)
             finally:

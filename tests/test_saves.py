@@ -14,6 +14,7 @@ import pytest
 from tests.harness import Command, unbroken
 from tests.keepsakes import JOB, assert_exact, last, run, start, step_on
 from tests.servers import S3Server, eventually
+from tests.test_cuts import cluster
 from unbroken.observe.status import status
 from unbroken.observe.verify import Promise, verify
 from unbroken.saves.catalogue import KEPT, read_manifest, saved_steps
@@ -267,3 +268,21 @@ def test_no_worker_starts_from_files_that_were_edited_under_the_run(what: str, t
         step_on(command)
         stop(command)
     assert_exact(directory, tmp_path, command)
+
+
+@pytest.mark.parametrize("barred", [0, 1], ids=["the coordinator's", "another"])
+def test_one_host_that_cannot_write_holds_up_no_save(tmp_path: Path, barred: int) -> None:
+    def writers_of_a_new_save() -> set[str]:
+        reached = last(watcher, "step")
+        watcher.wait_for("saved", lambda event: event["step"] > reached)
+        shards = read_manifest(open_store(str(c.trial.directory)), last(watcher, "saved")).shards
+        return {w["host"] for w in c.layout["workers"] if any(w["id"] in shard.path for shard in shards)}
+
+    with cluster(tmp_path, [1, 1], "--max-stages", 1, "--save-every", 3) as c:
+        watcher = c.hosts[1 - barred]
+        (door := tmp_path / f"door{barred}").unlink()
+        watcher.wait_for("warning", lambda event: "cannot write to the store" in event["message"])
+        assert writers_of_a_new_save() == {f"host{1 - barred}"}
+        door.symlink_to(tmp_path)
+        eventually(lambda: len(writers_of_a_new_save()) == 2, "both hosts to write")
+        assert watcher.all("evicted") == []

@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Iterable
 
 from tests.simulation.run import Result, simulate
-from tests.simulation.scenario import workers_for
+from tests.simulation.scenario import AIMED, workers_for
 
 _SIZES = (8, 64, 400, 1000)
 _SHOWN = 8
@@ -20,7 +20,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, help="print the transcript of this one run")
     parser.add_argument("--runs", type=int, default=100_000)
-    parser.add_argument("--first", type=int, default=0, help="the first seed")
+    parser.add_argument("--first", type=int, default=0, help=f"the first seed. Aimed scenarios start at {list(AIMED)}")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     flags = parser.parse_args()
     if flags.seed is not None:

@@ -69,7 +69,7 @@ class Clerk:
                 if closing:
                     return self._exit()
             except StoreError as error:
-                self._leader.post(self._machine.warn, "store", f"Saves and restores are delayed. {error}")
+                self._leader.post(self._machine.store_failed, error)
                 self._urgent = True
                 yield _RETRY_SECONDS
             except UnbrokenError as error:

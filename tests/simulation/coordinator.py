@@ -131,7 +131,7 @@ class Leader(Process):
             return None
         if now - self._last > DEADLINE / 2 and (term := self.tenure.rival()):
             return self._resign(term, "resigned on waking")
-        self._woke, self._last = now if now - self._last > DEADLINE / 10 else self._woke, now
+        self._woke, self._last = now if now - self._last > 0.06 * DEADLINE else self._woke, now
         if now - self._woke > DEADLINE:
             self.tenure.lapsed = False
         self.machine.tick(now + self.skew, now)
@@ -159,6 +159,9 @@ class Leader(Process):
                 self.clerk.record(effect.event)
             case FindSave() | Seal():
                 self.clerk.run_errand(effect)
+            case Resign(unfit=True):
+                self.home.abstain()
+                self._resign(effect.term, "resigned for want of the store")
             case Resign():
                 self._resign(effect.term, "resigned for a worker's generation")
         run.faults.saw(self, effect)

@@ -264,6 +264,12 @@ class Harm:
         for worker in self._workers():
             self._set(worker, "misses_orders", True, False)
 
+    def deafen(self) -> None:
+        """The same for four deadlines, even if the other faults stop: too long to be waited out."""
+        for worker in self._workers():
+            worker.misses_orders = True
+            self._world.after(4 * DEADLINE, None, setattr, worker, "misses_orders", False)
+
     def lose_letter(self) -> None:
         for worker in self._workers():
             worker.mail.lost = bool(worker.mail.peers)
@@ -272,6 +278,13 @@ class Harm:
 
     def store_away(self) -> None:
         self._cut(["store"], [host.name for host in self._run.hosts])
+
+    def lose_store(self) -> None:
+        """One host, for good. No run can start so."""
+        if self._world.paths["step"] and not self._world.paths["a host lost the store"]:
+            for host in self._hosts():
+                self._world.note(host.name, "a host lost the store")
+                self._run.network.cuts.append(Cut(frozenset([host.name]), frozenset(["store"])))
 
     def slow_store(self) -> None:
         self._set(self._run.storage, "latency", self._draw.choice((0.3, 1.0, 5.0)), 0.01)

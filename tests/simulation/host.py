@@ -68,6 +68,9 @@ class Host(Process):
     def stand(self, revision: int) -> None:
         self.world.after(self.world.about(0.05), self, self._elect, revision, self.awake - self._heard)
 
+    def abstain(self) -> None:
+        self._stand_at = self.awake + 2 * _DOUBT
+
     def _tick(self) -> None:
         for slot in self._slots:
             self._tend(slot)
@@ -131,14 +134,13 @@ class Host(Process):
         if not claim.doubted:
             self.world.paths["claim doubted"] += 1
             self._ballot.doubt(claim, office.revision)
-        elif office.revision != self._doubt[0]:
-            self._doubt = office.revision, self.awake
-        return office.revision == self._doubt[0] and self.awake - self._doubt[1] > _DOUBT
+        if not claim.doubted or office.revision != self._doubt[0] or self._doubt[1] < self._heard:
+            self._doubt = office.revision if claim.doubted else 0, self.awake
+        return self.awake - self._doubt[1] > _DOUBT
 
     def _consider(self, office: Office) -> None:
         claim, silence = office.claim, self.awake - self._heard
-        died = claim is not None and not claim.doubted and self._refuses(self.run.leaders[claim.address])
-        dead = claim is not None and (self._stays_in_doubt(office) or died)
+        dead = claim is not None and (self._refuses(self.run.leaders[claim.address]) or self._stays_in_doubt(office))
         if claim is not None:
             self.term = max(self.term, m.term_of(claim.generation))
             if not dead and self.run.leaders[claim.address] is not self._line:

@@ -43,6 +43,12 @@ KINDS = (
 WITNESSED = ("miscompute", "missum", "flip_among_three", "slow_store", "flaky_store", "lose_letter", "jump_clock")
 """A wrong update can be found only by a replica that contradicts it, so none of these takes the last one away."""
 ENDLESS = 10**6
+AIMED = {
+    10**9: ("deafen", "slow_worker", "kill_coordinator"),
+    2 * 10**9: ("lose_store", "lose_store", "slow_worker", "hiccup"),
+    3 * 10**9: ("kill_coordinator", "freeze_coordinator", "empty_etcd", "empty_etcd"),
+}
+"""By their first seed, scenarios for what chance seldom reaches."""
 
 
 @dataclass(frozen=True)
@@ -86,7 +92,9 @@ def scenario_for(seed: int, draw: random.Random) -> Scenario:
     else:
         shape = Shape(8, True, 16 if workers < 100 else 256)
     wishes = Wishes(draw.choice((1, 2, 2, 3)), None, draw.choice(("auto", "auto", "interleaved", "gpipe")))
-    kinds = _kinds(draw)
+    kinds = AIMED.get(seed - seed % 10**9) or _kinds(draw)
+    if "lose_store" in kinds:  # Other hosts have to hold all that the one without a store does.
+        hosts, wishes = (1,) * workers, Wishes(1, 1, wishes.schedule)
     steps = 5 if workers >= 100 else ENDLESS if draw.random() < 0.15 else draw.randint(5, 14)
     cadences = (Cadence(1), Cadence(2), Cadence(3), Cadence(5), Cadence(seconds=4.0))
     seconds = draw.choice((0.3, 1.0) if steps == ENDLESS else (0.05, 0.3, 1.0))
@@ -105,7 +113,7 @@ def scenario_for(seed: int, draw: random.Random) -> Scenario:
         regrid_at=draw.randint(1, 20),
         kinds=kinds,
         faults=draw.randint(2, 9),
-        lasting=draw.random() < 0.15 and workers > wishes.stages + 1 and kinds is not WITNESSED,
+        lasting=draw.random() < 0.15 and workers > wishes.stages + 1 and kinds not in (WITNESSED, *AIMED.values()),
     )
 
 

@@ -11,7 +11,7 @@ import pytest
 
 from tests.simulation.planted import BUGS
 from tests.simulation.run import simulate
-from tests.simulation.scenario import KINDS, scenario_for, workers_for
+from tests.simulation.scenario import AIMED, KINDS, scenario_for, workers_for
 
 _PATHS = (
     *("restored", "paused", "step reported again", "two coordinators at once", "damaged save refused"),
@@ -40,6 +40,32 @@ def test_the_promises_hold_in_a_sample_whose_faults_bite() -> None:
         assert not result.check, str(result)
         paths += result.paths
     assert [path for path in _PATHS if not paths[path]] == []
+
+
+@pytest.mark.parametrize(
+    ("kind", "path", "share"),
+    [
+        ("deafen", "evicted: no order reaches", 0.5),
+        ("lose_store", "warning: cannot write", 0.2),
+        ("lose_store", "resigned for want of the store", 0.05),
+        ("empty_etcd", "two coordinators at once", 0.2),
+    ],
+)
+def test_an_aimed_scenario_often_reaches_its_path(kind: str, path: str, share: float) -> None:
+    results = [simulate(seed) for seed in _aimed_at(kind)]
+    assert [str(result) for result in results if result.check] == []
+    assert sum(path in result.paths for result in results) >= share * len(results)
+
+
+def test_waiting_for_the_deaf_is_caught_by_many_aimed_seeds(monkeypatch: pytest.MonkeyPatch) -> None:
+    bug = BUGS["a worker that hears nothing is waited for"]
+    bug.plant(monkeypatch.setattr)
+    checks = [simulate(seed).check for seed in _aimed_at("deafen")]
+    assert checks.count(bug.caught_by) >= len(checks) / 3
+
+
+def _aimed_at(kind: str) -> range:
+    return next(range(first, first + 60) for first, kinds in AIMED.items() if kind in kinds)
 
 
 def test_a_seed_gives_one_transcript_whatever_the_order_of_sets() -> None:

@@ -101,7 +101,7 @@ class Trainer:
             case CatchUp():
                 yield from self._catch_up(task.order)
             case Snapshot() if self.seat:
-                self._worker.writer.save(task.turn, self.holding.step, self.states, self.seat.seating)
+                self._worker.writer.save(task.turn, self.holding.step, self.states, self.seat.seating, task.spared)
                 self.check()
         return None
 

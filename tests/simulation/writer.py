@@ -25,11 +25,14 @@ class Writer:
         self._next: tuple[m.Turn, m.Shard, bytes] | None = None
         self._thread = Thread(process, self._run())
 
-    def save(self, turn: m.Turn, step: int, states: Mapping[str, State], seating: Seating) -> None:
+    def save(
+        self, turn: m.Turn, step: int, states: Mapping[str, State], seating: Seating, spared: tuple[str, ...]
+    ) -> None:
         tensors: dict[str, dict[str, str]] = {}
         for place, (part, holders) in enumerate(seating.holders.items()):
+            writers = [holder for holder in holders if holder not in spared]
             for index in (0, 1):
-                if holders[(2 * place + index) % len(holders)] == self._process.name:
+                if writers[(2 * place + index) % len(writers)] == self._process.name:
                     tensors.setdefault(part, {})[tensor_name(part, index)] = str(states[part][index])
         data = msgspec.json.encode(tensors)
         path = f"{folder(step)}/{turn.generation}-{turn.number}-{self._process.name}-0.safetensors"

@@ -77,7 +77,7 @@ class Clerk:
                 if closing:
                     return self._tidy()
             except StoreError as error:
-                self._post(partial(self._machine.warn, "store", f"Saves and restores are delayed. {error}"))
+                self._post(partial(self._machine.store_failed, error))
                 time.sleep(_RETRY_SECONDS)
             except UnbrokenError as error:
                 self._errands.clear()

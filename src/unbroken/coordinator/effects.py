@@ -41,9 +41,10 @@ class Seal:
 
 @dataclass(frozen=True)
 class Resign:
-    """A later coordinator has been at work."""
+    """A later coordinator has been at work. Or we are `unfit`: other hosts can write to the store, and ours cannot."""
 
     term: int
+    unfit: bool = False
 
 
 Effect = Send | Emit | FindSave | Seal | Resign

@@ -12,6 +12,7 @@ from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.effects import Effect, Resign
 from unbroken.coordinator.phases import Phases
 from unbroken.coordinator.roster import CLOSED
+from unbroken.coordinator.saving import spare, unable
 from unbroken.errors import JobFailed, UnbrokenError
 from unbroken.saves.manifest import Manifest, manifest_path
 from unbroken.wire import messages as m
@@ -43,6 +44,10 @@ class Coordinator(Phases):
     def ended(self) -> events.Finished | events.Failed | None:
         return self.out.ended
 
+    @property
+    def _resting(self) -> bool:
+        return isinstance(self.order, m.Work) and not self.order.compute
+
     def effects(self) -> list[Effect]:
         return self.out.collect()
 
@@ -68,8 +73,7 @@ class Coordinator(Phases):
             self.restart_for_a_crowd()
         if self.paused:
             self.restore.ask_now_and_then(now, _RIVAL_FINISHED * deadline)
-        if (save := self.saving.save) and now - save.started > _SLOW_SAVE * deadline:
-            self.warn("store", f"The save of step {save.step} has taken {now - save.started:.0f} s so far.")
+        self._tend_save()
         self.advance()
 
     def hear(self, report: m.Report) -> None:
@@ -129,19 +133,46 @@ class Coordinator(Phases):
         self.ledger.saved = max(self.ledger.saved, newest)
         self.advance()
 
+    def store_failed(self, error: UnbrokenError) -> None:
+        """Our own request. If only that holds up a save which other hosts have written, one of them should lead."""
+        self.warn("store", f"Saves and restores are delayed. {error}")
+        save, here = self.saving.save, self.charter.process.host
+        if save and save.sealing and self.roster.now - save.moved > self.charter.deadline and not self.closing:
+            others = [report.writing for report in self.roster.live.values() if report.peer.host != here]
+            if any(writing and writing.turn == save.turn and writing.shards for writing in others):
+                self.out.ask(Resign(m.term_of(self.charter.generation), unfit=True))
+
     def owes_save(self) -> bool:
-        resting = (
-            isinstance(self.order, m.Work) and not self.order.compute and self.ledger.progress <= self.ledger.saved
-        )
+        resting = self._resting and self.ledger.progress <= self.ledger.saved
         return self.closing and bool(self.saving.save or (self.team.members and not self.paused and not resting))
+
+    def _tend_save(self) -> None:
+        save, now, deadline = self.saving.save, self.roster.now, self.charter.deadline
+        if save is None:
+            return
+        if now - save.started > _SLOW_SAVE * deadline:
+            self.warn("store", f"The save of step {save.step} has taken {now - save.started:.0f} s so far.")
+        if not save.writers or now - save.moved < deadline:
+            return
+        if save.writers <= spare(self.placement.layout, self.roster.live):
+            names = ", ".join(sorted(save.writers)[:3])
+            self.warn("spared", f"{names} cannot write to the store. Replicas write those shards until that is mended.")
+            self.saving.abandon()
+        elif self._resting and save.writers <= (troubled := unable(self.roster.live)):
+            # No step will come that newcomers could join, and they may be able to write.
+            save.moved = now
+            if newcomers := self.placement.outsiders(self.team.members) - troubled:
+                self.team.members |= newcomers
+                self.halt()
 
     # Reports.
 
     def _follow_up(self, worker: str, report: m.Report) -> None:
         team, school = self.team, self.placement.school
-        self.saving.hear(worker, report.writing)
+        self.saving.hear(worker, report.writing, self.roster.now)
         if report.writing and report.writing.trouble:
-            self.warn("store", f"Saves are delayed. Worker {worker} says: {report.writing.trouble}")
+            effect = "are delayed" if self.saving.waits_for(worker) else "lack a writer"
+            self.warn("store", f"Saves {effect}. Worker {worker} says: {report.writing.trouble}")
         if worker not in team.members and team.open:
             team.add([worker])
         if worker in team.members:

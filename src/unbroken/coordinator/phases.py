@@ -19,7 +19,7 @@ from unbroken.coordinator.placement import Placement
 from unbroken.coordinator.recovery import agree, transfers
 from unbroken.coordinator.restore import Restore
 from unbroken.coordinator.roster import Roster
-from unbroken.coordinator.saving import Saving
+from unbroken.coordinator.saving import Saving, spare
 from unbroken.coordinator.strikes import Strikes
 from unbroken.coordinator.team import Team
 from unbroken.errors import JobFailed, UnbrokenError
@@ -196,13 +196,16 @@ class Phases:
         team = self.team
         step, turn = decision.verdict.step if decision else self.state.step, team.next_turn()
         last = step >= self.charter.facts.steps or self._stopping()
-        save = step > self.ledger.saved and self.saving.start_if_due(step, last, turn, team.members, self.roster.now)
+        spared = spare(self.placement.layout, self.roster.live)
+        writers = team.members - spared
+        save = step > self.ledger.saved and self.saving.start_if_due(step, last, turn, writers, self.roster.now)
         if decision is None:
             self.saving.agreed(self.state)
         pupils = self.placement.school.feed(step, fresh_too=not self._graduating) if decision else ()
         compute = not (last or self._graduating)
         quotas = self.placement.deal_again() if decision and compute else ()
-        team.issue(m.Work(turn, self.ledger.news(whole=False), decision, save, compute, False, pupils, quotas))
+        news, excused = self.ledger.news(whole=False), tuple(sorted(spared)) if save else ()
+        team.issue(m.Work(turn, news, decision, save, compute, False, pupils, quotas, spared=excused))
 
     def _after_votes(self, order: m.Work) -> None:
         votes = {w: report.answer for w, report in self.team.reports().items() if isinstance(report.answer, m.Vote)}

@@ -1,10 +1,11 @@
 """When a save is due, and when it is whole. There is one under way at most."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from unbroken.exact.digests import Digests
-from unbroken.wire.messages import Holding, Shard, Turn, Writing
+from unbroken.plan.layout import Layout
+from unbroken.wire.messages import Holding, Report, Shard, Turn, Writing
 from unbroken.wire.settings import Cadence
 
 
@@ -19,6 +20,19 @@ class Save:
     digests: dict[str, Digests] | None = None
     """Set once the replicas agree on the step."""
     sealing: bool = False
+    moved: float = 0.0
+    """When a writer last finished."""
+
+
+def unable(reports: Mapping[str, Report]) -> set[str]:
+    """The workers that cannot write to the store. Each keeps trying, and so finds out when it can."""
+    return {worker for worker, report in reports.items() if report.writing and report.writing.trouble}
+
+
+def spare(layout: Layout | None, reports: Mapping[str, Report]) -> set[str]:
+    """Those of them that a save can do without."""
+    found = unable(reports)
+    return found.difference(*(pool for pool in (layout.pools if layout else ()) if found.issuperset(pool)))
 
 
 class Saving:
@@ -36,14 +50,15 @@ class Saving:
             self._owed &= self.save.step != step
             return False
         if self._owed or forced:
-            self.save, self._owed, self._last_start = Save(turn, step, now, set(writers)), False, now
+            self.save, self._owed, self._last_start = Save(turn, step, now, set(writers), moved=now), False, now
         return self.save is not None
 
-    def hear(self, worker: str, writing: Writing | None) -> None:
+    def hear(self, worker: str, writing: Writing | None, now: float) -> None:
         save = self.save
         if save and writing and writing.turn == save.turn and writing.shards is not None and worker in save.writers:
             save.writers.remove(worker)
             save.shards += writing.shards
+            save.moved = now
 
     def agreed(self, state: Holding) -> None:
         if self.save is not None and self.save.step == state.step:
@@ -53,8 +68,11 @@ class Saving:
         if self.save is not None and self.save.digests is None:
             self.abandon()
 
+    def waits_for(self, worker: str) -> bool:
+        return self.save is not None and worker in self.save.writers
+
     def lose(self, worker: str) -> None:
-        if self.save is not None and worker in self.save.writers:
+        if self.waits_for(worker):
             self.abandon()
 
     def abandon(self) -> None:

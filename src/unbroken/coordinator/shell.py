@@ -33,6 +33,8 @@ _TICKS = 100
 """In a deadline."""
 _ECHO = 0.05
 """Share of the deadline. A worker that has heard nothing for so long gets an answer to its report."""
+_LAPSE = 0.06
+"""Share of the deadline. If etcd was emptied, a pause so short can cost us the office."""
 _STATUS_SECONDS = 1.0
 _REPEAT = 0.2
 """Share of the deadline. An order that went over a connection which is still open is not sent again sooner."""
@@ -127,7 +129,7 @@ class _Shell:
             now = time.monotonic()
             if now - last > deadline / 2 and (term := self._tenure.rival()):
                 return self._resign(term)  # We were frozen, and the closed connections are not deaths.
-            self._woke, last = now if now - last > deadline / 10 else self._woke, now
+            self._woke, last = now if now - last > _LAPSE * deadline else self._woke, now
             if now - self._woke > deadline:
                 self._tenure.lapsed = False
             self._machine.tick(now, time.time())
@@ -222,7 +224,7 @@ class _Shell:
                 case FindSave() | Seal():
                     self._clerk.run_errand(effect)
                 case Resign():
-                    self._resign(effect.term)
+                    self._resign(effect.term, effect.unfit)
                     break
         self._audience.flush(now, at_once=self._outranked or self._leave_at is not None)
 
@@ -237,9 +239,9 @@ class _Shell:
     def _ping(self) -> m.Ping:
         return m.Ping(self._machine.roster.crowd)
 
-    def _resign(self, term: int) -> None:
+    def _resign(self, term: int, unfit: bool = False) -> None:
         self._outranked = True
-        self._host.send(encode(Claim(m.first_generation(term, 0), address="")))
+        self._host.send(encode(Claim(m.first_generation(term, 0), address="", weak=unfit)))
 
     def _may_leave(self, now: float) -> bool:
         if self._leave_at is None:

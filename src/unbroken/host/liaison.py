@@ -50,6 +50,7 @@ class Liaison:
         self._deadline = candidacy.settings.deadline
         self._patience = doubt_seconds(self._deadline)
         self._line: Line[m.ToHost] | None = None
+        self._open_to = ""
         self._own: Claim | None = None
         self._now = self._heard = self._stand_at = self._challenge_at = self._back_off = 0.0
         self._doubt = 0, 0.0
@@ -73,7 +74,9 @@ class Liaison:
         if self._line is None:
             return []
         events = [event for message in self._line.receive() for event in self._take(self._line, message)]
-        if self._line.dropped() or self.silence > self._patience:
+        if dropped := self._line.dropped():
+            self._open_to = ""
+        if dropped or self.silence > self._patience:
             self._lost.set()
         return events
 
@@ -88,7 +91,7 @@ class Liaison:
     def _take(self, line: Line[m.ToHost], message: m.ToHost) -> tuple[Event, ...]:
         if isinstance(message, m.Refusal):
             raise Refused(message.message)
-        self._heard = self._now
+        self._heard, self._open_to = self._now, line.address
         self._lost.clear()
         if message.after != self.seen and not message.catching_up:
             return ()
@@ -106,6 +109,9 @@ class Liaison:
                 if claim.address:
                     self._own = claim
                     self._connect(claim.address)
+                elif claim.weak:
+                    self._warn("This host cannot write to the store, so it leaves the coordinator's office to another.")
+                    self._stand_at = self._now + 2 * self._patience
             if child.poll() is not None:
                 self.candidates.remove(child)
 
@@ -114,7 +120,9 @@ class Liaison:
         while self._lost.wait():
             try:
                 office = self._election.look()
-                self._inbox.post(partial(self._consider, office, self._stays_in_doubt(office) or _has_died(office)))
+                self._inbox.post(
+                    partial(self._consider, office, self._has_died(office) or self._stays_in_doubt(office))
+                )
                 away_since, warned = None, False
             except EtcdAway as error:
                 away_since = away_since or time.monotonic()
@@ -122,6 +130,11 @@ class Liaison:
                     warned = True
                     self._warn(f"This host has no coordinator, and cannot elect one. {error}")
             time.sleep(random.uniform(0.02, 0.06) * (1 + min(self.silence / 2, 5)))
+
+    def _has_died(self, office: Office) -> bool:
+        """A death would have closed our connection, and asking a machine that is cut off takes a timeout."""
+        claim = office.claim
+        return claim is not None and claim.address != self._open_to and refuses_connections(claim.address)
 
     def _stays_in_doubt(self, office: Office) -> bool:
         claim, line = office.claim, self._line
@@ -131,9 +144,10 @@ class Liaison:
             return False
         if not claim.doubted:
             self._election.doubt(claim, office.revision)
-        elif office.revision != self._doubt[0]:
-            self._doubt = office.revision, self._now
-        return office.revision == self._doubt[0] and self._now - self._doubt[1] > self._patience
+        # An etcd that was emptied counts its revisions anew, so the doubt that we saw may be an old one.
+        if not claim.doubted or office.revision != self._doubt[0] or self._doubt[1] < self._heard:
+            self._doubt = office.revision if claim.doubted else 0, self._now
+        return self._now - self._doubt[1] > self._patience
 
     def _consider(self, office: Office, dead: bool) -> None:
         if not self._lost.is_set():
@@ -172,11 +186,7 @@ class Liaison:
                 return
             self.poller.unregister(self._line.socket)
             self._line.close()
+            self._open_to = ""
         self._line, self._heard = Line(self._network, address, m.ToHost), self._now
         self.poller.register(self._line.socket, zmq.POLLIN)
         self.newly_connected = True
-
-
-def _has_died(office: Office) -> bool:
-    """Asking a machine that is cut off takes a timeout, which would put off the end of a doubt."""
-    return office.claim is not None and not office.claim.doubted and refuses_connections(office.claim.address)

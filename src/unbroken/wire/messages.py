@@ -164,6 +164,8 @@ class Work(_Message, frozen=True):
     """They are sent what they need right after the update."""
     quotas: Quotas = ()
     """From this step on, in place of the layout's."""
+    spared: tuple[str, ...] = ()
+    """They cannot write to the store, so their shares of this save go to their replicas."""
 
 
 class Learn(_Message, frozen=True):

@@ -37,6 +37,8 @@ class Load(Task):
 class Snapshot(Task):
     """Copy our share of the state, to be written in the background."""
 
+    spared: tuple[str, ...]
+
 
 @dataclass(frozen=True, eq=False)
 class Compute(Task):
@@ -162,7 +164,7 @@ class Member:
             case m.Work():
                 tasks = self._apply((order.decision,) if order.decision else ())
                 self._prepared, self._stood_under = None, m.reign_of(turn.generation)
-                tasks += [Snapshot(turn)] if order.save else []
+                tasks += [Snapshot(turn, order.spared)] if order.save and self._peer.id not in order.spared else []
                 tasks += [Teach(turn, order.pupils)] if order.pupils else []
                 return [*tasks, Compute(turn, order.regrid, order.quotas)] if order.compute else tasks
             case m.Learn():

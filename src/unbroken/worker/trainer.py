@@ -103,7 +103,7 @@ class Trainer:
                 self._catch_up(task.order)
             case Snapshot() if self._seat:
                 with self._trace("save"):
-                    self._snapshot(self._seat, task.turn)
+                    self._snapshot(self._seat, task)
             case Compute() if self._seat:
                 return self._compute(self._seat, task)
         return None
@@ -130,8 +130,7 @@ class Trainer:
         before, generation = self._holding.digests, decision.attempt.generation
         with self._trace("update"):
             self._apply(step, decision.verdict)
-            room = self._seat.allowance.room if self._seat else 0
-            self._kept.add(step, [part for part in decision.keep if part in before], room)
+            self._kept.add(step, [p for p in decision.keep if p in before], self._seat.allowance.room if self._seat else 0)
         after, stretches = self._holding.digests, self._trace.take()
         self._writer.testify(
             Evidence(self._mail.me, step.number, generation, before, after, step.examples, step.losses)
@@ -186,12 +185,13 @@ class Trainer:
             self._mail.check(generation)
             blocks.append(torch.ones(_BLOCK, dtype=torch.uint8))
 
-    def _snapshot(self, seat: Seat, turn: m.Turn) -> None:
+    def _snapshot(self, seat: Seat, task: Snapshot) -> None:
         ours: dict[str, State] = {}
         for share in seat.shares:
             states = {name: self._model.parts[name].state() for name in share.parts}
-            ours |= share_of(states, share.holders.index(self._mail.me), len(share.holders))
-        self._writer.save(turn, self._holding.step, ours, seat.allowance.room - self._kept.size)
+            writers = [holder for holder in share.holders if holder not in task.spared]
+            ours |= share_of(states, writers.index(self._mail.me), len(writers))
+        self._writer.save(task.turn, self._holding.step, ours, seat.allowance.room - self._kept.size)
         self._check()
 
     def _load(self, order: m.Assign) -> None:

@@ -85,7 +85,7 @@ class Writer:
                 self._flush_evidence()
 
     def _write(self, copy: _Copy) -> None:
-        """Tries until it succeeds, or a later save takes its place."""
+        """Tries until it succeeds, or a later save takes its place. Our trouble spares us later ones meanwhile."""
         while not (self._next or self._closing):
             try:
                 if not copy.unwritten:
@@ -97,6 +97,7 @@ class Writer:
                 path = f"{folder(copy.step)}/{name}.safetensors"
                 copy.written.append(write_shard(self._store, path, _read(data), contents))
                 del copy.unwritten[0], data
+                self._tell(Writing(copy.turn))  # Any trouble is over.
             except (UnbrokenError, OSError) as error:
                 self._tell(Writing(copy.turn, trouble=str(error)))
                 time.sleep(_RETRY_SECONDS)
