@@ -150,3 +150,15 @@ def test_connections_that_are_reset_end_no_process(tmp_path: Path, exchange: str
             assert evictions(run, since).keys() <= {reset.pid}
         trial.finish(run)
         assert not run.all("restored")
+
+
+@pytest.mark.parametrize("exchange", ["torch", "torch-grid"])
+def test_an_error_of_gloo_that_repeats_is_gone_round(tmp_path: Path, exchange: str) -> None:
+    with Trial(tmp_path, "--max-stages", 1, "--exchange", exchange) as trial:
+        trial.arm("gloo-binding", "raise", again=True)
+        run = trial.run(2)
+        warning = run.wait_for("warning", lambda event: "keeps failing" in event["message"])
+        assert "division or modulo by zero" in warning["message"]
+        settled(run, 2)
+        trial.finish(run)
+        assert not run.all("evicted")

@@ -57,6 +57,7 @@ PHASES = {
     "tallying": Point("unbroken.exact.step:Step", "tally"),
     "all-reduce": Point("unbroken.worker.exchange:Exchange", "_give", lambda _, key, *__: "out" in key),
     "gloo-forming": Point("unbroken.worker.group:Group", "learn"),
+    "gloo-binding": Point("unbroken.worker.group:Group", "_connect"),
     "gloo-all-reduce": Point("unbroken.worker.group:Group", "all_reduce", after=True),
     "gloo-all-to-all": Point("unbroken.worker.group:Group", "all_to_all", after=True),
     "reporting": Point("unbroken.worker.member:Member", "report"),

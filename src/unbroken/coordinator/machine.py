@@ -204,6 +204,11 @@ class Coordinator(Phases):
             self.note_corruption([worker], problem.message, problem.generation)
         elif problem.kind == "failed":
             self.failure = self.failure or problem
+        elif problem.kind == "group" and self.strikes.group_failure(
+            self.state.step, self.team.members, problem.generation
+        ):
+            advice = "so the run goes on with --exchange zeromq, which gives the same bits"
+            self.warn("groups", f"torch.distributed keeps failing, {advice}. Worker {worker} says: {problem.message}")
         else:
             self.warn("broken", f"A step was interrupted. Worker {worker} says: {problem.message}")
         if not self.team.halted:

@@ -149,7 +149,8 @@ class Phases:
         team.members = {*layout.workers, *(move.giver for move in moves)}
         addresses = {worker: report.peer.address for worker, report in team.reports().items()}
         turn, news = team.next_turn(), self.ledger.news(whole=True)
-        return team.issue(m.Assign(turn, news, layout, addresses, state.step, state.digests, moves, repair, verdicts))
+        how = moves, repair, verdicts, self.strikes.groups_given_up
+        return team.issue(m.Assign(turn, news, layout, addresses, state.step, state.digests, *how))
 
     def _pause(self, whole: bool) -> None:
         if self.roster.leaving and not self.saving.save:

@@ -1,5 +1,6 @@
 """Tells a fault of one machine from a fault of the job, which would eat the pool one worker at a time."""
 
+from collections.abc import Set
 from dataclasses import dataclass
 
 from unbroken.wire.messages import Incident
@@ -18,6 +19,8 @@ class Strikes:
         self._deadline = deadline
         self._incidents: list[_Strike] = []
         self._corruptions: list[tuple[int, int]] = []
+        self._group_failures: dict[tuple[int, frozenset[str]], set[int]] = {}
+        self.groups_given_up = False
 
     def incident(self, incident: Incident, step: int, alone: bool) -> str | None:
         """Why the job has failed, if it has. `step` is the furthest reached; `alone`, that nobody can take over."""
@@ -36,6 +39,15 @@ class Strikes:
             f"The job failed at step {step + 1}: {incident.call} took longer than --deadline "
             f"{self._deadline:g} on one worker after another. Raise --deadline, or make the call shorter."
         )
+
+    def group_failure(self, step: int, team: Set[str], generation: int) -> bool:
+        """True once: when the same workers have failed at the same step so often that no death explains it."""
+        key = step, frozenset(team)
+        self._group_failures = {key: self._group_failures.get(key, set()) | {generation}}
+        if self.groups_given_up or len(self._group_failures[key]) < _LIMIT:
+            return False
+        self.groups_given_up = True
+        return True
 
     def corruption(self, what: str, step: int, generation: int) -> str | None:
         self._corruptions = [*(c for c in self._corruptions if c[0] == step), (step, generation)]

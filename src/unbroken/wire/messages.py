@@ -137,6 +137,8 @@ class Assign(_Message, frozen=True):
     repair: Repair | None = None
     verdicts: tuple[Verdict, ...] = ()
     """Of the steps whose updates are transferred."""
+    without_groups: bool = False
+    """torch.distributed keeps failing, so gradients are summed over ZeroMQ whatever `--exchange` says."""
 
 
 class Pupil(msgspec.Struct, frozen=True):
@@ -256,8 +258,8 @@ class Done(_Message, frozen=True):
 
 
 class Problem(msgspec.Struct, frozen=True):
-    kind: Literal["corrupt", "broken", "failed"]
-    """Its state changed by itself and was dropped; or a message was lost; or the job cannot go on."""
+    kind: Literal["corrupt", "broken", "group", "failed"]
+    """Its state changed by itself and was dropped; a message was lost; Gloo failed; or the job cannot go on."""
     message: str
     generation: int
     status: int = 1

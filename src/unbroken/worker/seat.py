@@ -62,6 +62,7 @@ class Seat:
         self._pace = Pace(facts, layout, self.stage)
         batches, parts = facts.order.micro_batches, [[model.parts[p] for p in share.parts] for share in self.shares]
         buckets = earlier.step.buckets if earlier else [Bucket(p, batches, model.device, self._apart) for p in parts]
+        settings = msgspec.structs.replace(settings, exchange="zeromq") if order.without_groups else settings
         made: list[Exchange] = []
         for share, bucket in zip(self.shares, buckets, strict=True):
             name, holders = share.parts[0], share.holders

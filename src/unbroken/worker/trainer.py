@@ -78,7 +78,9 @@ class Trainer:
         except _Corrupt as error:
             self._forget()
             problem = m.Problem("corrupt", str(error), generation)
-        except (GroupFailed, Malformed, StoreError) as error:
+        except GroupFailed as error:
+            problem = m.Problem("group", str(error), generation)
+        except (Malformed, StoreError) as error:
             problem = m.Problem("broken", str(error), generation)
         except UnbrokenError as error:
             self._attempt = None
