@@ -141,6 +141,13 @@ def test_a_silent_member_is_asked_once(server: EtcdServer, etcd: Etcd) -> None:
             silent.accept()
 
 
+def test_a_read_does_not_wait_for_a_silent_member(server: EtcdServer, etcd: Etcd) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        client = Etcd(f"127.0.0.1:{silent.getsockname()[1]},{server.endpoint}", timeout=3600)
+        assert client.get("key") is None
+        assert client.swap("key", 0, b"x")
+
+
 def test_calls_outlast_a_frozen_leader_and_a_killed_one(cluster: EtcdCluster) -> None:
     frozen = cluster.leader()
     client = Etcd(",".join(cluster.members[frozen:] + cluster.members[:frozen]))

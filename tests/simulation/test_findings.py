@@ -38,9 +38,10 @@ def _save(step: int) -> Manifest:
 class Desk:
     """A newly elected coordinator of two stages, and workers that say what the test tells them to."""
 
-    def __init__(self) -> None:
+    def __init__(self, vacancy: float = 0.0) -> None:
         generation, process = m.first_generation(2, 0), events.Process("host", 1)
-        self.machine = Coordinator(Charter(_SHAPE.facts(9), _WISHES, Cadence(2), 5, _MEMORY, generation, process))
+        charter = Charter(_SHAPE.facts(9), _WISHES, Cadence(2), 5, _MEMORY, generation, process, vacancy=vacancy)
+        self.machine = Coordinator(charter)
         self.effects: list[Effect] = []
         self._serial = 0
         self.machine.found(None)
@@ -262,3 +263,19 @@ def test_a_paused_coordinator_finds_out_that_a_rival_has_finished_the_run() -> N
     assert FindSave() in desk.effects
     desk.machine.found(Manifest(9, {}, (), {}))
     assert isinstance(desk.machine.ended, events.Finished)
+
+
+@pytest.mark.parametrize("whole", [False, True])
+def test_the_silence_of_the_absent_counts_from_when_the_last_coordinator_s_began(whole: bool) -> None:
+    desk, parts = Desk(vacancy=2.5), {"a": "0", "b": "1" if whole else "0"}
+    for tick in range(25):
+        desk.machine.tick(tick / 10, 0)
+        for worker, part in parts.items():
+            if desk.machine.team.halted:
+                desk.arrive(worker, _state(3, part), team="abc")
+            else:
+                desk.say(worker, None, _state(3, part))
+        if tick == 10:
+            assert events.Evicted not in desk.events()
+            assert isinstance(desk.machine.order, m.Assign) == whole
+    assert desk.events().count(events.Evicted) == 1
