@@ -1,6 +1,7 @@
 """Who coordinates, as etcd has it. That is all that etcd holds, and no step waits for it."""
 
 import hmac
+import math
 from dataclasses import dataclass
 
 import msgspec
@@ -8,6 +9,7 @@ import msgspec
 from unbroken.events import Started
 from unbroken.exact.facts import Facts
 from unbroken.wire.etcd import Etcd
+from unbroken.wire.messages import slack
 from unbroken.wire.settings import Membership, Settings
 from unbroken.wire.sockets import Keys
 
@@ -92,12 +94,13 @@ class Election:
         return self._keys.sign(b"claim " + body).hex().encode()
 
 
-def doubt_seconds(deadline: float) -> float:
+def doubt_seconds(deadline: float, hosts: int = 0) -> float:
     """Silence after which a host doubts the claim, and then again how long the coordinator has to clear the doubt.
 
-    Hosts hear from it ten times a deadline. A false alarm costs a layout, and evicts nobody.
+    Hosts hear from it ten times a deadline, less punctually in a crowd.
+    A false alarm costs a layout, and evicts nobody.
     """
-    return max(0.15 * deadline, min(0.35 * deadline, 0.75))
+    return min(max(0.15 * deadline, 0.75) * math.sqrt(slack(hosts)), 0.35 * deadline)
 
 
 def lease_seconds(deadline: float) -> int:

@@ -6,7 +6,7 @@ from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.election import doubt_seconds
 from unbroken.coordinator.roster import CLOSED, SILENCE, Roster
 from unbroken.plan.layout import Layout
-from unbroken.wire.messages import Report
+from unbroken.wire.messages import Report, slack
 
 _STRAGGLERS = 0.25
 """The share of the deadline for which the last few are waited for, when the rest hold the whole state."""
@@ -84,6 +84,6 @@ class Muster:
         if not absent:
             return 0
         if all_here and (whole or all(reasons.get(worker) == CLOSED for worker in absent)):
-            few = whole and len(absent) <= _FEW * len(layout.workers)
+            few = whole and len(absent) <= _FEW * len(layout.workers) and slack(len(team)) == 1
             return min(_STRAGGLERS * deadline, _FINDING_SECONDS / (2 if few else 1))
         return deadline * (_STRAGGLERS if whole else 0.5)

@@ -124,7 +124,7 @@ class Roster:
     def out_of_touch(self, workers: Iterable[str]) -> bool:
         """Whether any of them has missed our word for so long that its host may have looked for another."""
         entries = (self._entries[worker] for worker in workers if worker in self.live)
-        return any(max(self.now - e.heard, e.report.deaf) > 2 * _BEAT * self._deadline for e in entries)
+        return any(max(self.now - e.heard, e.report.deaf) > 2 * self._between_echoes() for e in entries)
 
     def stalled(self) -> dict[str, str]:
         """Workers to evict for silence, a hung call or deafness, with the reasons."""

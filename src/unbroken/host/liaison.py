@@ -92,6 +92,7 @@ class Liaison:
         if isinstance(message, m.Refusal):
             raise Refused(message.message)
         self._heard, self._open_to = self._now, line.address
+        self._patience = doubt_seconds(self._deadline, message.hosts)
         self._lost.clear()
         if message.after != self.seen and not message.catching_up:
             return ()
