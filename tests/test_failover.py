@@ -1,5 +1,6 @@
 """One partition takes the coordinator and etcd's leader. Each of three hosts has a member of etcd, as in a cluster."""
 
+import signal
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -71,4 +72,17 @@ def test_the_other_side_goes_on_within_the_deadline(tmp_path: Path, flags: tuple
         print(f"{outcome} after {went_on['time'] - struck:.3f} s, evicted after {evicted['time'] - struck:.3f} s")
         assert max(went_on["time"], evicted["time"]) - struck < _DEADLINE
         assert evictions(watcher, since).keys() == {c.pid(order[0])}
+        c.whole_again()
+
+
+def test_a_paused_coordinator_is_replaced_within_the_deadline_too(tmp_path: Path) -> None:
+    with led_by_one_host(tmp_path, "--stages", 3) as (c, order):
+        watcher = c.hosts[1]
+        c.hosts[2].signal_all(signal.SIGSTOP)
+        watcher.wait_for("paused", since=len(watcher.events))
+        since = len(watcher.events)
+        c.network.cut(order[:1], order[1:])
+        struck = time()
+        assert watcher.wait_for("paused", lambda e: e["have"] == 1, since)["time"] - struck < _DEADLINE
+        c.hosts[2].signal_all(signal.SIGCONT)
         c.whole_again()

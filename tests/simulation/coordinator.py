@@ -134,6 +134,8 @@ class Leader(Process):
         self._woke, self._last = now if now - self._last > 0.06 * DEADLINE else self._woke, now
         if now - self._woke > DEADLINE:
             self.tenure.lapsed = False
+        if self.tenure.contested:
+            self.machine.muster.allow_for_a_rival()
         self.machine.tick(now + self.skew, now)
         self.vigil.look_aside()
         call(*arguments)

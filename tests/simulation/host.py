@@ -129,7 +129,9 @@ class Host(Process):
 
     def _stays_in_doubt(self, office: Office) -> bool:
         claim, line = office.claim, self._line
-        if line is None or claim.address != line.name or self.awake - self._heard < _DOUBT or claim.weak:
+        if line is None or claim.address != line.name or self.awake - self._heard < _DOUBT:
+            return False
+        if claim.weak and not claim.doubted and self.awake - self._heard > 0.7 * DEADLINE:
             return False
         if not claim.doubted:
             self.world.paths["claim doubted"] += 1

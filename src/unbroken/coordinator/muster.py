@@ -6,7 +6,7 @@ from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.election import doubt_seconds
 from unbroken.coordinator.roster import CLOSED, SILENCE, Roster
 from unbroken.plan.layout import Layout
-from unbroken.wire.messages import Report, slack
+from unbroken.wire.messages import Report
 
 _STRAGGLERS = 0.25
 """The share of the deadline for which the last few are waited for, when the rest hold the whole state."""
@@ -15,10 +15,6 @@ _MISSED_STEPS = 6
 """What a latecomer's absence is reckoned to cost, in ideal steps. journal/starting.md has the reasoning."""
 _FINDING_SECONDS = 0.7
 """A live host finds a new coordinator within this time of the others, whatever the deadline."""
-_FEW = 0.25
-"""If no more than this share is missing, going on without them costs little, and they get half of that time."""
-_AFTER_A_CRASH = 0.3
-"""The share of the deadline in which workers must report, if the last coordinator went without falling silent."""
 
 
 class Muster:
@@ -34,7 +30,8 @@ class Muster:
         """Workers of an earlier coordinator that have not reported. The run goes on, but they are not evicted yet."""
         deadline, vacancy = charter.deadline, charter.vacancy
         self._in_a_hurry = doubt_seconds(deadline) < vacancy < deadline
-        self._due = SILENCE * deadline - vacancy if self._in_a_hurry else _AFTER_A_CRASH * deadline
+        """The last coordinator fell silent, and its workers' deadline is running. They may only be slow, too."""
+        self._due = SILENCE * deadline - vacancy if self._in_a_hurry else 0.0
         """When the absent are evicted. Their silence counts from when the last coordinator's began."""
 
     def expect(self, workers: int) -> None:
@@ -54,6 +51,10 @@ class Muster:
         self._return += seconds
         self._due += seconds
 
+    def allow_for_a_rival(self) -> None:
+        """The absent may be following it, and have to find out first."""
+        self._due = max(self._due, SILENCE * self._charter.deadline - self._charter.vacancy)
+
     def overdue(self) -> bool:
         return self._roster.now >= self._due
 
@@ -61,7 +62,6 @@ class Muster:
         """`layout` is the run's last, and `whole` says that the team holds all of the state."""
         since = self._arrival if layout is None else self._return
         waited = self._roster.now - since
-        # The deadline began to run before we were elected.
         if self._in_a_hurry and layout is not None and self.overdue() and waited > _FINDING_SECONDS:
             self.gathering = False
         self.gathering = self.gathering and waited < self._patience(team, layout, whole)
@@ -84,6 +84,5 @@ class Muster:
         if not absent:
             return 0
         if all_here and (whole or all(reasons.get(worker) == CLOSED for worker in absent)):
-            few = whole and len(absent) <= _FEW * len(layout.workers) and slack(len(team)) == 1
-            return min(_STRAGGLERS * deadline, _FINDING_SECONDS / (2 if few else 1))
+            return min(_STRAGGLERS * deadline, _FINDING_SECONDS)
         return deadline * (_STRAGGLERS if whole else 0.5)

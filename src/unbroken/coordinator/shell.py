@@ -132,6 +132,8 @@ class _Shell:
             self._woke, last = now if now - last > _LAPSE * deadline else self._woke, now
             if now - self._woke > deadline:
                 self._tenure.lapsed = False
+            if self._tenure.contested:
+                self._machine.muster.allow_for_a_rival()
             self._machine.tick(now, time.time())
             if self._host.fileno() in ready:
                 poller.unregister(self._host.fileno())

@@ -17,12 +17,15 @@ class Tenure:
         self.weak = False
         self.lapsed = False
         """The office has been out of our hands, so a rival may have come and gone. The shell clears this."""
+        self.contested = False
+        """The office has been found empty. If that is because etcd was emptied, another may have won it too."""
         self._election, self._claim = election, claim
         self._seconds = lease_seconds(deadline)
         self.pause = doubt_seconds(deadline) / 3
         self._lease = 0
 
     def win(self, revision: int) -> bool:
+        self.contested = revision == 0
         try:
             self._lease = self._election.etcd.grant(self._seconds)
             return self._election.take(self._claim, revision, self._lease)
@@ -46,6 +49,7 @@ class Tenure:
             if office.claim and office.claim.generation > self._claim.generation:
                 return term_of(office.claim.generation)
             self.lapsed |= office.claim is None or office.claim.generation != self._claim.generation
+            self.contested |= self.lapsed
             ours = msgspec.structs.replace(self._claim, weak=self.weak)
             if not self._election.etcd.renew(self._lease):
                 self._lease = self._election.etcd.grant(self._seconds)

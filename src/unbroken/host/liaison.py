@@ -20,6 +20,8 @@ from unbroken.wire.inbox import Inbox
 from unbroken.wire.sockets import Line, Network
 
 # As shares of the deadline.
+_LAST_DOUBT = 0.7
+"""Silence after which a weak claim is left alone. It will be challenged, which needs the entry to stay as it is."""
 _OWN_FROZEN = 0.6
 _CALM = 12
 """When we have challenged no living coordinator for so long, the back-off starts anew."""
@@ -141,7 +143,7 @@ class Liaison:
         claim, line = office.claim, self._line
         if claim is None or line is None or claim.address != line.address or self.silence < self._patience:
             return False
-        if claim.weak:  # It will be challenged, which needs the entry to stay as it is.
+        if claim.weak and not claim.doubted and self.silence > _LAST_DOUBT * self._deadline:
             return False
         if not claim.doubted:
             self._election.doubt(claim, office.revision)
