@@ -132,7 +132,8 @@ class Trainer:
         before, generation = self._holding.digests, decision.attempt.generation
         with self._trace("update"):
             self._apply(step, decision.verdict)
-            self._kept.add(step, [p for p in decision.keep if p in before], self._seat.allowance.room if self._seat else 0)
+            room = self._seat.allowance.room if self._seat else 0
+            self._kept.add(step, [part for part in decision.keep if part in before], room)
         after, stretches = self._holding.digests, self._trace.take()
         self._writer.testify(
             Evidence(self._mail.me, step.number, generation, before, after, step.examples, step.losses)
