@@ -44,6 +44,17 @@ def test_values_types_and_strides_survive(tensors: list[Tensor | None]) -> None:
         assert dense(got).clone().stride() == dense(sent).clone().stride()
 
 
+@pytest.mark.parametrize("offset", [0, 1, 4, 8])
+def test_a_frame_is_used_where_it_lies_if_its_address_suits_its_type(offset: int) -> None:
+    sent = torch.randn(50, 70, dtype=torch.float64).T
+    forms, (frame,) = pack((sent,))
+    arrived = memoryview(bytearray(offset) + bytes(frame))[offset:]
+    (got,) = unpack(forms, [arrived], CPU)
+    assert torch.equal(got, sent) and got.stride() == sent.stride()
+    got.zero_()
+    assert any(arrived) == bool(offset % 8)
+
+
 def test_a_large_tensor_goes_in_several_frames() -> None:
     image = torch.randn(3, 5, 400, 401).contiguous(memory_format=torch.channels_last)
     (got,) = cross((image,))

@@ -38,6 +38,9 @@ def agreed(gradients: Sequence[Tensor], at: int) -> Bucket:
     assert fused.slots[0].not_finite_at() == plain.slots[0].not_finite_at()
     if fused.local_peaks()[0] <= at + grid.HEADROOM:
         assert torch.equal(fused.cells, plain.cells)
+        for bucket in (fused, plain):
+            bucket.settle(bucket.local_peaks())
+        assert torch.equal(fused.slots[0].gradient(0.37), plain.slots[0].gradient(0.37))
     return fused
 
 

@@ -1,8 +1,8 @@
 """The one door to the user's code: each call is seeded by what it is, watched, and named if it fails."""
 
 import random
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
+from dataclasses import dataclass
 from pathlib import Path
 
 import numpy
@@ -44,16 +44,25 @@ class Calls:
         self._device = device
         self._announce = announce or (lambda _: None)
 
-    @contextmanager
-    def __call__(self, name: str, where: str, *key: int | str) -> Iterator[None]:
+    def __call__(self, name: str, where: str, *key: int | str) -> "_Call":
         """`name` and `where` are for people. `key` picks the random numbers, and never holds a rank."""
         self._announce(name)
         seed_everything(keyed(self._seed, *key), self._device)
-        try:
-            yield
-        except (UnbrokenError, MemoryError):
-            raise
-        except (Exception, SystemExit) as error:
-            raise JobFailed(f"The job failed {where}, in {name}.\n{user_traceback(error)}") from None
-        finally:
-            self._announce("")
+        return _Call(name, where, self._announce)
+
+
+@dataclass(slots=True)
+class _Call:
+    """A class, since a generator costs several times as much, and a step makes hundreds of calls."""
+
+    name: str
+    where: str
+    announce: Callable[[str], None]
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        self.announce("")
+        if kind and isinstance(error, Exception | SystemExit) and not isinstance(error, UnbrokenError | MemoryError):
+            raise JobFailed(f"The job failed {self.where}, in {self.name}.\n{user_traceback(error)}") from None

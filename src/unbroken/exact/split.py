@@ -13,7 +13,8 @@ from typing import Any
 import torch
 from torch import Tensor
 from torch.autograd.function import BackwardCFunction
-from torch.autograd.graph import GradientEdge, Node
+from torch.autograd.graph import GradientEdge, Node, _engine_run_backward
+from torch.overrides import has_torch_function
 
 _PRODUCTS = {"AddmmBackward0", "MmBackward0", "ConvolutionBackward0"}
 
@@ -27,12 +28,25 @@ class Postponed:
     def run(self) -> None:
         if self.incoming is not None and self.incoming[0] is not None:
             # A copy, since a hook may change it in place before `intercept` can put the first one back.
-            torch.autograd.backward([GradientEdge(self.node, 0)], [self.incoming[0].clone()], inputs=self.weights)
+            backward([GradientEdge(self.node, 0)], [self.incoming[0].clone()], self.weights)
 
     def intercept(self, incoming: Any) -> Any:
         # The second time, the first gradient is put back, since the user's hooks would act on it twice.
         self.incoming = self.incoming or incoming
         return self.incoming
+
+
+def backward(
+    roots: Sequence[Tensor | GradientEdge],
+    gradients: Sequence[Tensor],
+    only: Sequence[Tensor] = (),
+    retain: bool = False,
+) -> None:
+    """`torch.autograd.backward`. For ordinary tensors it skips the checks in Python, which the engine repeats."""
+    if has_torch_function(roots):
+        torch.autograd.backward(roots, gradients, retain, inputs=only or None)  # type: ignore[arg-type]
+    else:
+        _engine_run_backward(tuple(roots), tuple(gradients), retain, False, tuple(only), True, True)
 
 
 def first_half(outputs: Sequence[Tensor], gradients: Sequence[Tensor], weights: Collection[Tensor]) -> list[Postponed]:
@@ -41,11 +55,11 @@ def first_half(outputs: Sequence[Tensor], gradients: Sequence[Tensor], weights: 
     foreign = any(isinstance(node, BackwardCFunction) for node in uses) or any(t.grad_fn is None for t in outputs)
     postponed = [] if foreign else list(filter(None, (_postpone(node, uses, weights) for node in uses)))
     if not postponed:
-        torch.autograd.backward(outputs, gradients)
+        backward(outputs, gradients)
         return []
     later = {weight for one in postponed for weight in one.weights}
     now = [leaf for leaf in map(_leaf, uses) if leaf is not None and leaf not in later]
-    torch.autograd.backward(outputs, gradients, retain_graph=True, inputs=now)
+    backward(outputs, gradients, now, retain=True)
     return postponed
 
 

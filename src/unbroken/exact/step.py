@@ -19,7 +19,7 @@ from unbroken.errors import Refused
 from unbroken.exact import grid
 from unbroken.exact.batches import Batch, data_order, load_batch
 from unbroken.exact.model import Model, describe_part
-from unbroken.exact.split import Postponed, first_half
+from unbroken.exact.split import Postponed, backward, first_half
 from unbroken.exact.summation import Bucket, Slot
 from unbroken.exact.tensors import Tensors, dense
 from unbroken.exact.verdict import Tally, Trouble, Verdict
@@ -41,8 +41,10 @@ class Step:
         self._last = len(model.job.layers) - 1
         self._slots = {slot.trainable.parameter: slot for bucket in buckets for slot in bucket.slots}
         self._parameters = {
-            index: [p for p in module.parameters() if p in self._slots] for index, module in model.layers.items()
+            index: [(p, slot) for p in module.parameters() if (slot := self._slots.get(p))]
+            for index, module in model.layers.items()
         }
+        self._names = {index: model.name(index) for index in model.layers}
         self._graphs: dict[tuple[int, int], _Graph] = {}
         self._postponed: dict[tuple[int, int], list[Postponed]] = {}
         self.summing = 0.0
@@ -127,7 +129,7 @@ class Step:
         arguments = tuple(None if leaf is None else leaf.clone() for leaf in leaves)
         if index == 0 and batch is not None:
             arguments, self.examples[micro_batch] = batch.inputs, batch.examples
-        with model.calls(f"the forward pass of {model.name(index)}", where, "forward", index, *key):
+        with model.calls(f"the forward pass of {self._names[index]}", where, "forward", index, *key):
             output = model.layers[index](*arguments)
         first = output[0] if isinstance(output, tuple) and output else output
         if isinstance(first, Tensor) and first.is_floating_point():
@@ -138,7 +140,7 @@ class Step:
             loss, count = _checked_loss(result)
             self.losses[micro_batch] = (loss.item(), count)
             output = loss
-        outputs = _checked_outputs(output, model.name(index))
+        outputs = _checked_outputs(output, self._names[index])
         self._graphs[index, micro_batch] = _Graph(leaves, outputs)
         return outputs
 
@@ -157,20 +159,20 @@ class Step:
                 if split:
                     self._postponed[index, micro_batch] = first_half(outputs, seeds, self._slots)
                 else:
-                    torch.autograd.backward(outputs, seeds)
+                    backward(outputs, seeds)
         self._add_gradients(index, micro_batch)
         return tuple(None if leaf is None else leaf.grad for leaf in graph.inputs)
 
     def _backward_call(self, index: int, micro_batch: int) -> AbstractContextManager[None]:
-        name = f"the backward pass of {self._model.name(index)}"
+        name = f"the backward pass of {self._names[index]}"
         return self._model.calls(name, self._where(micro_batch), "backward", index, self.number, micro_batch)
 
     def _add_gradients(self, index: int, micro_batch: int) -> None:
         start = time.perf_counter()
-        for parameter in self._parameters[index]:
-            gradient, parameter.grad = parameter.grad, None
-            if gradient is not None:
-                self._slots[parameter].add(gradient, index, micro_batch)
+        for parameter, slot in self._parameters[index]:
+            if (gradient := parameter.grad) is not None:
+                parameter.grad = None
+                slot.add(gradient, index, micro_batch)
         self.summing += time.perf_counter() - start
 
     def _where(self, micro_batch: int) -> str:

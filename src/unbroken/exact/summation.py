@@ -1,10 +1,12 @@
 """Gradients summed as integers. Integer addition is associative, so any order and any routing give the same bits."""
 
+import ctypes
 import math
 from collections.abc import Iterator, Sequence
 
+import numpy
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 from unbroken.exact import grid
 from unbroken.exact.parts import Part, Trainable
@@ -35,11 +37,13 @@ class Slot:
         self._size = cells.numel() - trainable.rows
         self._values, self._rows = cells.split([self._size, trainable.rows])
         self._all_totals = totals
-        total_values, self._total_rows = totals.split([self._size, trainable.rows])
-        self._total_blocks = total_values.split(_BLOCK)
+        self._total_values, self._total_rows = totals.split([self._size, trainable.rows])
+        self._total_blocks = self._total_values.split(_BLOCK)
         self._precision = torch.promote_types(trainable.parameter.dtype.to_real(), torch.float32)
         fusable = fused_add is not None and cells.is_cpu and self._precision == torch.float32
         self._array = self._values.numpy() if fusable else None
+        self._floats = ctypes.c_float * self._size
+        """Makes a buffer of a gradient at a fraction of the cost of `Tensor.numpy`."""
         self._plain = fusable and trainable.parameter.dtype == torch.float32 and not trainable.rows
         self._scale = 0.0
         """Set for each step in which gradients can go straight to the fused kernel."""
@@ -55,8 +59,8 @@ class Slot:
         self._magnitudes.clear()
 
     def add(self, gradient: Tensor, layer: int, micro_batch: int) -> None:
-        if self._scale and gradient.layout is torch.strided and gradient.is_contiguous():
-            magnitude = fused_add(self._array, gradient.numpy(force=True), self._scale)
+        if self._scale and (address := _plain_address(gradient, self._size)):
+            magnitude = fused_add(self._array, self._floats.from_address(address), self._scale)
             self._magnitudes.append((magnitude, layer, micro_batch))
         else:
             self._magnitudes.append((self._add_any(gradient), layer, micro_batch))
@@ -82,7 +86,10 @@ class Slot:
         return torch.stack(torch.aminmax(values)).abs().max() if self._size else 0.0
 
     def local_peak(self) -> int:
-        return max((grid.peak_of(float(value)) for value, _, _ in self._magnitudes), default=grid.NO_GRADIENT)
+        values = [float(value) for value, _, _ in self._magnitudes]
+        if not all(map(math.isfinite, values)):
+            return grid.NOT_FINITE
+        return grid.peak_of(max(values)) if values else grid.NO_GRADIENT
 
     def not_finite_at(self) -> list[tuple[int, int]]:
         """The layers and micro-batches whose contribution was not finite."""
@@ -109,6 +116,12 @@ class Slot:
             return None
         parameter = self.trainable.parameter
         scale = math.ldexp(factor, -grid.shift(self.grid, self._contributions))
+        if self._plain and _plain_address(parameter, self._size):
+            # As below, but in one pass.
+            gradient, totals = torch.empty_like(parameter), self._total_values.float().numpy()
+            with numpy.errstate(all="ignore"):
+                numpy.multiply(totals, scale, out=gradient.numpy().reshape(-1), dtype=numpy.float64)
+            return gradient
         values = parameter.new_empty(self._size, dtype=parameter.dtype.to_real())
         for out, block in zip(values.split(_BLOCK), self._totals(), strict=True):
             out.copy_(block.mul_(scale))
@@ -120,7 +133,7 @@ class Slot:
 
     def _totals(self) -> Iterator[Tensor]:
         # Rounded to the parameter's precision first, so that an exchange may return the total in that form.
-        return (block.to(self._precision).to(torch.float64) for block in self._total_blocks)
+        return (block.to(self._precision).double() for block in self._total_blocks)
 
 
 class Bucket:
@@ -150,6 +163,13 @@ class Bucket:
         """Takes the peaks over all holders, once `totals` is the sum over all holders."""
         for slot, peak in zip(self.slots, peaks, strict=True):
             slot.settle(peak)
+
+
+def _plain_address(tensor: Tensor, size: int) -> int:
+    """Where `size` float32 values lie in a row, or 0 if the tensor is anything else."""
+    plain = type(tensor) in (Tensor, nn.Parameter) and tensor.dtype is torch.float32 and tensor.layout is torch.strided
+    plain = plain and tensor.is_cpu and tensor.is_contiguous() and not tensor.is_neg() and tensor.numel() == size
+    return tensor.data_ptr() if plain else 0
 
 
 def _times_power_of_two(values: Tensor, exponent: int) -> Tensor:

@@ -24,7 +24,9 @@ def is_dense(shape: Sequence[int], strides: Sequence[int]) -> bool:
 
 def dense(tensor: Tensor) -> Tensor:
     """The same values and order of dimensions in one block of memory, which is what a socket delivers."""
-    tensor = tensor.detach().resolve_conj().resolve_neg()
+    tensor = tensor.detach()
+    if tensor.is_conj() or tensor.is_neg():
+        tensor = tensor.resolve_conj().resolve_neg()
     return tensor if tensor.is_contiguous() or is_dense(tensor.shape, tensor.stride()) else tensor.clone()
 
 

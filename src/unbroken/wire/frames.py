@@ -1,7 +1,7 @@
 """Tensors as raw frames, with the strides that they had. Nothing is pickled, and sizes are checked first."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import msgspec
@@ -12,6 +12,8 @@ from unbroken.exact.tensors import Tensors, dense, is_dense, memory_of
 
 _FRAME = 4 << 20
 """Bytes in a frame at most, which bounds the copies that encryption makes."""
+_SHARED = 8 << 10
+"""ZeroMQ keeps frames up to this size together in one buffer."""
 
 
 class Malformed(Exception):
@@ -53,20 +55,31 @@ def unpack(forms: Forms, frames: Sequence[Any], device: torch.device) -> Tensors
     remaining = iter(frames)
     tensors: list[torch.Tensor | None] = []
     for form, dtype in pairs:
-        if form is None:
+        if form is None or dtype is None:
             tensors.append(None)
             continue
         try:
-            tensor = torch.empty_strided(form.shape, form.strides, dtype=dtype)
-            memory, filled = memory_of(tensor), 0
-            while filled < len(memory):
-                frame = numpy.frombuffer(next(remaining), numpy.uint8)
-                memory[filled : filled + len(frame)] = frame
-                filled += len(frame)
-            tensors.append(tensor.to(device).requires_grad_(form.requires_grad))
+            tensors.append(_tensor(form, dtype, remaining).to(device).requires_grad_(form.requires_grad))
         except (RuntimeError, ValueError, TypeError, StopIteration) as error:
             raise Malformed(str(error)) from None
     return tuple(tensors)
+
+
+def _tensor(form: Form, dtype: torch.dtype, frames: Iterator[Any]) -> torch.Tensor:
+    size = math.prod(form.shape) * dtype.itemsize
+    frame = next(frames) if size else b""
+    # A frame that we may write to is used where it lies. Layers get copies, so its address cannot change a bit.
+    if size == len(frame) > _SHARED and not memoryview(frame).readonly:
+        tensor = torch.frombuffer(frame, dtype=dtype)
+        if tensor.data_ptr() % dtype.itemsize == 0:
+            return tensor.as_strided(form.shape, form.strides)
+    tensor = torch.empty_strided(form.shape, form.strides, dtype=dtype)
+    memory, filled = memory_of(tensor), 0
+    while filled < size:
+        memory[filled : filled + len(frame)] = numpy.frombuffer(frame, numpy.uint8)
+        if (filled := filled + len(frame)) < size:
+            frame = next(frames)
+    return tensor
 
 
 def _checked_dtype(form: Form) -> torch.dtype:
