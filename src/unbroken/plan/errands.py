@@ -23,8 +23,10 @@ _LEAD = 1.3
 """A giver must have so many times its mate's work left. A forward pass is wasted, and speeds do not last."""
 _LEAST_SECONDS = 0.02
 """Less is not worth a letter."""
-_BULLETINS = 8
-"""In a step."""
+_KEPT = 2
+"""Passes that could run at once, which a giver keeps for itself. With fewer, mates trade errands back and forth."""
+_NEWS, _LATE_NEWS = 0.125, 0.2
+"""Mates are told when our work left has fallen by this share of the step's, or by this share of itself."""
 _MEMORY = 0.2
 """Of a step's work, over which a worker's pace is averaged."""
 
@@ -122,12 +124,13 @@ class Errands:
         return self._agenda.has_finished(span) and not any(span in mate.open for mate in self._mates.values())
 
     def choose(self, arrived: Container[Pass], now: float) -> tuple[str, Pass] | None:
-        """A pass to hand over, and to whom. We always keep one to go on with."""
+        """A pass to hand over, and to whom."""
         factor, willing = self._pace.factor or 0.0, [name for name, mate in self._mates.items() if mate.each]
         left = factor * self._pace.left(self._agenda) if willing else 0.0
         if all(_LEAD * (self._mates[name].free_at - now) >= left for name in willing):
             return None
-        if (one := next((one for one in self._agenda.spare(arrived)[:0:-1] if one.span in self._open), None)) is None:
+        spare = reversed(self._agenda.spare(arrived)[_KEPT:])
+        if (one := next((one for one in spare if one.span in self._open), None)) is None:
             return None
         seconds, name = min((self._seconds_with(one, name, now), name) for name in willing)
         margin = max(factor * self._pace.of_errand(one.span) / 2, _LEAST_SECONDS)
@@ -142,8 +145,9 @@ class Errands:
         """What to tell whom now."""
         factor, left = self._pace.factor, self._pace.left(self._agenda)
         still = frozenset(span for span in self._open if self._agenda.own_left(span) > 1)
-        moved = abs(left - self._left_when_told)
-        due = still != self._open or (moved > self._planned / _BULLETINS and moved * (factor or 0) > _LEAST_SECONDS)
+        fall = self._left_when_told - left
+        fallen = fall > min(_NEWS * self._planned, _LATE_NEWS * left) and fall * (factor or 0) > _LEAST_SECONDS
+        due = still != self._open or fallen or fall < 0  # If it has risen, other givers must not pick us too.
         self._open, self._left_when_told = still, left if due else self._left_when_told
         each = factor * self._pace.each if factor and len(self.givers) < self._capacity else None
         told = {}
