@@ -96,7 +96,7 @@ class Seat:
         dealing = seating.repairing if repair else self._dealing
         agenda = Agenda(seating.layout, dealing.lanes[worker.name], self.attempt.done, self.attempt.halves)
         errands = Errands(turn.number, agenda, self._pace, self._mates.names, self._allowance.errands)
-        post = Post(self._letters, turn, dealing.routes, repair, self._mates, errands, None, lambda: worker.clock.now)
+        post = Post(self._letters, turn, dealing.routes, repair, self._mates, errands, None)
         self._world.paths["second half carried into a repair"] += len(self.attempt.halves)
         for following, tensor in self.attempt.sent.items():
             self._world.paths["kept tensor sent again"] += not (repair and repair.is_done(following))

@@ -85,7 +85,8 @@ class Pace:
 @dataclass
 class _Mate:
     open: frozenset[int]
-    free_at: float = math.inf
+    left: float = math.inf
+    """As it last said. We do not count the time since, as it may have spent that waiting."""
     each: float | None = None
     untold: tuple[tuple[int, int], ...] = ()
 
@@ -112,10 +113,10 @@ class Errands:
         self._work += self._pace.ran(one, split, seconds)
         self._seconds += seconds
 
-    def hear(self, name: str, standing: Standing, now: float) -> None:
+    def hear(self, name: str, standing: Standing) -> None:
         if standing.turn == self._turn:
             mate = self._mates[name]
-            mate.open, mate.free_at, mate.each = standing.open, now + standing.left, standing.each
+            mate.open, mate.left, mate.each = standing.open, standing.left, standing.each
             for span, micro_batch in standing.given:
                 self.givers[span, micro_batch] = name
                 self._agenda.adopt(span, micro_batch)
@@ -123,22 +124,22 @@ class Errands:
     def has_finished(self, span: int) -> bool:
         return self._agenda.has_finished(span) and not any(span in mate.open for mate in self._mates.values())
 
-    def choose(self, arrived: Container[Pass], now: float) -> tuple[str, Pass] | None:
+    def choose(self, arrived: Container[Pass]) -> tuple[str, Pass] | None:
         """A pass to hand over, and to whom."""
         factor, willing = self._pace.factor or 0.0, [name for name, mate in self._mates.items() if mate.each]
         left = factor * self._pace.left(self._agenda) if willing else 0.0
-        if all(_LEAD * (self._mates[name].free_at - now) >= left for name in willing):
+        if all(_LEAD * self._mates[name].left >= left for name in willing):
             return None
         spare = reversed(self._agenda.spare(arrived)[_KEPT:])
         if (one := next((one for one in spare if one.span in self._open), None)) is None:
             return None
-        seconds, name = min((self._seconds_with(one, name, now), name) for name in willing)
+        seconds, name = min((self._seconds_with(one, name), name) for name in willing)
         margin = max(factor * self._pace.of_errand(one.span) / 2, _LEAST_SECONDS)
         return (name, one) if _LEAD * seconds + margin < left else None
 
-    def hand_over(self, name: str, one: Pass, now: float) -> None:
+    def hand_over(self, name: str, one: Pass) -> None:
         self._agenda.give_up(one)
-        self._mates[name].free_at = now + self._seconds_with(one, name, now)
+        self._mates[name].left = self._seconds_with(one, name)
         self._mates[name].untold += ((one.span, one.micro_batch),)
 
     def bulletins(self) -> dict[str, Standing]:
@@ -156,7 +157,7 @@ class Errands:
                 told[name], mate.untold = Standing(self._turn, left * (factor or 0), each, still, mate.untold), ()
         return told
 
-    def _seconds_with(self, one: Pass, name: str, now: float) -> float:
+    def _seconds_with(self, one: Pass, name: str) -> float:
         """What a mate would have left to do with this errand."""
         mate = self._mates[name]
-        return max(mate.free_at - now, 0.0) + (mate.each or 0.0) * self._pace.of_errand(one.span) / self._pace.each
+        return mate.left + (mate.each or 0.0) * self._pace.of_errand(one.span) / self._pace.each

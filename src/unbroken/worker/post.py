@@ -1,7 +1,7 @@
 """The letters of one turn: the inputs of passes, and all that goes with errands."""
 
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 import msgspec
 import torch
@@ -50,9 +50,7 @@ class Post:
         mates: Mates,
         errands: Errands,
         device: torch.device,
-        clock: Callable[[], float],
     ) -> None:
-        self._clock = clock
         self.turn, self.errands = turn, errands
         self.awaited: set[Pass] = set()
         """Results of errands, which we pass on."""
@@ -77,16 +75,16 @@ class Post:
 
     def needs_attention(self) -> bool:
         news = self._mates.speaker() is not None or any(map(self.__contains__, self.awaited))
-        return news or self.errands.choose(self, self._clock()) is not None
+        return news or self.errands.choose(self) is not None
 
     def attend(self, attempt: Attempt) -> None:
         """Call it between passes, for as long as it is needed."""
         while (name := self._mates.speaker()) is not None:
-            self.errands.hear(name, self._mates.listen(name, self._device), self._clock())
+            self.errands.hear(name, self._mates.listen(name, self._device))
         for one in [one for one in self.awaited if one in self]:
             self.awaited.remove(one)
             self.send(one, self.take(one))
-        if handed := self.errands.choose(self, self._clock()):
+        if handed := self.errands.choose(self):
             self._hand_over(*handed, attempt)
         self.tell()
 
@@ -95,7 +93,7 @@ class Post:
             self._mates.tell(name, standing)
 
     def _hand_over(self, mate: str, one: Pass, attempt: Attempt) -> None:
-        self.errands.hand_over(mate, one, self._clock())
+        self.errands.hand_over(mate, one)
         forward, letters = one._replace(kind=Kind.FORWARD), {one: self.take(one)}
         if one != forward:
             letters[forward] = attempt.forget(forward)

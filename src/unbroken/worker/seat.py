@@ -102,7 +102,7 @@ class Seat:
         own = lanes(self.layout, routes, self._spans)[self._mail.me] if repair else self._lanes
         agenda = Agenda(self.layout, own, self.attempt.done, self.attempt.halves)
         errands = Errands(turn.number, agenda, self._pace, self._mates.names, self.allowance.errands)
-        post = Post(self._mail, turn, routes, repair, self._mates, errands, self._model.device, time.monotonic)
+        post = Post(self._mail, turn, routes, repair, self._mates, errands, self._model.device)
         for following, tensors in self.attempt.sent.items():
             post.send(following, tensors)
         post.tell()
