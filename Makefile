@@ -6,7 +6,7 @@ BENCH ?= desk
 # A test starts up to a dozen processes, so a test for every core would starve them.
 JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: bench bench-setup report setup demo storm simulate test lint format
+.PHONY: bench bench-setup report setup demo storm crowd simulate test lint format
 
 setup: $(READY)
 
@@ -35,6 +35,9 @@ $(PEERS): benchmarks/requirements.txt | $(READY)
 
 storm: $(READY)
 	$(BIN)/python benchmarks/storm.py
+
+crowd: $(READY)
+	$(BIN)/python benchmarks/crowd.py
 
 simulate: $(READY)
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 100000

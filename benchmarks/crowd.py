@@ -1,6 +1,6 @@
 """`make crowd`: a thousand real workers on one machine, with a tiny model, through a storm. Needs root.
 
-python benchmarks/crowd.py --workers 1000 --per-host 8 --out benchmarks/results/crowd.jsonl
+python benchmarks/crowd.py --workers 1000 --per-host 4 --out benchmarks/results/crowd.jsonl
 
 It is one `unbroken chaos`, which ends with `verify` against the reference. From outside, this measures what must not
 grow with the pool: the coordinator's processor time and traffic, and a worker's connections.
@@ -24,7 +24,7 @@ from statistics import median
 from typing import Any, NamedTuple
 
 import psutil
-from machine import commit, environment, family, open_sockets, processor
+from machine import commit, environment, family, open_sockets, pin, processor
 from settings import ROOT
 
 Line = dict[str, Any]
@@ -82,13 +82,15 @@ def train(flags: Namespace, scratch: Path) -> Line:
     words = [sys.executable, "-m", "unbroken", "chaos", str(_JOB), f"--set=steps={flags.steps}", "--json", "--stages=8"]
     words += [f"--workers={flags.workers}", f"--per-host={flags.per_host}", f"--deadline={flags.deadline}"]
     words += [f"--dir={scratch / 'run'}", f"--faults={_write_faults(flags, scratch)}", "--memory=1GiB", *flags.flag]
-    heard = []
+    heard, (*shared, spare) = [], sorted(os.sched_getaffinity(0))
+    words = ["taskset", "--cpu-list", ",".join(map(str, shared)), *words]
     with subprocess.Popen(words, env=environment({"GLIBC_TUNABLES": ""}), stdout=subprocess.PIPE) as chaos:
         onlooker, began = Onlooker(chaos.pid), time.time()
         for line in chaos.stdout:
             heard.append(event := json.loads(line))
             if event["event"] == "layout":
                 onlooker.coordinator = event["coordinator"]["pid"]
+                pin(onlooker.coordinator, spare)  # As on a host of its own, and not behind a hundred workers.
             print(f"{event['time'] - began:7.1f}  {_describe(event)}", file=sys.stderr, flush=True)
     if not heard or heard[-1]["event"] != "verdict":
         sys.exit("The run ended without a verdict.")
@@ -145,8 +147,8 @@ def main() -> int:
     parser = ArgumentParser(description=__doc__.splitlines()[0])
     add = parser.add_argument
     add("--workers", type=int, default=1000)
-    add("--per-host", type=int, default=8)
-    add("--deadline", type=float, default=5.0)
+    add("--per-host", type=int, default=4)
+    add("--deadline", type=float, default=20.0, help="longer than usual, since all workers share a few cores")
     add("--steps", type=int, default=40)
     add("--faults", type=int, default=12, help="how many")
     add("--calm", type=float, default=30.0, help="seconds from step 1 to the first fault")

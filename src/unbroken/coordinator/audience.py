@@ -54,7 +54,10 @@ class Audience:
         self.workers += watch.workers - (known.watch.workers if known else 0)
         self._hosts[watch.host] = _Host(route, now, watch)
         self.size = max(self.size, len(self._hosts))
-        if watch.seen.generation == 0:
+        missed: tuple[Event, ...]
+        if known and known.route == route:  # What it has not seen is on its way.
+            start, missed = self._count, ()
+        elif watch.seen.generation == 0:
             missed = tuple(event for event in present if event not in self._unsent)
             start = self._count - len(missed)
         else:

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Container, Iterable
 from dataclasses import dataclass, field
 
-from unbroken.wire.messages import Holding, Report, heartbeat
+from unbroken.wire.messages import Holding, Report, heartbeat, slack
 
 CLOSED = "its connection closed"
 
@@ -153,7 +153,7 @@ class Roster:
         talking = {w for w in team if self.now - self._entries[w].heard < _QUIET * self._deadline}
         pairs = {(min(w, p), max(w, p)) for w in talking for p in self.live[w].unheard if p in talking}
         self._cuts = {pair: self._cuts.get(pair, self.now) for pair in sorted(pairs)}
-        if all(self.now - since < _HEARING * self._deadline for since in self._cuts.values()):
+        if all(self.now - since < _HEARING * self._deadline * slack(self.crowd) for since in self._cuts.values()):
             return {}
         found = {}
         while pairs:

@@ -14,6 +14,7 @@ Route = bytes
 
 _ROLL_CALLS = (0.001, 0.01, 0.05, 0.25)
 """Seconds after a connection has closed at which we ask ZeroMQ whether it has dropped the route."""
+_LONG = 1000
 _NOW, _MORE = int(zmq.NOBLOCK), int(zmq.NOBLOCK | zmq.SNDMORE)
 
 
@@ -51,13 +52,13 @@ class Switchboard:
                 yield route, message
 
     def send(self, route: Route, message: msgspec.Struct) -> None:
-        """The same message to many is encoded once."""
-        last = self._packed.get(type(message))
-        if last is None or (last[0] is not message and last[0] != message):
-            last = self._packed[type(message)] = message, pack(message)
+        """A long message is encoded once, however many get it."""
+        known, data = self._packed.get(type(message), (None, b""))
+        if known is not message and known != message and len(data := pack(message)) > _LONG:
+            self._packed[type(message)] = message, data
         try:
             self.router.send(route, _MORE)
-            self.router.send(last[1], _NOW)
+            self.router.send(data, _NOW)
         except zmq.ZMQError as error:
             if error.errno == zmq.EHOSTUNREACH and route in self._descriptors:
                 self._routes[self._descriptors.pop(route)].remove(route)

@@ -107,7 +107,7 @@ class Mail:
             self.check(generation)
             watched = set(peers) - {self.me}
             for peer in watched:
-                grace = 0 if peer in self._sockets else _FIRST_CONTACT * (self.slack - 1) * self._deadline
+                grace = self._grace(peer)
                 if peer in self._sockets and not self._sent[peer] and not self._lately(peer, _UNHEARD / 2):
                     self._hang_up(peer)  # After a cut, TCP's back-off would keep it dead for a while yet.
                 heard = self._heard.get(peer, self._now)
@@ -121,7 +121,7 @@ class Mail:
         with self._lock:
             self.check(generation)
             for peer in set(peers) - self._watched - {self.me}:
-                self._heard[peer] = self._now
+                self._heard[peer] = self._now + self._grace(peer)
                 self._watched.add(peer)
 
     def introduce(self, peer: str, address: str) -> None:
@@ -212,6 +212,9 @@ class Mail:
 
     def reached(self) -> tuple[str, ...]:
         return tuple(peer for peer in self._probed if self._lately(peer, _UNHEARD / 2))
+
+    def _grace(self, peer: str) -> float:
+        return 0 if peer in self._sockets else _FIRST_CONTACT * (self.slack - 1) * self._deadline
 
     def _lately(self, peer: str, share: float) -> bool:
         return peer in self._heard and self._now - self._heard[peer] < share * self._deadline
