@@ -2,6 +2,7 @@
 
 import math
 import random
+from collections import Counter
 
 import msgspec
 import pytest
@@ -19,6 +20,7 @@ from unbroken.exact.digests import Digests
 from unbroken.exact.facts import Cost, Facts, LayerFacts
 from unbroken.exact.order import DataOrder
 from unbroken.exact.verdict import Tally
+from unbroken.host.manners import Manners, manners
 from unbroken.plan.layout import Layout, Span
 from unbroken.plan.wishes import Wishes
 from unbroken.saves.shards import share_of
@@ -137,3 +139,20 @@ def test_in_a_crowd_a_new_peer_has_longer_to_answer_than_one_that_has_answered()
         for now, unheard in ((4, ("b",)), (11, ("b", "c"))):
             mail.receive(now)
             assert mail.unheard() == unheard
+
+
+def test_few_of_a_crowd_stand_for_election_and_the_rest_ask_etcd_in_turns() -> None:
+    crowd = [manners(1000, host / 1000, True, 5) for host in range(1000)]
+    assert sum(one.turn < 5 for one in crowd) == 8 and sum(1 / one.between_looks for one in crowd) < 500
+    assert max(Counter(int(one.first_look * 10) for one in crowd).values()) <= 41
+    assert manners(1000, 0.5, False, 5) == manners(64, 0.5, True, 5) == Manners()
+
+
+@pytest.mark.parametrize(("here", "seconds"), [(300, 5), (990, 1.25)])
+def test_a_successor_waits_out_gaps_in_a_crowd_and_evicts_no_latecomer(here: int, seconds: float) -> None:
+    roster, workers = Roster(5), tuple(map(str, range(1000)))
+    muster = Muster(Charter(_FACTS, Wishes(), Cadence(50), 5, 1 << 30, 0, Process("host", 1), vacancy=2), roster)
+    roster.crowd, layout = 1000, Layout((Span(0, 1, 0, 1),), (workers,), ((1,) * 1000,), "1f1b")
+    for roster.now in (seconds - 0.05, seconds + 0.05):
+        assert muster.should_wait(set(workers[:here]), layout, whole=True) == (roster.now < seconds)
+    assert not muster.overdue()

@@ -11,6 +11,8 @@ from unbroken.wire.messages import Bulletin, Turn, Watch, slack
 _BACKLOG = 2000
 _GONE = 2
 """Deadlines of silence after which a host is forgotten."""
+_FOUND = 12
+"""Deadlines after which all hosts have found us."""
 _GATHERING_SECONDS = 0.1
 """Between two bulletins to all, for each unit of slack. The loss of 125 workers is 125 events."""
 
@@ -23,7 +25,9 @@ class _Host:
 
 
 class Audience:
-    def __init__(self, generation: int, deadline: float, send: Callable[[bytes, Bulletin], None]) -> None:
+    def __init__(
+        self, generation: int, deadline: float, send: Callable[[bytes, Bulletin], None], size: int = 0
+    ) -> None:
         self._generation, self._deadline, self._send = generation, deadline, send
         self._backlog: deque[Event] = deque(maxlen=_BACKLOG)
         self._count = 0
@@ -32,8 +36,8 @@ class Audience:
         self._hosts: dict[str, _Host] = {}
         self.workers = 0
         """How many the hosts say that they have."""
-        self.size = 0
-        """The most hosts that it has had, or that its predecessor had."""
+        self.size = size
+        """How many hosts the run has. They take a while to find a successor, so it falls only when most have gone."""
 
     def publish(self, event: Event) -> None:
         self._unsent.append(event.brief() if isinstance(event, Stepped) else event)
@@ -71,6 +75,8 @@ class Audience:
         for name, host in list(self._hosts.items()):
             if now - host.heard > _GONE * self._deadline or host.route in closed:
                 self.workers -= self._hosts.pop(name).watch.workers
+        if now > _FOUND * self._deadline and 2 * len(self._hosts) < self.size:
+            self.size = len(self._hosts)
 
     @property
     def up_to_date(self) -> bool:

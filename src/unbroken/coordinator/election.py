@@ -1,7 +1,6 @@
 """Who coordinates, as etcd has it. That is all that etcd holds, and no step waits for it."""
 
 import hmac
-import math
 from dataclasses import dataclass
 
 import msgspec
@@ -35,6 +34,8 @@ class Candidacy(msgspec.Struct, frozen=True):
     """Then no coordinator can be elected once this host has gone."""
     vacancy: float = 0.0
     """Seconds for which the host has heard no coordinator."""
+    hosts: int = 0
+    """How many the run has, as far as this one knows."""
 
 
 class Claim(msgspec.Struct, frozen=True):
@@ -44,6 +45,8 @@ class Claim(msgspec.Struct, frozen=True):
     """It is paused, or has lost touch with most workers. A host that cannot reach it may replace it."""
     doubted: bool = False
     """Set by a host that hears nothing from it. A coordinator that lives, and reaches etcd, clears it."""
+    hosts: int = 0
+    """Rounded down, so that it seldom changes. It tells a newcomer whether it is in a crowd."""
 
 
 @dataclass(frozen=True)
@@ -97,10 +100,10 @@ class Election:
 def doubt_seconds(deadline: float, hosts: int = 0) -> float:
     """Silence after which a host doubts the claim, and then again how long the coordinator has to clear the doubt.
 
-    Hosts hear from it ten times a deadline, less punctually in a crowd.
+    Hosts hear from it ten times a deadline, and less often in a crowd.
     A false alarm costs a layout, and evicts nobody.
     """
-    return min(max(0.15 * deadline, 0.75) * math.sqrt(slack(hosts)), 0.35 * deadline)
+    return min(max(0.15 * deadline, 0.75), 0.35 * deadline) * slack(hosts)
 
 
 def lease_seconds(deadline: float) -> int:

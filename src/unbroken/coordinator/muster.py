@@ -6,11 +6,13 @@ from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.election import doubt_seconds
 from unbroken.coordinator.roster import CLOSED, SILENCE, Roster
 from unbroken.plan.layout import Layout
-from unbroken.wire.messages import Report
+from unbroken.wire.messages import Report, slack
 
 _STRAGGLERS = 0.25
 """The share of the deadline for which the last few are waited for, when the rest hold the whole state."""
 _CROWD = 6
+_FEW = 0.25
+"""Of a crowd. To go on without more would cost more than to wait."""
 _MISSED_STEPS = 6
 """What a latecomer's absence is reckoned to cost, in ideal steps. journal/starting.md has the reasoning."""
 _FINDING_SECONDS = 0.7
@@ -56,12 +58,14 @@ class Muster:
         self._due = max(self._due, SILENCE * self._charter.deadline - self._charter.vacancy)
 
     def overdue(self) -> bool:
-        return self._roster.now >= self._due
+        return self._roster.now >= self._due + self._charter.deadline * (slack(self._roster.crowd) - 1)
 
     def should_wait(self, team: Set[str], layout: Layout | None, whole: bool) -> bool:
         """`layout` is the run's last, and `whole` says that the team holds all of the state."""
         since = self._arrival if layout is None else self._return
         waited = self._roster.now - since
+        if self.gathering and layout is not None and waited < self._for_a_crowd(team, layout):
+            return True
         if self._in_a_hurry and layout is not None and self.overdue() and waited > _FINDING_SECONDS:
             self.gathering = False
         self.gathering = self.gathering and waited < self._patience(team, layout, whole)
@@ -73,6 +77,12 @@ class Muster:
         facts, settle = self._charter.facts, self._charter.settle
         step = facts.order.micro_batches * sum(layer.seconds for layer in facts.layers) / workers
         return max(settle, min(settle * workers / _CROWD, _MISSED_STEPS * step / workers))
+
+    def _for_a_crowd(self, team: Set[str], layout: Layout) -> float:
+        """Its hosts find us in turns, and when all dial one machine, some get through only after seconds."""
+        if slack(self._roster.crowd) == 1 or not (absent := set(layout.workers) - team):
+            return 0
+        return self._charter.deadline * (_STRAGGLERS if len(absent) <= _FEW * len(layout.workers) else 1)
 
     def _patience(self, team: Set[str], layout: Layout | None, whole: bool) -> float:
         deadline, all_here = self._charter.deadline, len(team) >= self._expected

@@ -106,7 +106,7 @@ class _Shell:
         self._inbox = Inbox()
         self._clerk = Clerk(store, self._machine, self._inbox.post)
         self._board = Switchboard(router)
-        self._audience = Audience(generation, s.deadline, self._board.send)
+        self._audience = Audience(generation, s.deadline, self._board.send, candidacy.hosts)
         self._routes: dict[str, Route] = {}
         self._ordered: dict[Route, tuple[m.ToWorker, float]] = {}
         self._heard: dict[Route, float] = {}
@@ -146,6 +146,7 @@ class _Shell:
             self._take_hang_ups(now)
             self._carry_out(now)
             self._tenure.weak = self._machine.paused is not None or self._machine.roster.outnumbered()
+            self._tenure.hosts = self._audience.size
             if taken < _BATCH and (slack := m.slack(self._machine.roster.crowd)) > 1:
                 time.sleep(_NAP_SECONDS * slack)
         if not self._outranked:

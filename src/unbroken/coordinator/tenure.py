@@ -15,6 +15,7 @@ from unbroken.wire.messages import term_of
 class Tenure:
     def __init__(self, election: Election, claim: Claim, deadline: float) -> None:
         self.weak = False
+        self.hosts = 0
         self.lapsed = False
         """The office has been out of our hands, so a rival may have come and gone. The shell clears this."""
         self.contested = False
@@ -50,7 +51,7 @@ class Tenure:
                 return term_of(office.claim.generation)
             self.lapsed |= office.claim is None or office.claim.generation != self._claim.generation
             self.contested |= self.lapsed
-            ours = msgspec.structs.replace(self._claim, weak=self.weak)
+            ours = msgspec.structs.replace(self._claim, weak=self.weak, hosts=self.hosts - self.hosts % 50)
             if not self._election.etcd.renew(self._lease):
                 self._lease = self._election.etcd.grant(self._seconds)
             elif office.claim == ours:

@@ -14,6 +14,7 @@ from unbroken.errors import Refused
 from unbroken.events import Event
 from unbroken.host.admission import refuses_connections
 from unbroken.host.forker import Candidate, Child, Forker
+from unbroken.host.manners import Manners, manners
 from unbroken.wire import messages as m
 from unbroken.wire.etcd import EtcdAway
 from unbroken.wire.inbox import Inbox
@@ -50,7 +51,7 @@ class Liaison:
         self._network, self._election, self._forker, self._warn = network, election, forker, warn
         self._candidacy = candidacy
         self._deadline = candidacy.settings.deadline
-        self._patience = doubt_seconds(self._deadline)
+        self._luck, self._lost_at = random.random(), 0.0
         self._line: Line[m.ToHost] | None = None
         self._open_to = ""
         self._own: Claim | None = None
@@ -67,6 +68,22 @@ class Liaison:
     def silence(self) -> float:
         return self._now - self._heard
 
+    @property
+    def slack(self) -> float:
+        return m.slack(self._candidacy.hosts)
+
+    @property
+    def _patience(self) -> float:
+        return doubt_seconds(self._deadline, self._candidacy.hosts)
+
+    @property
+    def _manners(self) -> Manners:
+        return manners(self._candidacy.hosts, self._luck, self._candidacy.settings.workers > 0, self._deadline)
+
+    @property
+    def _has_turn(self) -> bool:
+        return self._now - self._lost_at >= self._manners.turn
+
     def tend(self, now: float, ready: dict[object, int]) -> list[Event]:
         """Returns the run's new events."""
         self._now = now
@@ -78,7 +95,8 @@ class Liaison:
         events = [event for message in self._line.receive() for event in self._take(self._line, message)]
         if dropped := self._line.dropped():
             self._open_to = ""
-        if dropped or self.silence > self._patience:
+        if (dropped or self.silence > self._patience) and not self._lost.is_set():
+            self._lost_at = now
             self._lost.set()
         return events
 
@@ -94,7 +112,7 @@ class Liaison:
         if isinstance(message, m.Refusal):
             raise Refused(message.message)
         self._heard, self._open_to = self._now, line.address
-        self._patience = doubt_seconds(self._deadline, message.hosts)
+        self._count(message.hosts)
         self._lost.clear()
         if message.after != self.seen and not message.catching_up:
             return ()
@@ -121,18 +139,23 @@ class Liaison:
     def _look_while_lost(self) -> None:
         away_since, warned = None, False
         while self._lost.wait():
+            if self._now - self._lost_at < self._manners.first_look:
+                time.sleep(0.02)
+                continue
             try:
-                office = self._election.look()
-                self._inbox.post(
-                    partial(self._consider, office, self._has_died(office) or self._stays_in_doubt(office))
-                )
+                began, office = time.monotonic(), self._election.look()
+                slowness = time.monotonic() - began
+                dead = self._has_turn and (self._has_died(office) or self._stays_in_doubt(office))
+                self._inbox.post(partial(self._consider, office, dead))
+                # A host that is starting may be one of a crowd that nobody has counted yet.
+                time.sleep(0 if self.address else min(4 * slowness, 1))
                 away_since, warned = None, False
             except EtcdAway as error:
                 away_since = away_since or time.monotonic()
                 if not warned and time.monotonic() - away_since > self._deadline:
                     warned = True
                     self._warn(f"This host has no coordinator, and cannot elect one. {error}")
-            time.sleep(random.uniform(0.02, 0.06) * (1 + min(self.silence / 2, 5)))
+            time.sleep(random.uniform(0.02, 0.06) * (1 + min(self.silence / 2, 5)) + self._manners.between_looks)
 
     def _has_died(self, office: Office) -> bool:
         """A death would have closed our connection, and asking a machine that is cut off takes a timeout."""
@@ -158,10 +181,12 @@ class Liaison:
         claim = office.claim
         if claim is not None:
             self._note(claim)
+            if not self.address:
+                self._count(claim.hosts)
             if not dead and (self._line is None or claim.address != self._line.address):
                 return self._connect(claim.address)
         ours = self._own is not None and self._line is not None and self._own.address == self._line.address
-        frozen = ours and self.silence > _OWN_FROZEN * self._deadline
+        frozen = ours and self.silence > _OWN_FROZEN * self._deadline * max(self.slack / 2, 1)
         if claim is None or dead or frozen:
             self._stand(office.revision)
         elif claim.weak and self.silence > self._deadline and self._now >= self._challenge_at:
@@ -173,7 +198,7 @@ class Liaison:
         return None
 
     def _stand(self, revision: int) -> None:
-        if not self.may_stand or self._now < self._stand_at:
+        if not (self.may_stand and self._has_turn) or self._now < self._stand_at:
             return
         self._stand_at = self._now + _STAND_SECONDS
         candidacy = msgspec.structs.replace(self._candidacy, revision=revision, vacancy=self.silence)
@@ -182,6 +207,10 @@ class Liaison:
     def _note(self, claim: Claim) -> None:
         term = max(self._candidacy.term, m.term_of(claim.generation))
         self._candidacy = msgspec.structs.replace(self._candidacy, term=term)
+
+    def _count(self, hosts: int) -> None:
+        if hosts != self._candidacy.hosts:
+            self._candidacy = msgspec.structs.replace(self._candidacy, hosts=hosts)
 
     def _connect(self, address: str) -> None:
         if self._line is not None:
@@ -192,4 +221,4 @@ class Liaison:
             self._open_to = ""
         self._line, self._heard = Line(self._network, address, m.ToHost), self._now
         self.poller.register(self._line.socket, zmq.POLLIN)
-        self.newly_connected = True
+        self.newly_connected, self._lost_at = True, self._now
