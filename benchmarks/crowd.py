@@ -31,7 +31,7 @@ Line = dict[str, Any]
 
 _JOB = ROOT / "benchmarks" / "jobs" / "tiny.py"
 _FAULTS = ("crash", "freeze", "cut", "coordinator", "slow", "eighth")
-"""One of each kind comes first, since a short storm seldom draws the two that matter most here."""
+"""In turn, since a short random storm seldom draws the two that matter most here."""
 
 
 class Cost(NamedTuple):
@@ -99,7 +99,8 @@ def train(flags: Namespace, scratch: Path) -> Line:
 
 def _write_faults(flags: Namespace, scratch: Path) -> Path:
     kinds = (_FAULTS * flags.faults)[: flags.faults]
-    faults = [{"at": flags.calm + number * flags.gap, "kind": kind} for number, kind in enumerate(kinds)]
+    times = (flags.calm + number * flags.gap for number in range(flags.faults))
+    faults = [{"at": at, "kind": kind, "seconds": 1.5 * flags.deadline} for at, kind in zip(times, kinds, strict=True)]
     (path := scratch / "faults.jsonl").write_text("".join(f"{json.dumps(fault)}\n" for fault in faults))
     return path
 
@@ -149,10 +150,10 @@ def main() -> int:
     add("--workers", type=int, default=1000)
     add("--per-host", type=int, default=4)
     add("--deadline", type=float, default=20.0, help="longer than usual, since all workers share a few cores")
-    add("--steps", type=int, default=40)
+    add("--steps", type=int, default=50)
     add("--faults", type=int, default=12, help="how many")
     add("--calm", type=float, default=30.0, help="seconds from step 1 to the first fault")
-    add("--gap", type=float, default=15.0, help="seconds between faults")
+    add("--gap", type=float, default=25.0, help="seconds between faults")
     add("--flag", action="append", default=[], metavar="=--NAME=VALUE", help="of `unbroken chaos`")
     add("--out", type=Path, help="also append the result to this file")
     flags = parser.parse_args()
