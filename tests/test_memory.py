@@ -1,13 +1,21 @@
 """A model that no process could hold trains, under limits that the operating system enforces."""
 
+import os
+import queue
 import re
+import signal
 from collections import defaultdict
 from pathlib import Path
 
 import psutil
+import torch
 
-from tests.harness import ROOT, Command, sets
+from tests.harness import PATIENCE, ROOT, Command, Event, sets
 from tests.inprocess import path
+from unbroken.saves.shards import read_tensors
+from unbroken.saves.store import open_store
+from unbroken.wire.messages import Turn, Writing
+from unbroken.worker.writer import Writer
 
 MIB = 1 << 20
 WIDTH = 1536
@@ -18,6 +26,12 @@ STATE = 4 * 4 * WIDTH * WIDTH
 def large(folder: Path, limit: str, *flags: object, **arguments: int) -> Command:
     job = [path("large"), *sets(log=str(folder / "built"), width=WIDTH, **arguments)]
     return Command("run", *job, "--dir", folder / "run", "--json", "--deadline", 60, *flags, prefix=["prlimit", limit])
+
+
+def peak(worker: Event) -> int:
+    found = re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{worker['pid']}/status").read_text())
+    assert found
+    return int(found[1]) << 10
 
 
 def test_a_model_twice_the_limit_of_each_process(tmp_path: Path) -> None:
@@ -47,9 +61,35 @@ def test_memory_decides_the_stages_and_is_kept_to(tmp_path: Path) -> None:
         workers = run.wait_for("layout")["workers"]
         run.wait_for("saved", lambda event: event["step"] >= 2)
         assert len({worker["stage"] for worker in workers}) == 3
-        for worker in workers:
-            peak = re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{worker['pid']}/status").read_text())
-            assert peak and int(peak[1]) << 10 <= 700 * MIB
+        assert max(map(peak, workers)) <= 700 * MIB
+
+
+def test_a_new_cut_is_made_within_the_memory(tmp_path: Path) -> None:
+    """Nearly every layer changes hands, and the old and the new do not fit together."""
+    flags = ("--workers", 4, "--memory", "1000MiB", "--schedule", "interleaved", "--max-restarts", 0)
+    with large(tmp_path, "--core=0", *flags, layers=24, steps=1000) as run:
+        run.wait_for("step")
+        os.kill(run.all("layout")[-1]["workers"][0]["pid"], signal.SIGTERM)
+        layout = run.wait_for("layout", lambda event: len(event["workers"]) == 3)
+        run.wait_for("step", since=run.events.index(layout))
+        assert max(map(peak, layout["workers"])) <= 1000 * MIB and not run.all("restored")
+
+
+def test_the_copy_of_a_save_gives_way_to_pupils(tmp_path: Path) -> None:
+    store, told = open_store(str(tmp_path / "away")), queue.SimpleQueue[Writing]()
+    weights = {str(i): {f"{i}.weight": torch.full((10 * MIB,), float(i))} for i in range(4)}
+    writer = Writer(store, "worker", told.put)
+    writer.save(Turn(1, 1), 1, weights, room=1 << 30)
+    assert told.get(timeout=PATIENCE).trouble
+    before = psutil.Process().memory_info().rss
+    writer.make_room()
+    assert before - psutil.Process().memory_info().rss > 100 * MIB
+    (tmp_path / "away").mkdir()
+    while (shards := told.get(timeout=PATIENCE).shards) is None:
+        pass
+    writer.close(PATIENCE)
+    saved = {name: tensor for shard in shards for name, tensor in read_tensors(store, shard).items()}
+    assert len(saved) == 4 and all(saved[name].equal(own) for state in weights.values() for name, own in state.items())
 
 
 def test_a_worker_holds_the_code_of_every_layer_from_its_start(tmp_path: Path) -> None:

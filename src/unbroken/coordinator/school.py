@@ -155,5 +155,6 @@ class School:
 
     def _room(self, giver: m.Peer, layout: Layout) -> int:
         stage = layout.stage_of(giver.id)
-        room, repairs = giver.memory - self._costs.stage_memory(layout, stage), self._costs.repair_memory(layout, stage)
-        return room - repairs if room >= repairs else room
+        room = self._costs.allowance(layout, stage, giver.memory, repairs=True).room
+        update = sum(self._facts.layers[index].cost.gradient for index in layout.layers_of(stage))
+        return room - min(room // 2, m.KEPT_UPDATES * update)  # Those that it may keep for an absent worker.

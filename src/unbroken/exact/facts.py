@@ -1,5 +1,7 @@
 """What is known about a job without its tensors. The planner and the coordinator see nothing else."""
 
+from collections.abc import Iterable
+
 import msgspec
 
 from unbroken.exact.order import DataOrder
@@ -66,6 +68,10 @@ class Facts(msgspec.Struct, frozen=True):
         """
         held = range(len(self.layers)) if layers is None else layers
         return [*map(str, held), *(tie.name for tie in self.ties if any(i in held for i in tie.layers))]
+
+    def state_bytes(self, parts: Iterable[str]) -> int:
+        ties = {tie.name: tie.cost for tie in self.ties}
+        return sum((ties.get(part) or self.layers[int(part)].cost).state for part in parts)
 
 
 def layer_name(index: int, kind: str) -> str:

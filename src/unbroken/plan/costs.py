@@ -1,6 +1,6 @@
 """The time and memory that a stretch of layers costs one worker."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 import numpy
@@ -30,7 +30,7 @@ class Allowance(NamedTuple):
 
 class Costs:
     def __init__(self, facts: Facts) -> None:
-        layers = facts.layers
+        self._facts, layers = facts, facts.layers
         self.seconds = _sums([layer.seconds for layer in layers])
         self.activations = _sums([layer.activations * _ACTIVATION_SLACK for layer in layers])
         """For each micro-batch in a window."""
@@ -66,6 +66,12 @@ class Costs:
         return int(
             self.worker_memory((s.start, s.stop, min(s.window, quota)) for s in layout.spans if s.stage == stage)
         )
+
+    def loading_memory(self, held: Iterable[str], missing: Collection[str]) -> int:
+        """All state may have come before any is loaded, beside the weights as built and two copies of one part."""
+        size = self._facts.state_bytes
+        largest = max(size([part]) for part in missing)
+        return self._footprint + _BUFFERS + size(held) + 3 * size(missing) // 2 + 2 * largest
 
     def stage_activations(self, layout: Layout, stage: int) -> int:
         """Those of the stage's full windows, with no slack."""

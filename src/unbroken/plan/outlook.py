@@ -108,9 +108,9 @@ def _slowed(facts: Facts, factor: float) -> Facts:
 def _stage(costs: Costs, layout: Layout, stage: int, memory: int) -> StageOutlook:
     ends = [(span.start, span.stop) for span in layout.spans if span.stage == stage]
     state, sums = (int(sum(table[span] for span in ends)) for table in (costs.state, costs.sums))
-    least, repairs = costs.stage_memory(layout, stage), costs.repair_memory(layout, stage)
-    workers = len(layout.pools[stage])
-    return StageOutlook(layout.layers_of(stage), workers, state, sums, least, repairs * (least + repairs <= memory))
+    repairs = costs.repair_memory(layout, stage) * costs.allowance(layout, stage, memory, repairs=True).repairs
+    least = costs.stage_memory(layout, stage)
+    return StageOutlook(layout.layers_of(stage), len(layout.pools[stage]), state, sums, least, repairs)
 
 
 def _crash(stage: StageOutlook, step: float, through: float, unsaved: float, hardware: Hardware) -> float:

@@ -1,7 +1,7 @@
 """Carries out a worker's tasks on real tensors. All of it runs on the training thread."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import torch
 
@@ -13,6 +13,7 @@ from unbroken.exact.parts import State
 from unbroken.exact.step import Step
 from unbroken.exact.verdict import Verdict
 from unbroken.job import Job
+from unbroken.plan.costs import Costs
 from unbroken.saves.catalogue import read_manifest, saved_steps
 from unbroken.saves.logs import Evidence
 from unbroken.saves.shards import read_parts, share_of
@@ -24,6 +25,7 @@ from unbroken.wire.settings import Settings
 from unbroken.worker.attempt import Attempt
 from unbroken.worker.board import Board
 from unbroken.worker.group import GroupFailed
+from unbroken.worker.heap import trim_after
 from unbroken.worker.mail import Abandoned, Mail
 from unbroken.worker.member import Apply, CatchUp, Check, Compute, Load, Outcome, Snapshot, Task, Teach
 from unbroken.worker.seat import Seat
@@ -66,6 +68,8 @@ class Trainer:
         self._kept = Kept()
         self._trace = Trace()
         self._voted, self._stage = 0.0, 0
+        self._taught = -1
+        """The last generation in which our spare memory went to pupils. A save's copy cannot have it too."""
 
     def perform(self, task: Task) -> Outcome:
         self._task, generation = task, task.turn.generation
@@ -155,6 +159,8 @@ class Trainer:
         courier = Courier(self._model, self._mail, task.turn.generation)
         for pupil in task.pupils:
             for part in (part for part, giver in pupil.givers.items() if giver == self._mail.me):
+                self._taught = task.turn.generation
+                self._writer.make_room()
                 self._mail.introduce(pupil.id, pupil.address)
                 if pupil.fresh:
                     courier.give_state(part, pupil.id, copy=True)
@@ -175,6 +181,7 @@ class Trainer:
         if order.verdict is None:
             for part in parts:
                 courier.take_state(part)
+            trim_after(self._facts.state_bytes(parts))
             self._holding = m.Holding(order.state.step, self._model.digests())
         else:
             self._apply(courier.take_update(parts, order.verdict, self._facts.order.micro_batches), order.verdict)
@@ -194,7 +201,8 @@ class Trainer:
             states = {name: self._model.parts[name].state() for name in share.parts}
             writers = [holder for holder in share.holders if holder not in task.spared]
             ours |= share_of(states, writers.index(self._mail.me), len(writers))
-        self._writer.save(task.turn, self._holding.step, ours, seat.allowance.room - self._kept.size)
+        room = 0 if self._taught == task.turn.generation else seat.allowance.room - self._kept.size
+        self._writer.save(task.turn, self._holding.step, ours, room)
         self._check()
 
     def _load(self, order: m.Assign) -> None:
@@ -214,23 +222,27 @@ class Trainer:
         behind = [move.part for move in order.transfers if move.taker == mail.me and move.updates]
         self._keep(current, also=behind)
         held = self._holding = m.Holding(order.step, self._holding.digests)
+        missing = [part for part in needed if part not in held.digests]
         partners = {*givers.values(), *(move.taker for move in giving)}
         mail.connect(generation, order.addresses, partners)
         began = time.time()
         try:
             self._give(order, [move for move in giving if move.part in held.digests])
+            fetched = [part for part in missing if part not in behind]
+            if fetched:
+                self._make_room(needed, fetched, behind)
             for index in (index for index in layers if index not in self._model.layers):
                 self._model.build(index, at_start=not order.digests)
             self._give(order, [move for move in giving if move.part not in held.digests])
-            missing = [part for part in needed if part not in held.digests]
-            fetched = [part for part in missing if part not in behind]
-            self._fetch(order, fetched, givers)
+            for part in self._fetch(order, fetched, givers):
+                self._adopt(part, order)
             self._replay(order, behind)
-            loaded = {part: self._model.parts[part].digests() for part in missing}
-            for part in (part for part in missing if loaded[part] != order.digests.get(part, loaded[part])):
-                raise _Corrupt(f"{describe_part(part)} did not have the agreed hash once it was loaded")
-            self._holding = m.Holding(order.step, held.digests | loaded)
-            self._trace_load(fetched if order.digests else [], "peers" if givers else "the save", began)
+            for part in behind:
+                self._adopt(part, order)
+            trim_after(size := self._facts.state_bytes(fetched))
+            if size and order.digests:
+                source = "peers" if givers else "the save"
+                self._trace.add("load", f"{size} bytes from {source}", began, time.time() - began)
         finally:
             self._model.keep(self._holding.digests)
         if layers:
@@ -241,9 +253,19 @@ class Trainer:
             self._seat.open()
         self._shelf.clear()
 
-    def _trace_load(self, parts: list[str], source: str, began: float) -> None:
-        if size := sum(tensor.nbytes for part in parts for tensor in self._model.parts[part].state().values()):
-            self._trace.add("load", f"{size} bytes from {source}", began, time.time() - began)
+    def _make_room(self, needed: list[str], fetched: list[str], behind: list[str]) -> None:
+        """If it does not all fit, what we gave is freed as it is sent. A fault may then cost a restore."""
+        self._writer.make_room()
+        if Costs(self._facts).loading_memory(self._model.parts, fetched) + self._kept.size > self._settings.memory:
+            self._keep([part for part in self._holding.digests if part in needed], also=behind)
+
+    def _adopt(self, part: str, order: m.Assign) -> None:
+        """Each part counts as soon as it is here, so that a halt does not send a long load back to its start."""
+        digests = self._model.parts[part].digests()
+        if digests != order.digests.get(part, digests):
+            raise _Corrupt(f"{describe_part(part)} did not have the agreed hash once it was loaded")
+        self._holding = m.Holding(order.step, self._holding.digests | {part: digests})
+        trim_after(self._facts.state_bytes([part]))
 
     def _give(self, order: m.Assign, moves: list[m.Transfer]) -> None:
         courier = Courier(self._model, self._mail, order.turn.generation)
@@ -260,17 +282,22 @@ class Trainer:
         for verdict in order.verdicts[len(order.verdicts) - missed :]:
             courier.take_update(parts, verdict, self._facts.order.micro_batches).apply(verdict, only=parts)
 
-    def _fetch(self, order: m.Assign, missing: list[str], givers: dict[str, str]) -> None:
+    def _fetch(self, order: m.Assign, missing: list[str], givers: dict[str, str]) -> Iterator[str]:
+        """Yields each part once it has its state."""
         generation, parts = order.turn.generation, self._model.parts
         for part in (part for part in missing if part in givers):
             Courier(self._model, self._mail, generation).take_state(part)
+            yield part
         unheld = [part for part in missing if part not in givers]
         if not (unheld and order.digests):
+            yield from unheld
             return
         try:
             for part, state in read_parts(self._store, read_manifest(self._store, order.step), unheld):
                 self._mail.check(generation)
                 parts[part].load(state)
+                state.clear()  # Before the next is read.
+                yield part
         except Damaged:
             if max(saved_steps(self._store), default=0) > order.step:
                 raise StoreError(f"The save of step {order.step} was replaced while it was read.") from None
@@ -282,8 +309,10 @@ class Trainer:
                 raise _Corrupt(f"the state of {describe_part(name)} changed between two updates")
 
     def _keep(self, parts: list[str], also: Sequence[str] = ()) -> None:
+        dropped = self._holding.digests.keys() - {*parts, *also}
         self._holding = m.Holding(self._holding.step, {part: self._holding.digests[part] for part in parts})
         self._model.keep([*parts, *also])
+        trim_after(self._facts.state_bytes(dropped))
 
     def _stand_up(self) -> None:
         if self._seat is not None:

@@ -17,6 +17,7 @@ from unbroken.saves.shards import Contents, serialise, write_shard
 from unbroken.saves.store import Store
 from unbroken.saves.traces import StepTrace, write_trace
 from unbroken.wire.messages import Shard, Turn, Writing
+from unbroken.worker.heap import trim_after
 
 _EVIDENCE_SECONDS = 5.0
 _RETRY_SECONDS = 0.5
@@ -43,6 +44,7 @@ class Writer:
         self._evidence: list[Evidence] = []
         self._traces: deque[StepTrace] = deque()
         self._next: _Copy | None = None
+        self._latest: _Copy | None = None
         self._closing = False
         self._thread = threading.Thread(target=vital, args=(self._run,), name="writer", daemon=True)
         self._thread.start()
@@ -62,8 +64,16 @@ class Writer:
             copy.unwritten.append((data if room >= 0 else _spill(data, copy.files), contents))
             del data  # Before the next is made.
         with self._changed:
-            self._next = copy
+            self._next = self._latest = copy
             self._changed.notify()
+
+    def make_room(self) -> None:
+        """Moves what is still unwritten to the local disk, since its memory is needed for something else."""
+        if copy := self._latest:
+            with self._changed:
+                freed = sum(len(data) for data, _ in copy.unwritten if isinstance(data, bytes))
+                copy.unwritten[:] = [(_spill(data, copy.files), contents) for data, contents in copy.unwritten]
+            trim_after(freed)
 
     def close(self, patience: float) -> None:
         """Writes the last evidence, unless that takes too long."""
@@ -79,8 +89,9 @@ class Writer:
                 self._changed.wait_for(lambda: self._next or self._closing, _EVIDENCE_SECONDS * self.slack)
                 copy, self._next, closing = self._next, None, self._closing
             if copy is not None:
-                with copy.files:
-                    self._write(copy)
+                self._write(copy)
+                with self._changed, copy.files:
+                    copy.unwritten.clear()
             with suppress(UnbrokenError):
                 self._flush_evidence()
 
@@ -96,7 +107,8 @@ class Writer:
                 name = f"{copy.turn.generation}-{copy.turn.number}-{self._worker}-{len(copy.written)}"
                 path = f"{folder(copy.step)}/{name}.safetensors"
                 copy.written.append(write_shard(self._store, path, _read(data), contents))
-                del copy.unwritten[0], data
+                with self._changed:
+                    del copy.unwritten[0], data
                 self._tell(Writing(copy.turn))  # Any trouble is over.
             except (UnbrokenError, OSError) as error:
                 self._tell(Writing(copy.turn, trouble=str(error)))
@@ -113,7 +125,9 @@ class Writer:
             write_trace(self._store, self._traces.popleft())
 
 
-def _spill(data: bytes, files: ExitStack) -> bytes | IO[bytes]:
+def _spill(data: bytes | IO[bytes], files: ExitStack) -> bytes | IO[bytes]:
+    if not isinstance(data, bytes):
+        return data
     try:
         file = files.enter_context(tempfile.TemporaryFile(buffering=0))  # noqa: SIM115
         return file if file.write(data) == len(data) else data
