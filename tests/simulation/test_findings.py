@@ -43,6 +43,7 @@ class Desk:
         charter = Charter(_SHAPE.facts(9), _WISHES, Cadence(2), 5, _MEMORY, generation, process, vacancy=vacancy)
         self.machine = Coordinator(charter)
         self.effects: list[Effect] = []
+        self.writing: m.Writing | None = None
         self._serial = 0
         self.machine.found(None)
         self.machine.effects()
@@ -52,7 +53,7 @@ class Desk:
     ) -> None:
         self._serial += 1
         peer, turn = m.Peer(worker, "host", 1, worker, _MEMORY), m.Turn(0, 0) if deaf else self.machine.order.turn
-        self.machine.hear(m.Report(peer, self._serial, turn, answer, holding, None, None, (), (), "", False))
+        self.machine.hear(m.Report(peer, self._serial, turn, answer, holding, None, self.writing, (), (), "", False))
         self.effects += self.machine.effects()
 
     def arrive(self, worker: str, holding: m.Holding, team: str = "") -> None:
@@ -236,6 +237,20 @@ def test_the_only_witness_of_an_unchecked_update_is_not_set_aside(decided: bool)
         for worker in "abc":
             desk.say(worker, None, _state(3 if decided else 2, parts[worker]))
     assert desk.machine.roster.aside == (set() if decided else {"d"})
+
+
+def test_a_long_save_outlasts_a_quiet_writer_but_not_an_evicted_one() -> None:
+    desk, parts = _working_pools_of_two()
+    save = desk.machine.saving.save
+    assert save is not None
+    desk.writing = m.Writing(save.turn)
+    for tick in range(150):
+        desk.machine.tick(tick / 10, 0)
+        for worker in "abcd" if tick < 80 else "abc":
+            desk.say(worker, None, _state(2, parts[worker]))
+        if tick == 100:
+            assert desk.machine.roster.aside == {"d"} and desk.machine.saving.save is save
+    assert "d" not in desk.machine.roster.live and desk.machine.saving.save is None
 
 
 def test_dissent_about_a_freshly_built_model_has_everyone_build_again() -> None:

@@ -270,7 +270,8 @@ class Coordinator(Phases):
             needed.update({part for worker in quiet for part in self.roster.live[worker].holding.digests})
         if holders >= needed and self.placement.usable(members - quiet):
             self.roster.set_aside(quiet)
+            long_ago = self.roster.now - self.charter.deadline
             for worker in quiet:
-                self.leave_out(worker)
+                self.leave_out(worker, self.saving.worth_waiting_for(self.roster.live[worker].writing, long_ago))
             if not self.team.halted:
                 self.halt()

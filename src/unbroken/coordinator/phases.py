@@ -319,8 +319,9 @@ class Phases:
         self.note_corruption([], what, self.team.order.turn.generation)
         self.halt()
 
-    def leave_out(self, worker: str) -> None:
-        self.saving.lose(worker)
+    def leave_out(self, worker: str, writes_on: bool = False) -> None:
+        if not writes_on:
+            self.saving.lose(worker)
         self.placement.school.drop(worker)
         self.team.remove(worker)
 

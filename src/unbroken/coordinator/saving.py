@@ -71,6 +71,10 @@ class Saving:
     def waits_for(self, worker: str) -> bool:
         return self.save is not None and worker in self.save.writers
 
+    def worth_waiting_for(self, writing: Writing | None, long_ago: float) -> bool:
+        """For a quiet writer. It is soon back or evicted, and a large save might never end if each hiccup undid it."""
+        return bool(self.save and writing and writing.turn == self.save.turn and self.save.started < long_ago)
+
     def lose(self, worker: str) -> None:
         if self.waits_for(worker):
             self.abandon()
