@@ -17,6 +17,7 @@ import torch
 from torch import Tensor, nn
 from torch.utils.data import default_collate
 
+from unbroken.exact import products
 from unbroken.job import Job, load_job
 
 _COPIES = 5
@@ -152,6 +153,8 @@ def fits(job: Job, memory: int) -> bool:
 
 def main() -> None:
     answers, sys.stdout = sys.stdout, sys.stderr  # A job may print.
+    if os.environ.get("IDEAL_PRODUCTS") == "ours":  # A second, stricter ideal: see README.md.
+        products.install()
     job = load_job(Path(sys.argv[1]), sys.argv[3::2])
     memory = os.environ.get("PLAIN_MEMORY")
     loop = LayerLoop(job) if memory and not fits(job, int(memory)) else Loop(job)

@@ -25,6 +25,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [balancing.md](balancing.md) | Moving work off slow workers, and back. |
 | [exchange.md](exchange.md) | Three ways to sum gradients over a pool, raced. |
 | [step-overheads.md](step-overheads.md) | Where a step's time goes besides its passes. |
+| [matrix-products.md](matrix-products.md) | Our own kernel, where PyTorch's is slow. |
 | [rack.md](rack.md) | The benchmark on many machines. |
 | [scale.md](scale.md) | A thousand workers under one coordinator. |
 

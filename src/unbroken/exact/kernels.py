@@ -13,7 +13,7 @@ from torch import Tensor
 from torch.nn import functional
 
 from unbroken.errors import Refused
-from unbroken.exact import portable_kernels
+from unbroken.exact import portable_kernels, products
 from unbroken.exact.arithmetic import Arithmetic, environment
 
 
@@ -30,6 +30,8 @@ def configure(arithmetic: Arithmetic) -> None:
         torch._C._set_mkldnn_enabled(False)
         torch._C._set_nnpack_enabled(False)
         portable_kernels.install()
+    elif arithmetic.threads == 1:
+        products.install()
 
 
 def _check_portable(arithmetic: Arithmetic) -> None:
@@ -66,7 +68,7 @@ def probe_kernels() -> dict[str, str]:
 
 def library() -> str:
     """The builds that do the arithmetic."""
-    return f"torch {torch.__version__} ({torch.version.git_version[:8]}), numpy {np.__version__}"
+    return f"torch {torch.__version__} ({torch.version.git_version[:8]}), numpy {np.__version__}{products.describe()}"
 
 
 def processor() -> str:

@@ -1,0 +1,46 @@
+"""Our own float32 matrix product, for processors on which PyTorch's is slow.
+
+MKL keeps its best kernels, and all that use AVX-512, for Intel's processors. Ours takes its place below PyTorch's
+operators, so it serves linear layers, attention and recurrent cells alike. It rounds differently, so a run records
+which one it has.
+"""
+
+import os
+from pathlib import Path
+
+import torch
+
+from unbroken.errors import Refused
+
+try:
+    from unbroken.exact.products import _native
+except ImportError:  # It was installed without a C compiler, or not for x86-64.
+    _native = None  # type: ignore[assignment]
+
+_VARIABLE = "UNBROKEN_PRODUCTS"
+
+
+def install() -> None:
+    """Only for a process that computes with one thread."""
+    choice = os.environ.get(_VARIABLE) or "auto"
+    if choice not in ("auto", "own", "stock"):
+        raise Refused(f"{_VARIABLE} is {choice!r}. Set it to auto, own or stock.")
+    if choice == "stock" or (choice == "auto" and not _is_neglected()):
+        return
+    width = torch.backends.cpu.get_cpu_capability()
+    done = _native is not None and width in ("AVX2", "AVX512") and _native.install(width == "AVX512")
+    if choice == "own" and not done:
+        raise Refused(
+            f"{_VARIABLE}=own needs a processor with AVX2, PyTorch's usual build for Linux, and a C compiler "
+            "when Unbroken is installed. Unset it."
+        )
+
+
+def describe() -> str:
+    """An addition to the list of libraries."""
+    ours = _native is not None and _native.installed()
+    return f", Unbroken's matrix product ({_VARIABLE}=stock turns it off)" if ours else ""
+
+
+def _is_neglected() -> bool:
+    return bool(torch.backends.mkl.is_available()) and "GenuineIntel" not in Path("/proc/cpuinfo").read_text()
