@@ -1,6 +1,6 @@
 """`make crowd`: a thousand real workers on one machine, with a tiny model, through a storm. Needs root.
 
-python benchmarks/crowd.py --workers 1000 --per-host 4 --out benchmarks/results/crowd.jsonl
+python benchmarks/crowd.py --workers 1000 --per-host 8 --out benchmarks/results/crowd.jsonl
 
 It is one `unbroken chaos`, which ends with `verify` against the reference. From outside, this measures what must not
 grow with the pool: the coordinator's processor time and traffic, and a worker's connections.
@@ -91,6 +91,8 @@ def train(flags: Namespace, scratch: Path) -> Line:
             if event["event"] == "layout":
                 onlooker.coordinator = event["coordinator"]["pid"]
                 pin(onlooker.coordinator, spare)  # As on a host of its own, and not behind a hundred workers.
+            if event["event"] == "started":
+                pin(next(p.pid for p in psutil.Process(chaos.pid).children() if p.name() == "etcd"), spare)
             print(f"{event['time'] - began:7.1f}  {_describe(event)}", file=sys.stderr, flush=True)
     if not heard or heard[-1]["event"] != "verdict":
         sys.exit("The run ended without a verdict.")
@@ -148,7 +150,7 @@ def main() -> int:
     parser = ArgumentParser(description=__doc__.splitlines()[0])
     add = parser.add_argument
     add("--workers", type=int, default=1000)
-    add("--per-host", type=int, default=4)
+    add("--per-host", type=int, default=8)
     add("--deadline", type=float, default=20.0, help="longer than usual, since all workers share a few cores")
     add("--steps", type=int, default=50)
     add("--faults", type=int, default=12, help="how many")

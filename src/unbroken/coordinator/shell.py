@@ -53,7 +53,7 @@ def stand(candidacy: Candidacy, host: socket.socket) -> None:
     store = open_store(settings.directory)
     term = max(candidacy.term, _stored_term(store, settings.deadline / 10)) + 1
     generation = m.first_generation(term, secrets.randbits(32))
-    election = Election(Etcd(settings.etcd), membership.run, keys)
+    election = Election(Etcd(settings.etcd, timeout=max(1.0, settings.deadline / 5)), membership.run, keys)
     tenure = Tenure(election, Claim(generation, address), settings.deadline)
     if tenure.win(candidacy.revision):
         host.send(encode(Claim(generation, address)))

@@ -9,7 +9,7 @@ import msgspec
 
 from unbroken.coordinator.election import Claim, Election, doubt_seconds, lease_seconds
 from unbroken.wire.etcd import EtcdAway
-from unbroken.wire.messages import term_of
+from unbroken.wire.messages import slack, term_of
 
 
 class Tenure:
@@ -24,6 +24,7 @@ class Tenure:
         self._seconds = lease_seconds(deadline)
         self.pause = doubt_seconds(deadline) / 3
         self._lease = 0
+        self._granted = self._seconds
 
     def win(self, revision: int) -> bool:
         self.contested = revision == 0
@@ -52,8 +53,10 @@ class Tenure:
             self.lapsed |= office.claim is None or office.claim.generation != self._claim.generation
             self.contested |= self.lapsed
             ours = msgspec.structs.replace(self._claim, weak=self.weak, hosts=self.hosts - self.hosts % 50)
-            if not self._election.etcd.renew(self._lease):
-                self._lease = self._election.etcd.grant(self._seconds)
+            # A crowd that starts can keep etcd busy for seconds, and any of it would take an office that had lapsed.
+            seconds = self._seconds * (2 if slack(self.hosts) > 1 else 1)
+            if seconds != self._granted or not self._election.etcd.renew(self._lease):
+                self._lease, self._granted = self._election.etcd.grant(seconds), seconds
             elif office.claim == ours:
                 return 0
             self._election.take(ours, office.revision, self._lease)
