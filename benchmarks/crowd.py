@@ -152,7 +152,7 @@ def main() -> int:
     add("--workers", type=int, default=1000)
     add("--per-host", type=int, default=8)
     add("--deadline", type=float, default=20.0, help="longer than usual, since all workers share a few cores")
-    add("--steps", type=int, default=50)
+    add("--steps", type=int, default=28)
     add("--faults", type=int, default=12, help="how many")
     add("--calm", type=float, default=30.0, help="seconds from step 1 to the first fault")
     add("--gap", type=float, default=25.0, help="seconds between faults")

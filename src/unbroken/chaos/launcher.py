@@ -116,8 +116,10 @@ def main() -> None:
 
 def _be_host(launch: Launch, output: int) -> NoReturn:
     def show(event: events.Event) -> None:
+        line = msgspec.json.encode(event) + b"\n"
         with suppress(OSError):
-            os.write(output, msgspec.json.encode(event) + b"\n")
+            while line:  # A freeze cuts short a write that is longer than the pipe.
+                line = line[os.write(output, line) :]
 
     status = 1
     try:
