@@ -86,3 +86,12 @@ def test_a_paused_coordinator_is_replaced_within_the_deadline_too(tmp_path: Path
         assert watcher.wait_for("paused", lambda e: e["have"] == 1, since)["time"] - struck < _DEADLINE
         c.hosts[2].signal_all(signal.SIGCONT)
         c.whole_again()
+
+
+def test_a_coordinator_s_host_that_wakes_in_time_loses_the_office_but_no_worker(tmp_path: Path) -> None:
+    with led_by_one_host(tmp_path, "--max-stages", 1) as (c, _):
+        c.hosts[0].signal_all(signal.SIGSTOP)
+        c.hosts[1].wait_for("layout", lambda layout: boss(layout) != boss(c.layout), len(c.hosts[1].events))
+        c.hosts[0].signal_all(signal.SIGCONT)
+        c.whole_again()
+        assert not any(host.all("evicted") for host in c.hosts)
