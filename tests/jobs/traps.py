@@ -48,7 +48,7 @@ def _last(kind: str, span: int | None = None) -> Point:
 
 PHASES = {
     "forward": Point("torch.nn:Linear", "forward"),
-    "backward": Point("torch.autograd", "backward"),
+    "backward": Point("unbroken.exact.split", "_engine_run_backward"),
     "last-forward": _last("FORWARD", span=1),
     "last-backward": _last("BACKWARD"),
     "very-last-backward": _last("BACKWARD", span=0),
