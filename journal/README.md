@@ -13,6 +13,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [commit.md](commit.md) | A step happens everywhere or nowhere. |
 | [failure-detection.md](failure-detection.md) | Telling the dead, the stuck and the cut off from the slow. |
 | [rendezvous.md](rendezvous.md) | Electing a coordinator, with no step waiting for etcd. |
+| [failover.md](failover.md) | Replacing it within the deadline, also when etcd's leader goes with it. |
 | [repair.md](repair.md) | Keeping the survivors' work when a fault breaks a step. |
 | [abandoning-gloo.md](abandoning-gloo.md) | Leaving a blocked Gloo group without ending the process. |
 | [saves.md](saves.md) | Saves with many writers that count wholly or not at all. |

@@ -161,3 +161,5 @@ audited. `history` still lists events coordinator by coordinator, so there only 
 **The slow failover is not fixed, and it breaks promise 4 in that case.** From the code, three waits add up: each new etcd
 client tries the cut-off member first, etcd renews every lease when its leader changes, and a new coordinator waits half
 a deadline for missing holders before it announces any loss. We have not measured their shares.
+
+Both have been fixed since, and not audited again. [failover.md](failover.md) has the shares.

@@ -11,7 +11,7 @@ Whatever helps them do so must not become a second way for the run to stop.
 run's token, so whoever can write to etcd cannot lead hosts elsewhere. A candidate takes it by compare-and-swap.
 Workers are not in etcd. With a lease for each, a pause of etcd's leader would look like the death of them all.
 
-**Hosts look only when they have lost the coordinator:** its connection closed, or it was silent for 0.3 deadlines.
+**Hosts look only when they have lost the coordinator:** its connection closed, or it was silent for 0.15 deadlines.
 So a healthy run of any size sends etcd only its coordinator's renewals, and does not notice when etcd is away.
 
 **No watches, so no gRPC.** A lost host polls every 20-60 ms at first, and up to six times slower later. That leaves
@@ -43,7 +43,7 @@ of about 60. `pytest -rA tests/test_{crashes,stalls,cuts,membership}.py` prints 
 | cut off from the other hosts, but not from etcd | 2 | 4.62-4.91 |
 
 etcd grants no lease below about 2 s, which is too long for a short deadline. Since these measurements, a host that
-hears nothing marks the claim as doubted, and stands if the mark is not cleared; see [chaos](chaos.md).
+hears nothing marks the claim as doubted, and stands if the mark is not cleared; see [chaos](chaos.md) and [failover](failover.md).
 
 ## What the tests found
 

@@ -71,7 +71,7 @@ A second reader went through each place where a fault had been taken out or a ch
 |---|---|---|
 | Flipped bits in a layer that has no hash yet | A lone holder cannot know | Too wide, since a replica can. A layer that has one is built wrong in some runs, and pupils' bits flip at any time |
 | Flipped bits in runs with wrong updates | The flip may take away the only witness | Too wide. They flip again where every pool has three workers |
-| `healthy` in any run with a fault of etcd | A failover needs etcd | Too wide. Two cases stay excused: etcd is away in a run whose coordinator dies or freezes, and etcd is emptied before every host has found the winner of an election, so that two win it |
+| `healthy` in any run with a fault of etcd | A failover needs etcd | Too wide. One case stays excused: etcd is away in a run whose coordinator dies or freezes. An etcd that is emptied during an election was too, until [failover](failover.md) |
 | The planted bug "a lost order is not repeated" | Evicting the deaf lets such a run finish | It does so by evicting a healthy worker. `healthy` now sees that, and at once found a real bug |
 | Hosts that look for a coordinator slowly, and a coordinator that wakes slowly | The real ones are quicker | Right: the models' waits are those of `host/liaison.py` and `coordinator/tenure.py` |
 
