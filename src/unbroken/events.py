@@ -38,6 +38,15 @@ class LaidOut(_Event, frozen=True, tag="layout", omit_defaults=False):
     """Whether its first step takes up one that a fault interrupted."""
 
 
+class Evaluated(_Event, frozen=True, tag="evaluated"):
+    """The loss on the held-out set, of the state after `step`."""
+
+    step: int
+    loss: float | None
+    """None if it is not finite, which JSON cannot say."""
+    count: int | float
+
+
 class Stepped(_Event, frozen=True, tag="step"):
     step: int
     loss: float
@@ -47,9 +56,11 @@ class Stepped(_Event, frozen=True, tag="step"):
     seconds: float
     examples: tuple[int, ...] | None = None
     """The indices that the workers loaded. Kept in the history, and shown only on request."""
+    evaluated: Evaluated | None = None
+    """Of the step before. It travels with this one, so that what keeps steps from being lost keeps it too."""
 
     def brief(self) -> "Stepped":
-        return msgspec.structs.replace(self, examples=None)
+        return msgspec.structs.replace(self, examples=None, evaluated=None)
 
 
 class Saved(_Event, frozen=True, tag="saved"):
@@ -85,7 +96,7 @@ class Failed(_Event, frozen=True, tag="failed"):
     status: int
 
 
-Event = Started | LaidOut | Stepped | Saved | Evicted | Paused | Restored | Finished | Warned | Failed
+Event = Started | LaidOut | Stepped | Evaluated | Saved | Evicted | Paused | Restored | Finished | Warned | Failed
 
 
 def is_overtaken(event: Event, shown: Saved | None) -> bool:

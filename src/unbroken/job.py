@@ -45,10 +45,16 @@ class Job:
     shuffle: bool = True
     collate: Callable[[list[Any]], Any] | None = None
     """From a list of examples to `(inputs, targets)`. PyTorch's `default_collate` if None."""
+    eval_dataset: Any = None
+    """Held-out examples, like those of `dataset`. Evaluating them changes no bit of training."""
+    eval_every: int | None = None
+    """Steps between two evaluations. The first state and the last are evaluated too."""
 
     def __post_init__(self) -> None:
         self._make_numbers_plain()
-        for name in ("global_batch", "micro_batch", "steps"):
+        evaluates = self.eval_dataset is not None
+        _require(evaluates == (self.eval_every is not None), "eval_dataset and eval_every go together")
+        for name in ("global_batch", "micro_batch", "steps", *["eval_every"] * evaluates):
             value = getattr(self, name)
             _require(type(value) is int and value > 0, f"{name} must be a positive integer, not {value!r}")
         _require(
@@ -66,18 +72,13 @@ class Job:
         )
         self._check_layers()
         self._check_ties()
-        # PyTorch's streams inherit a __getitem__ that only raises.
-        stream = getattr(getattr(self.dataset, "__getitem__", None), "__qualname__", "") == "Dataset.__getitem__"
-        stream &= any(kind.__name__ == "IterableDataset" for kind in type(self.dataset).__mro__)
-        _require(
-            hasattr(self.dataset, "__len__") and hasattr(self.dataset, "__getitem__") and not stream,
-            "dataset must be map-style, with __len__ and __getitem__: a stream cannot be replayed exactly",
-        )
-        _require(len(self.dataset) > 0, "the data set is empty")
+        _check_dataset(self.dataset, "dataset", "the data set")
+        if evaluates:
+            _check_dataset(self.eval_dataset, "eval_dataset", "the held-out set")
 
     def _make_numbers_plain(self) -> None:
         """NumPy's numbers become Python's, which messages can carry."""
-        for name in ("global_batch", "micro_batch", "steps", "seed", "clip_norm"):
+        for name in ("global_batch", "micro_batch", "steps", "seed", "clip_norm", "eval_every"):
             value = getattr(self, name)
             if isinstance(value, Real) and not isinstance(value, bool):
                 object.__setattr__(self, name, int(value) if isinstance(value, Integral) else float(value))
@@ -106,6 +107,17 @@ class Job:
         uses = [use for group in self.tied for use in group]
         for use in uses:
             _require(uses.count(use) == 1, f"tied names {use!r} twice")
+
+
+def _check_dataset(dataset: Any, field: str, name: str) -> None:
+    # PyTorch's streams inherit a __getitem__ that only raises.
+    stream = getattr(getattr(dataset, "__getitem__", None), "__qualname__", "") == "Dataset.__getitem__"
+    stream &= any(kind.__name__ == "IterableDataset" for kind in type(dataset).__mro__)
+    _require(
+        hasattr(dataset, "__len__") and hasattr(dataset, "__getitem__") and not stream,
+        f"{field} must be map-style, with __len__ and __getitem__: a stream cannot be replayed exactly",
+    )
+    _require(len(dataset) > 0, f"{name} is empty")
 
 
 def _require(condition: bool, problem: str) -> None:

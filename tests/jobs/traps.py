@@ -55,6 +55,10 @@ PHASES = {
     "second-half": _last("WEIGHTS"),
     "repairing": Point("unbroken.worker.seat:Seat", "compute", lambda seat, *_: seat._repair),
     "tallying": Point("unbroken.exact.step:Step", "tally"),
+    "evaluating": Point("unbroken.exact.evaluation:Evaluation", "forward", lambda _, __, batch, *___: batch > 8),
+    "evaluating-the-end": Point(
+        "unbroken.worker.trainer:Trainer", "_evaluate", lambda _, __, task: not task.train, True
+    ),
     "all-reduce": Point("unbroken.worker.exchange:Exchange", "_give", lambda _, key, *__: "out" in key),
     "gloo-forming": Point("unbroken.worker.group:Group", "learn"),
     "gloo-binding": Point("unbroken.worker.group:Group", "_connect"),

@@ -41,7 +41,14 @@ def _deferrable_however_short(split: Any, whole: list[Any]) -> float:
     return 1e-6 if split is not None and split.digest == whole[0].digest else 0.0
 
 
-def job(steps: int = 120, seed: int = 0, micro_batches: int = 8, spikes: bool = False, ballast: int = 1) -> Job:
+def job(
+    steps: int = 120,
+    seed: int = 0,
+    micro_batches: int = 8,
+    spikes: bool = False,
+    ballast: int = 1,
+    every: int | None = None,
+) -> Job:
     """With `spikes`, two steps in five need new grids. Each example drags `ballast` bytes through the layers."""
     traps.install(steps)
     probe._deferrable = _deferrable_however_short  # These layers are too small for a split to pay.
@@ -63,4 +70,8 @@ def job(steps: int = 120, seed: int = 0, micro_batches: int = 8, spikes: bool = 
         tied=[[(1, "linear.weight"), (5, "linear.weight")]],
         shuffle=False,
         seed=seed,
+        eval_dataset=[((torch.tensor(i), load), (torch.full((WIDTH,), i / 50), 1.0)) for i in range(41)]
+        if every
+        else None,
+        eval_every=every,
     )

@@ -4,7 +4,7 @@ from collections import defaultdict
 from typing import TYPE_CHECKING
 
 from tests.simulation.scenario import CORRUPTING
-from tests.simulation.symbols import reference
+from tests.simulation.symbols import built, digests_of, held_out_loss, reference
 from tests.simulation.world import Violation
 from unbroken import events
 from unbroken.coordinator.effects import Effect, Emit, Send
@@ -137,6 +137,8 @@ class Checks:
             case events.Stepped():
                 self._stepped(event)
                 self._run.settling.stepped(leader, event.step)
+            case events.Evaluated():
+                self._evaluated(event)
             case events.Saved():
                 self._saved(leader, event.step)
             case events.Restored():
@@ -170,6 +172,14 @@ class Checks:
             raise Violation("exact", f"step {event.step} is not that of an undisturbed run")
         self._paths["step reported again" if event.step <= self._furthest else "step"] += 1
         self._furthest = max(self._furthest, event.step)
+
+    def _evaluated(self, event: events.Evaluated) -> None:
+        facts = self._run.facts
+        last = str(len(facts.layers) - 1)
+        digests = self._truth[event.step].digests[last] if event.step else digests_of(last, built(last))
+        if (event.loss, event.count) != (held_out_loss(digests), facts.held_out.size):
+            raise Violation("exact", f"the evaluation of step {event.step} is not that of an undisturbed run")
+        self._paths["evaluated"] += 1
 
     def _restored(self, leader: "Leader", step: int) -> None:
         # A rival may finish a save after our search began. No order of requests to a store can prevent that.
@@ -210,3 +220,8 @@ class Checks:
         found = {event.step for event in read_history(self._files) if isinstance(event, events.Stepped)}
         if missing := sorted(set(range(1, step + 1)) - found):
             raise Violation("history", f"step {step} is saved, but the history lacks steps {missing}")
+        if held_out := self._run.facts.held_out:
+            last = self._run.facts.steps
+            due = {s for s in range(step + (step == last)) if held_out.is_due(s, last)}
+            if missing := sorted(due - {e.step for e in read_history(self._files) if isinstance(e, events.Evaluated)}):
+                raise Violation("history", f"step {step} is saved, but the history lacks evaluations {missing}")

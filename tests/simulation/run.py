@@ -4,6 +4,8 @@ import traceback
 from collections import Counter
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from tests.simulation.checks import Checks
 from tests.simulation.coordinator import Leader
 from tests.simulation.etcd import Etcd
@@ -11,12 +13,13 @@ from tests.simulation.faults import Faults
 from tests.simulation.harm import Trap
 from tests.simulation.host import Host
 from tests.simulation.network import Network
-from tests.simulation.scenario import ENDLESS, costs_of, scenario_for
+from tests.simulation.scenario import ENDLESS, EVALUATING, costs_of, scenario_for
 from tests.simulation.seating import Seating
 from tests.simulation.settling import Settling
 from tests.simulation.store import Storage
 from tests.simulation.worker import Worker
 from tests.simulation.world import Violation, World
+from unbroken.exact.order import HeldOut
 from unbroken.wire import messages as m
 
 
@@ -41,6 +44,8 @@ class Run:
         self.world = world = World(seed, verbose)
         self.scenario = scenario_for(seed, world.random)
         self.facts = self.scenario.shape.facts(self.scenario.steps)
+        if seed >= EVALUATING:
+            self.facts = replace(self.facts, held_out=HeldOut(7, 1, every=1 + seed % 3))
         self.costs = costs_of(self.scenario.shape)
         self.traps: list[Trap] = []
         self.network = Network(world)

@@ -49,6 +49,8 @@ AIMED = {
     3 * 10**9: ("kill_coordinator", "freeze_coordinator", "empty_etcd", "empty_etcd"),
 }
 """By their first seed, scenarios for what chance seldom reaches."""
+EVALUATING = 9 * 10**9
+"""From this seed on, the job has a held-out set."""
 
 
 @dataclass(frozen=True)

@@ -38,6 +38,10 @@ class Shape:
         return Facts(layers, ties, order, steps, 1.0, {}, 0)
 
 
+def held_out_loss(last_layer: Digests) -> float:
+    return float(keyed(last_layer.weights) % 2**40)
+
+
 def built(part: str) -> State:
     return keyed(part), 0
 

@@ -11,7 +11,7 @@ import pytest
 
 from tests.simulation.planted import BUGS
 from tests.simulation.run import simulate
-from tests.simulation.scenario import AIMED, KINDS, scenario_for, workers_for
+from tests.simulation.scenario import AIMED, EVALUATING, KINDS, scenario_for, workers_for
 
 _PATHS = (
     *("restored", "paused", "step reported again", "two coordinators at once", "damaged save refused"),
@@ -62,6 +62,12 @@ def test_waiting_for_the_deaf_is_caught_by_many_aimed_seeds(monkeypatch: pytest.
     bug.plant(monkeypatch.setattr)
     checks = [simulate(seed).check for seed in _aimed_at("deafen")]
     assert checks.count(bug.caught_by) >= len(checks) / 3
+
+
+def test_evaluations_are_right_and_whole_through_faults() -> None:
+    results = [simulate(seed) for seed in range(EVALUATING, EVALUATING + 99)]
+    assert [str(result) for result in results if result.check] == []
+    assert sum("evaluated" in result.paths for result in results) > 90
 
 
 def _aimed_at(kind: str) -> range:

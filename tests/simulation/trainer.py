@@ -7,11 +7,11 @@ from typing import TYPE_CHECKING
 from tests.simulation.mail import Abandoned
 from tests.simulation.seat import Attempt, Seat
 from tests.simulation.seating import Seating
-from tests.simulation.symbols import State, built, digests_of, updated
+from tests.simulation.symbols import State, built, digests_of, held_out_loss, updated
 from tests.simulation.world import Activity
 from tests.simulation.writer import read_parts
 from unbroken.errors import UnbrokenError
-from unbroken.exact.verdict import Verdict
+from unbroken.exact.verdict import Losses, Tally, Verdict
 from unbroken.saves.contract import StoreError
 from unbroken.wire import messages as m
 from unbroken.worker.member import Apply, CatchUp, Check, Compute, Load, Outcome, Snapshot, Task, Teach
@@ -83,6 +83,10 @@ class Trainer:
 
     def _dispatch(self, task: Task) -> Activity[m.Vote | None]:
         match task:
+            case Compute(train=False) if self.seat:
+                held_out = yield from self._evaluate(self.seat, task)
+                self.check()
+                return m.Vote(Tally({}, {}, {}, True, True, None), 0.0, 0, held_out)
             case Compute() if self.seat:
                 return (yield from self._compute(self.seat, task))
             case Apply() if self._attempt:
@@ -116,6 +120,7 @@ class Trainer:
         finally:
             self._attempt = seat.attempt
         assert self._attempt is not None
+        held_out = (yield from self._evaluate(seat, task)) if task.evaluate else {}
         yield self._world.about(_MOMENT)
         step = self._attempt.step
         if self.missums and self._has_replicas(seat.seating):
@@ -124,7 +129,15 @@ class Trainer:
         tally = step.tally(fits=task.regrid or step.number != self._run.scenario.regrid_at)
         self.check()
         self._run.checks.voted(self._me, task.turn, self._attempt.balance)
-        return m.Vote(tally, busy, self._attempt.balance % 2**64)
+        return m.Vote(tally, busy, self._attempt.balance % 2**64, held_out)
+
+    def _evaluate(self, seat: Seat, task: Compute) -> Activity[Losses]:
+        """Only its time and its result. The letters are left to tests/test_evaluation.py."""
+        yield self._world.about(10 * _MOMENT)
+        self._mail.check(task.turn.generation)
+        route, last = seat.seating.usual.routes[-1], str(len(self._run.facts.layers) - 1)
+        own = [batch for batch in range(self._run.facts.held_out.size) if route[batch % len(route)] == self._me]
+        return {batch: (held_out_loss(digests_of(last, self.states[last])), 1.0) for batch in own}
 
     def _commit(self, attempt: Attempt, task: Apply) -> Activity[None]:
         if task.turn.generation != (decided_in := task.decision.attempt.generation):

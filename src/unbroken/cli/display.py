@@ -40,6 +40,9 @@ def describe(event: msgspec.Struct) -> str:
             pools = Counter(worker.stage for worker in event.workers)
             sizes = " + ".join(str(pools[stage]) for stage in sorted(pools))
             return f"layout: {len(pools)} stage{'s' * (len(pools) > 1)} of {sizes} workers, {event.schedule}"
+        case events.Evaluated():
+            loss = "not finite" if event.loss is None else f"{event.loss:.4f}"
+            return f"evaluated step {event.step}: held-out loss {loss}"
         case events.Saved():
             return f"saved step {event.step}"
         case events.Evicted():

@@ -5,6 +5,8 @@ from collections.abc import Callable, Container
 from dataclasses import dataclass
 from itertools import islice
 
+from msgspec.structs import replace
+
 from unbroken.events import Event, Stepped
 from unbroken.wire.messages import Bulletin, Turn, Watch, slack
 
@@ -40,7 +42,7 @@ class Audience:
         """How many hosts the run has. They take a while to find a successor, so it falls only when most have gone."""
 
     def publish(self, event: Event) -> None:
-        self._unsent.append(event.brief() if isinstance(event, Stepped) else event)
+        self._unsent.append(replace(event, examples=None) if isinstance(event, Stepped) else event)
 
     def flush(self, now: float, at_once: bool = False) -> None:
         if not self._unsent or (now < self._due and not at_once):

@@ -55,7 +55,8 @@ class Ledger:
         events = {step: event for step, event in self._unrecorded.items() if self.furthest < step <= state.step}
         if decision := self._unreported.pop(state.step, None):
             v, hashed = decision.verdict, model_hash(state.digests)
-            events[v.step] = Stepped(time, v.step, v.loss, v.grad_norm, v.count, hashed, decision.seconds)
+            seconds, evaluated = decision.seconds, decision.evaluated
+            events[v.step] = Stepped(time, v.step, v.loss, v.grad_norm, v.count, hashed, seconds, None, evaluated)
         due = [events[step] for step in sorted(events)]
         self._unrecorded |= {event.step: event for event in due if event.step > self._recorded}
         self._unsent += due

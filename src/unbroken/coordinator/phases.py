@@ -9,6 +9,7 @@ whoever decided it, and two rival coordinators can waste time but cannot disagre
 """
 
 from collections.abc import Iterable
+from itertools import chain
 
 from unbroken import events
 from unbroken.coordinator.charter import Charter
@@ -23,7 +24,7 @@ from unbroken.coordinator.saving import Saving, spare
 from unbroken.coordinator.strikes import Strikes
 from unbroken.coordinator.team import Team
 from unbroken.errors import JobFailed, UnbrokenError
-from unbroken.exact.verdict import judge, unrepeatable
+from unbroken.exact.verdict import judge, score, unrepeatable
 from unbroken.saves.manifest import Manifest, is_whole
 from unbroken.wire import messages as m
 
@@ -54,7 +55,7 @@ class Phases:
         """Held back until a halt has shown that no corrupt state was the cause."""
         self._step_began = 0.0
         self._may_repair = True
-        self._repairing = self._graduating = False
+        self._repairing = self._graduating = self._end_evaluated = False
 
     def advance(self) -> None:
         """Takes the next turn, if the team has finished this one."""
@@ -75,6 +76,10 @@ class Phases:
                     self._after_loading(team.order)
                 case m.Work(compute=True):
                     self._after_votes(team.order)
+                case m.Work(evaluate=True):
+                    self.out.emit(self._evaluation())
+                    self._end_evaluated = True
+                    self._work(None)
                 case m.Work():
                     self._rest()
         except UnbrokenError as error:
@@ -199,14 +204,18 @@ class Phases:
         last = step >= self.charter.facts.steps or self._stopping()
         spared = spare(self.placement.layout, self.roster.live)
         writers = team.members - spared
-        save = step > self.ledger.saved and self.saving.start_if_due(step, last, turn, writers, self.roster.now)
+        held_out, steps, unsaved = self.charter.facts.held_out, self.charter.facts.steps, step > self.ledger.saved
+        # An evaluation rides on the next step. The last has a turn of its own, before the save that ends the run.
+        final = held_out is not None and step >= steps and unsaved and not self._end_evaluated
+        save = unsaved and not final and self.saving.start_if_due(step, last, turn, writers, self.roster.now)
         if decision is None:
             self.saving.agreed(self.state)
         pupils = self.placement.school.feed(step, fresh_too=not self._graduating) if decision else ()
         compute = not (last or self._graduating)
         quotas = self.placement.deal_again() if decision and compute else ()
         news, excused = self.ledger.news(whole=False), tuple(sorted(spared)) if save else ()
-        team.issue(m.Work(turn, news, decision, save, compute, False, pupils, quotas, spared=excused))
+        evaluate = final or (compute and held_out is not None and held_out.is_due(step, steps))
+        team.issue(m.Work(turn, news, decision, save, compute, False, pupils, quotas, excused, evaluate))
 
     def _after_votes(self, order: m.Work) -> None:
         votes = {w: report.answer for w, report in self.team.reports().items() if isinstance(report.answer, m.Vote)}
@@ -220,12 +229,21 @@ class Phases:
             if order.regrid:
                 raise unrepeatable(step)
             return self.team.issue(
-                m.Work(self.team.next_turn(), self.ledger.news(whole=False), None, False, True, True)
+                m.Work(
+                    self.team.next_turn(),
+                    self.ledger.news(whole=False),
+                    None,
+                    False,
+                    True,
+                    True,
+                    evaluate=order.evaluate,
+                )
             )
         if len({norm for tally in tallies for norm in tally.norms.items()}) != len(self.state.digests):
             return self._distrust("replicas got different sums of the gradient")
         keep = self.placement.parts_to_keep(self.team.members, step)
-        decision = self.ledger.decide(m.Decision(order.turn, verdict, self.roster.now - self._step_began, keep))
+        seconds, evaluated = self.roster.now - self._step_began, self._evaluation() if order.evaluate else None
+        decision = self.ledger.decide(m.Decision(order.turn, verdict, seconds, keep, evaluated))
         self.placement.absences.decided(decision)
         self._step_began = self.roster.now
         if step < self.charter.facts.steps and not self._stopping():
@@ -233,6 +251,12 @@ class Phases:
             if not self._graduating and self._layout_should_change():
                 return self.halt()  # Which carries the decision.
         return self._work(decision)
+
+    def _evaluation(self) -> events.Evaluated:
+        answers, held_out = (report.answer for report in self.team.reports().values()), self.charter.facts.held_out
+        shares = [answer.held_out for answer in answers if isinstance(answer, m.Vote)]
+        assert held_out and sorted(chain(*shares)) == list(range(held_out.micro_batches))
+        return events.Evaluated(self.out.wall, self.state.step, *score(shares))
 
     def _check_replicas(self, decision: m.Decision) -> None:
         agreement = agree(self.charter.facts.parts(), self.team.holdings())
@@ -248,6 +272,8 @@ class Phases:
         self.state = state
         self.saving.agreed(state)
         for event in self.ledger.report(state, self.out.wall):
+            if event.evaluated:
+                self.out.emit(event.evaluated)
             self.out.emit(event)
 
     def _rest(self) -> None:

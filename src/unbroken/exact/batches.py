@@ -9,7 +9,7 @@ from torch.utils.data import default_collate
 
 from unbroken.errors import Refused
 from unbroken.exact.model import Model
-from unbroken.exact.order import DataOrder
+from unbroken.exact.order import DataOrder, HeldOut
 from unbroken.job import Job
 
 
@@ -25,6 +25,10 @@ def data_order(job: Job) -> DataOrder:
     return DataOrder(len(job.dataset), job.global_batch, job.micro_batch, job.seed, bool(job.shuffle))
 
 
+def held_out(job: Job) -> HeldOut | None:
+    return HeldOut(len(job.eval_dataset), job.micro_batch, job.eval_every) if job.eval_every else None
+
+
 def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> Batch:
     indices, examples = [], []
     for position in order.positions(step, micro_batch):
@@ -32,7 +36,20 @@ def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> B
         with model.calls("the data set", f"at step {step}, on example {index}", "example", position):
             examples.append(model.job.dataset[index])
         indices.append(index)
-    with model.calls("collate", f"at step {step}, on examples {indices}", "collate", step, micro_batch):
+    return _collate(model, examples, indices, f"at step {step}", step, micro_batch)
+
+
+def load_held_out(model: Model, micro_batch: int, when: str) -> Batch:
+    dataset, size, examples = model.job.eval_dataset, model.job.micro_batch, []
+    indices = list(range(micro_batch * size, min((micro_batch + 1) * size, len(dataset))))
+    for index in indices:
+        with model.calls("the held-out set", f"{when}, on example {index}", "held-out example", index):
+            examples.append(dataset[index])
+    return _collate(model, examples, indices, when, "held-out", micro_batch)
+
+
+def _collate(model: Model, examples: list[Any], indices: list[int], when: str, *key: int | str) -> Batch:
+    with model.calls("collate", f"{when}, on examples {indices}", "collate", *key):
         collated = (model.job.collate or default_collate)(examples)
     if not isinstance(collated, tuple | list) or len(collated) != 2:
         raise Refused("Each example of the data set must be a pair (input, target), and so must a collated batch.")

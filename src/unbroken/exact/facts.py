@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-from unbroken.exact.order import DataOrder
+from unbroken.exact.order import DataOrder, HeldOut
 
 BUILDING = "the builder of"
 """How the name of a call starts if it only sets things up, and so may take longer than the deadline."""
@@ -60,6 +60,7 @@ class Facts(msgspec.Struct, frozen=True):
     """Further names of shared parameters, with the name that each is saved under."""
     footprint: int
     """Bytes that a process uses before it holds any layer."""
+    held_out: HeldOut | None = None
 
     def parts(self, layers: tuple[int, ...] | None = None) -> list[str]:
         """The parts of the model that these layers need: one for each layer, and one for each tied weight.

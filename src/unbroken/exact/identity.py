@@ -7,7 +7,7 @@ import msgspec
 
 from unbroken.exact.arithmetic import Arithmetic
 from unbroken.exact.facts import Facts
-from unbroken.exact.order import DataOrder
+from unbroken.exact.order import DataOrder, HeldOut
 
 K = TypeVar("K")
 V = TypeVar("V")
@@ -26,6 +26,7 @@ class JobIdentity(msgspec.Struct, frozen=True):
     """In words: the clipping norm, the ties, and each layer's weights and optimizer."""
     rates: dict[int, float]
     """Samples of `learning_rate`."""
+    held_out: HeldOut | None = None
 
 
 class BitsIdentity(msgspec.Struct, frozen=True):
@@ -35,7 +36,7 @@ class BitsIdentity(msgspec.Struct, frozen=True):
     processor: str
     kernels: dict[str, str]
     examples: dict[int, str]
-    """Of as many examples as could be loaded in a moment."""
+    """Of as many examples as could be loaded in a moment. Held-out example i has the key -1 - i."""
     layers: dict[str, str]
     """Of each layer's initial weights, outputs, gradients and update."""
 
@@ -61,6 +62,8 @@ def job_differences(run: JobIdentity, ours: JobIdentity) -> Iterator[str]:
             yield f"{flags.get(name, name)} is {was} in the run and {now} here"
     for name, was, now in _unequal(run.settings, ours.settings):
         yield f"{name} is {was} in the run and {now} here"
+    if run.held_out != ours.held_out:
+        yield f"the evaluation is of {run.held_out or 'nothing'} in the run and of {ours.held_out or 'nothing'} here"
     for step, was, now in _unequal(run.rates, ours.rates)[:1]:
         yield f"learning_rate({step}) is {was} in the run and {now} here (a schedule must not depend on steps)"
 
@@ -75,9 +78,14 @@ def bits_differences(run: BitsIdentity, ours: BitsIdentity) -> Iterator[str]:
             "new run with --arithmetic portable"
         )
     elif examples := _unequal(run.examples, ours.examples):
-        yield f"the data set differs, first in example {examples[0][0]}"
+        yield "{1} differs, first in example {0}".format(*sampled(examples[0][0]))
     elif layers := _unequal(run.layers, ours.layers):
         yield f"{layers[0][0]} computes something else: its code or arguments, the loss or the optimizer differ"
+
+
+def sampled(key: int) -> tuple[int, str]:
+    """The index and the set that a key of `BitsIdentity.examples` stands for."""
+    return (key, "the data set") if key >= 0 else (-1 - key, "the held-out set")
 
 
 def _unequal(run: Mapping[K, V], ours: Mapping[K, V]) -> list[tuple[K, V, V]]:

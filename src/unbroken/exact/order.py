@@ -42,3 +42,21 @@ class DataOrder(msgspec.Struct, frozen=True):
             index = left << half | right
             if index < self.size:
                 return index
+
+
+class HeldOut(msgspec.Struct, frozen=True):
+    """When the held-out set is evaluated. It is taken whole and in order, in micro-batches of the usual size."""
+
+    size: int
+    micro_batch: int
+    every: int
+
+    @property
+    def micro_batches(self) -> int:
+        return -(-self.size // self.micro_batch)
+
+    def is_due(self, step: int, last: int) -> bool:
+        return step % self.every == 0 or step == last
+
+    def __str__(self) -> str:
+        return f"{self.size} examples every {self.every} steps"

@@ -5,22 +5,28 @@ from collections.abc import Iterator
 from unbroken.errors import JobFailed
 from unbroken.exact.batches import data_order
 from unbroken.exact.digests import Digests
+from unbroken.exact.evaluation import Evaluation
 from unbroken.exact.model import Model, describe_part
 from unbroken.exact.step import Step
 from unbroken.exact.summation import Bucket
-from unbroken.exact.verdict import Verdict, judge, unrepeatable
+from unbroken.exact.verdict import Verdict, judge, score, unrepeatable
 
 
-def train(model: Model) -> Iterator[tuple[Step, dict[str, Digests], dict[str, Digests], Verdict]]:
-    """Builds every layer into an empty model, and yields after each update, with the hashes before and after."""
+def build_whole(model: Model) -> None:
+    for index in range(len(model.job.layers)):
+        if index not in model.layers:
+            model.build(index, at_start=True)
+
+
+def train(model: Model, from_step: int = 0) -> Iterator[tuple[Step, dict[str, Digests], dict[str, Digests], Verdict]]:
+    """Builds the layers that the model lacks, and yields after each update, with the hashes before and after."""
+    build_whole(model)
     job = model.job
     layers = range(len(job.layers))
-    for index in layers:
-        model.build(index, at_start=True)
     micro_batches = data_order(job).micro_batches
     bucket = Bucket(list(model.parts.values()), micro_batches, model.device)
     after = model.digests()
-    for number in range(1, job.steps + 1):
+    for number in range(from_step + 1, job.steps + 1):
         for regrid in (False, True):
             step = Step(model, [bucket], number, regrid)
             for micro_batch in range(micro_batches):
@@ -35,6 +41,14 @@ def train(model: Model) -> Iterator[tuple[Step, dict[str, Digests], dict[str, Di
                 break
         else:
             raise unrepeatable(number)
+
+
+def evaluate(model: Model, step: int, micro_batches: int) -> tuple[float | None, int | float]:
+    evaluation, digests = Evaluation(model, step), model.digests()
+    for micro_batch in range(micro_batches):
+        evaluation.forward(range(len(model.job.layers)), micro_batch)
+    _check_unchanged(model, digests, step)
+    return score([evaluation.losses])
 
 
 def _check_unchanged(model: Model, digests: dict[str, Digests], step: int) -> None:

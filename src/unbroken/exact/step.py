@@ -137,10 +137,10 @@ class Step:
         if index == self._last and batch is not None:
             with model.calls("the loss", where, "loss", *key):
                 result = model.job.loss(output, batch.target)
-            loss, count = _checked_loss(result)
+            loss, count = checked_loss(result)
             self.losses[micro_batch] = (loss.item(), count)
             output = loss
-        outputs = _checked_outputs(output, self._names[index])
+        outputs = checked_outputs(output, self._names[index])
         self._graphs[index, micro_batch] = _Graph(leaves, outputs)
         return outputs
 
@@ -204,7 +204,7 @@ class Step:
         return Trouble(rank, f"{what}, on examples {examples}")
 
 
-def _checked_outputs(output: Any, layer: str) -> Tensors:
+def checked_outputs(output: Any, layer: str) -> Tensors:
     outputs = tuple(output) if isinstance(output, tuple | list) else (output,)
     for item in outputs:
         plain = isinstance(item, Tensor) and item.layout == torch.strided and not item.is_nested
@@ -214,7 +214,7 @@ def _checked_outputs(output: Any, layer: str) -> Tensors:
     return outputs
 
 
-def _checked_loss(result: Any) -> tuple[Tensor, float]:
+def checked_loss(result: Any) -> tuple[Tensor, float]:
     match result:
         case (Tensor() as loss, Tensor() | int() | float() as count) if loss.numel() == 1:
             single = not isinstance(count, Tensor) or count.numel() == 1
@@ -223,9 +223,9 @@ def _checked_loss(result: Any) -> tuple[Tensor, float]:
                 if 0 <= number < math.inf:
                     return loss, number
         case (loss, numpy.number() as count):
-            return _checked_loss((loss, count.item()))
+            return checked_loss((loss, count.item()))
         case (int() | float() as loss, Tensor() | int() | float() as count) if loss == 0:  # The sum of nothing.
-            return _checked_loss((torch.zeros(()), count))
+            return checked_loss((torch.zeros(()), count))
     raise Refused(
         "loss must return a pair: the sum of the losses as a floating-point tensor of one element, and the "
         f"count of the items summed, which is a number of zero or more. It returned {_outline(result)}."

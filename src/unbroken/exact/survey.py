@@ -11,7 +11,7 @@ import torch
 
 from unbroken.errors import JobFailed, Refused
 from unbroken.exact.arithmetic import JobFile
-from unbroken.exact.batches import data_order
+from unbroken.exact.batches import data_order, held_out
 from unbroken.exact.calls import Calls
 from unbroken.exact.digests import combine, digest
 from unbroken.exact.facts import Facts, LayerFacts, Tie, layer_name
@@ -23,7 +23,7 @@ from unbroken.exact.tensors import tensor_digest
 from unbroken.job import Job
 
 SAMPLING_SECONDS = 0.25
-_SAMPLES = 512
+_SAMPLES, _HELD_OUT_SAMPLES = 512, 32
 _ALIKE = 1.6
 """Layers of one form whose times are within this factor are taken to be equal, and the difference for noise."""
 
@@ -42,6 +42,11 @@ def sample_examples(model: Model) -> Iterator[tuple[int, str]]:
         with suppress(JobFailed), model.calls("the data set", "", "sample", index):
             hashed = _example_digest(model.job.dataset[index])
             yield index, hashed[:8]
+        if position < _HELD_OUT_SAMPLES and (held := held_out(model.job)):
+            index = position * held.size // _HELD_OUT_SAMPLES
+            with suppress(JobFailed), model.calls("the held-out set", "", "held-out example", index):
+                hashed = _example_digest(model.job.eval_dataset[index])
+                yield -1 - index, hashed[:8]
         if time.monotonic() > end:
             return
 
@@ -58,7 +63,8 @@ def assemble(
     names = [layer_name(index, probe.facts.kind) for index, probe in enumerate(probes)]
     aliases = {alias: name for probe in probes for alias, name in probe.aliases.items()}
     layer_facts = steadied([probe.facts for probe in probes], job.layers)
-    facts = Facts(layer_facts, _ties(job, probes), data_order(job), job.steps, job.clip_norm, aliases, footprint)
+    ties, held = _ties(job, probes), held_out(job)
+    facts = Facts(layer_facts, ties, data_order(job), job.steps, job.clip_norm, aliases, footprint, held)
     settings = {
         "the number of layers": str(len(probes)),
         "clip_norm": str(job.clip_norm and float(job.clip_norm)),
@@ -69,7 +75,7 @@ def assemble(
         settings |= {f"the weight {name}": form for name, form in probe.weights.items()}
         settings[f"the list of weights of layer {index}"] = ", ".join(probe.weights)
         settings[f"the optimizer of layer {index}"] = probe.optimizer
-    identity = JobIdentity(FORMAT, file.arithmetic, facts.order, settings, _rates(model))
+    identity = JobIdentity(FORMAT, file.arithmetic, facts.order, settings, _rates(model), held)
     layers = {name: probe.digest for name, probe in zip(names, probes, strict=True)}
     return Survey(facts, identity, BitsIdentity(library(), processor(), kernels, examples, layers), _sources(file))
 

@@ -1,11 +1,14 @@
 """From the tallies of a step to its loss, count and norm. The order of the tallies does not matter."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
 from unbroken.errors import JobFailed
+
+Losses = dict[int, tuple[float, float]]
+"""Summed loss and count, by micro-batch."""
 
 
 class Trouble(msgspec.Struct, frozen=True, order=True):
@@ -18,8 +21,7 @@ class Trouble(msgspec.Struct, frozen=True, order=True):
 class Tally(msgspec.Struct, frozen=True):
     """What one holder of some layers knows once the gradients of a step are summed."""
 
-    losses: dict[int, tuple[float, float]]
-    """Summed loss and count, by micro-batch."""
+    losses: Losses
     examples: dict[int, tuple[int, ...]]
     """The indices that were loaded, by micro-batch."""
     norms: dict[str, float]
@@ -63,6 +65,15 @@ def judge(step: int, tallies: Sequence[Tally], clip_norm: float | None) -> Verdi
         factor=clip / divisor,
         examples=tuple(index for _, indices in loaded for index in indices),
     )
+
+
+def score(shares: Iterable[Losses]) -> tuple[float | None, int | float]:
+    """The loss and count of an evaluation. A loss that is not finite is None, and does not stop the training."""
+    losses = [pair for share in shares for pair in share.values()]
+    count = math.fsum(count for _, count in losses)
+    finite = all(math.isfinite(loss) for loss, _ in losses)
+    mean = math.fsum(loss for loss, _ in losses) / (count or 1.0) if finite else math.nan
+    return mean if math.isfinite(mean) else None, int(count) if count.is_integer() else count
 
 
 def unrepeatable(step: int) -> JobFailed:

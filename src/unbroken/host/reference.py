@@ -13,7 +13,7 @@ from unbroken.exact.identity import Survey
 from unbroken.exact.kernels import probe_kernels
 from unbroken.exact.model import Model
 from unbroken.exact.probe import Samples, probe_layer
-from unbroken.exact.reference import train
+from unbroken.exact.reference import build_whole, evaluate, train
 from unbroken.exact.survey import assemble, empty_model, sample_examples
 from unbroken.host.admission import claim_directory
 from unbroken.job import Job
@@ -47,9 +47,16 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
             history.append(event)
             show(event.brief() if isinstance(event, events.Stepped) else event)
 
+        def evaluate_if_due(step: int) -> None:
+            if (held := survey.facts.held_out) and held.is_due(step, job.steps):
+                loss, count = evaluate(model, step, held.micro_batches)
+                report(events.Evaluated(time.time(), step, loss, count))
+
         report(events.Started(time.time(), None, 0, None, job.steps))
-        model, flushed = empty_model(job), time.time()
-        began = flushed
+        began = flushed = time.time()
+        model = empty_model(job)
+        build_whole(model)
+        evaluate_if_due(0)
         for step, before, after, v in train(model):
             now = time.time()
             evidence.append(Evidence("reference", v.step, generation, before, after, step.examples, step.losses))
@@ -61,6 +68,8 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
                 history.flush()
                 flushed = now
             began = now
+            evaluate_if_due(v.step)
+        history.flush()  # As in a run, the record is whole before the last save counts.
         manifest = _save(store, model, survey, generation)
         report(events.Saved(time.time(), job.steps, manifest_path(job.steps)))
         report(events.Finished(time.time(), job.steps, manifest.hash))

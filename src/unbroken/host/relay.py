@@ -7,8 +7,8 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from unbroken.errors import UnbrokenError
-from unbroken.events import Event, Finished, Restored, Saved, Stepped, Warned, is_overtaken
-from unbroken.saves.logs import read_steps
+from unbroken.events import Evaluated, Event, Finished, Restored, Saved, Stepped, Warned, is_overtaken
+from unbroken.saves.logs import read_backwards, read_steps
 from unbroken.saves.store import Store
 
 _TRIES = 6
@@ -21,6 +21,7 @@ class Relay:
         self._events: queue.SimpleQueue[Event | None] = queue.SimpleQueue()
         self._step: int | None = None
         self._saved: Saved | None = None
+        self._evaluated = -1
         self._thread = threading.Thread(target=self._run, name="relay", daemon=True)
         self._thread.start()
 
@@ -40,11 +41,28 @@ class Relay:
                 continue
             if isinstance(event, Saved):
                 self._saved = event
-            if isinstance(event, Stepped | Restored | Finished):
+            if isinstance(event, Stepped | Evaluated | Restored | Finished):
                 if self._step is not None:
                     self._fill(range(self._step + 1, event.step + (not isinstance(event, Stepped))))
                 self._step = max(self._step or 0, event.step)
-            self._show(event)
+            if isinstance(event, Finished) and 0 <= self._evaluated < event.step:
+                self._fill_last_evaluation(event.step)
+            self._pass_on(event)
+
+    def _pass_on(self, event: Event) -> None:
+        if isinstance(event, Evaluated):
+            self._evaluated = max(self._evaluated, event.step)
+        elif isinstance(event, Stepped) and event.evaluated and event.evaluated.step > self._evaluated:
+            self._pass_on(event.evaluated)
+        self._show(event.brief() if isinstance(event, Stepped) else event)
+
+    def _fill_last_evaluation(self, step: int) -> None:
+        """No step carries it. It was in the store before the last save was."""
+        with suppress(UnbrokenError):
+            if event := next(
+                (e for e in read_backwards(self._store) if isinstance(e, Evaluated) and e.step == step), None
+            ):
+                self._pass_on(event)
 
     def _fill(self, missed: range) -> None:
         """Shows the steps that were reported while this host was out of touch."""
@@ -56,4 +74,4 @@ class Relay:
                 break
             time.sleep(0.5)
         for event in found:
-            self._show(event.brief())
+            self._pass_on(event)

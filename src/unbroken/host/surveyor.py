@@ -16,9 +16,9 @@ import torch
 
 from unbroken.errors import JobFailed, Refused, UnbrokenError, error_for
 from unbroken.exact.arithmetic import JobFile
-from unbroken.exact.batches import data_order
+from unbroken.exact.batches import data_order, held_out
 from unbroken.exact.calls import open_job
-from unbroken.exact.identity import Survey, bits_differences, job_differences
+from unbroken.exact.identity import Survey, bits_differences, job_differences, sampled
 from unbroken.exact.kernels import probe_kernels
 from unbroken.exact.probe import Probe, probe_layer
 from unbroken.exact.survey import SAMPLING_SECONDS, assemble, empty_model, sample_examples, source_digest
@@ -96,12 +96,13 @@ def open_surveyed(file: JobFile, surveyed: Survey, patience: float, memory: int,
         ]:
             raise Refused(f"A worker cannot start, because the job's files have changed: {differences[0]}.")
     job = open_job(file)
-    if data_order(job) != surveyed.facts.order:
+    if (data_order(job), held_out(job)) != (surveyed.facts.order, surveyed.facts.held_out):
         raise Refused("A worker cannot start, because the data set is no longer as long as it was.")
     known = surveyed.bits.examples
     for index, hashed in islice(sample_examples(empty_model(job)), -(-len(known) // _RESAMPLED) if restarted else 0):
         if known.get(index, hashed) != hashed:
-            raise Refused(f"A worker cannot start, because example {index} of the data set has changed. Put it back.")
+            example, of = sampled(index)
+            raise Refused(f"A worker cannot start, because example {example} of {of} has changed. Put it back.")
     map_code(surveyed.code)
     return job
 

@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from unbroken.errors import Refused
 from unbroken.events import Event, Saved, Stepped, is_overtaken
 from unbroken.saves.logs import read_history
@@ -27,4 +29,6 @@ def history(directory: str, examples: bool) -> Iterator[Event]:
         if is_overtaken(event, saved):
             continue
         saved = event if isinstance(event, Saved) else saved
-        yield event.brief() if isinstance(event, Stepped) and not examples else event
+        if isinstance(event, Stepped):
+            event = replace(event.brief(), examples=event.examples if examples else None)
+        yield event

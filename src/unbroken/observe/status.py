@@ -8,7 +8,7 @@ from typing import Literal
 
 import msgspec
 
-from unbroken.events import Failed, Finished, LaidOut, Started, Stepped
+from unbroken.events import Evaluated, Failed, Finished, LaidOut, Started, Stepped
 from unbroken.observe.history import open_run
 from unbroken.saves.catalogue import saved_steps
 from unbroken.saves.logs import read_backwards
@@ -34,10 +34,12 @@ class Report(msgspec.Struct, frozen=True):
     slow: dict[str, float]
     missing: dict[str, str]
     etcd: str
+    evaluated: Evaluated | None = None
+    """The latest."""
 
 
 def status(directory: str) -> Report:
-    store, _ = open_run(directory)
+    store, run = open_run(directory)
     first = now = _last_word(store)
     end = time.monotonic() + _WAIT_SECONDS
     while now.live and now.time == first.time and time.monotonic() < end:
@@ -54,7 +56,10 @@ def status(directory: str) -> Report:
     state: State = "dead" if dead else now.state
     detail = why if dead else now.detail
     saved, live = max(saved_steps(store), default=0), now.live and not dead
-    return Report(state, live, detail, step, now.steps, loss, saved, now.layout, now.slow, now.missing, now.etcd)
+    evaluated = next((e for e in read_backwards(store) if isinstance(e, Evaluated)), None) if run.job.held_out else None
+    return Report(
+        state, live, detail, step, now.steps, loss, saved, now.layout, now.slow, now.missing, now.etcd, evaluated
+    )
 
 
 def describe(report: Report) -> str:
@@ -65,6 +70,9 @@ def _rows(report: Report) -> Iterator[tuple[str, str]]:
     yield "state", f"{report.state}. {report.detail}" if report.detail else report.state
     yield "step", f"{report.step} of {report.steps}"
     yield "loss", "none yet" if report.loss is None else f"{report.loss:.4f}"
+    if evaluated := report.evaluated:
+        loss = "not finite" if evaluated.loss is None else f"{evaluated.loss:.4f}"
+        yield "held-out", f"{loss} at step {evaluated.step}"
     yield "last save", f"step {report.saved}" if report.saved else "none yet"
     if report.live and report.etcd:
         yield "etcd", report.etcd

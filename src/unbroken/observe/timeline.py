@@ -2,8 +2,8 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 
-from unbroken.events import Event, Finished, LaidOut, Restored, Saved, Started, Stepped
-from unbroken.exact.order import DataOrder
+from unbroken.events import Evaluated, Event, Finished, LaidOut, Restored, Saved, Started, Stepped
+from unbroken.exact.order import DataOrder, HeldOut
 from unbroken.observe.verdict import Finding, Promise
 
 Reign = Sequence[Event]
@@ -37,6 +37,29 @@ def check_steps(reigns: Sequence[Reign], steps: Mapping[int, Stepped]) -> Iterat
             yield Promise.EXACT, f"step {event.step} was reported in two ways: {differing}"
         if isinstance(event, Finished) and event.step in steps and steps[event.step].hash != event.hash:
             yield Promise.EXACT, f"the run finished with a hash that is not that of step {event.step}"
+
+
+def evaluations(reigns: Sequence[Reign]) -> dict[int, Evaluated]:
+    return {e.step: e for reign in reigns for e in reign if isinstance(e, Evaluated)}
+
+
+def compare_evaluations(reigns: Sequence[Reign], others: Mapping[int, Evaluated], whose: str) -> Iterator[Finding]:
+    for ours in (event for reign in reigns for event in reign if isinstance(event, Evaluated)):
+        theirs = others.get(ours.step, ours)
+        if (a := (ours.loss, ours.count)) != (b := (theirs.loss, theirs.count)):
+            yield Promise.EXACT, f"the evaluation of step {ours.step} differs from {whose}: loss and count {a} and {b}"
+
+
+def check_evaluations(reigns: Sequence[Reign], last: int, held_out: HeldOut | None) -> Iterator[Finding]:
+    """A step's evaluation is reported before the next step is, and that of the run's end before its last save."""
+    if held_out is None:
+        return
+    found, due = evaluations(reigns), set(range(0, last, held_out.every))
+    for reign in reigns:
+        due |= {e.step for e in reign if isinstance(e, Finished)} & {e.step for e in reign if isinstance(e, Saved)}
+    for step in sorted(due - found.keys()):
+        yield Promise.EXACT, f"the history lacks the evaluation of step {step}"
+    yield from compare_evaluations(reigns, found, "another report of it")
 
 
 def check_examples(steps: Mapping[int, Stepped], order: DataOrder) -> Iterator[Finding]:

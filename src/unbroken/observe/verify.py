@@ -31,7 +31,8 @@ def verify(directory: str, against: str | None = None) -> Verdict:
 
 def _judge(directory: str, against: str | None) -> Verdict:
     store, run = open_run(directory)
-    others = timeline.first_reports(read_reigns(open_run(against)[0])) if against is not None else {}
+    theirs = read_reigns(open_run(against)[0]) if against is not None else []
+    others, evaluated = timeline.first_reports(theirs), timeline.evaluations(theirs)
     # The history is read first: in a live run, all that it speaks of is in the store by then.
     reigns = read_reigns(store)
     steps = timeline.first_reports(reigns)
@@ -40,6 +41,8 @@ def _judge(directory: str, against: str | None) -> Verdict:
     found = [
         *timeline.check_steps(reigns, steps),
         *timeline.check_examples(steps, run.job.order),
+        *timeline.check_evaluations(reigns, max(steps, default=0), run.job.held_out),
+        *timeline.compare_evaluations(reigns, evaluated, str(against)),
         *timeline.check_layouts(reigns, run.parts),
         *timeline.check_no_way_back(reigns),
         *testimony.check(read_evidence(store)),
@@ -60,6 +63,9 @@ def _judge(directory: str, against: str | None) -> Verdict:
         Promise.EXACT: f"{len(steps)} steps" + (f", {len(common)} of them compared with {against}" if against else ""),
         Promise.MEMBERS: f"{testimony.votes} updates checked against the layout and the step before",
     }
+    if ours := timeline.evaluations(reigns):
+        compared = f", {len(ours.keys() & evaluated.keys())} of them compared" if against else ""
+        checked[Promise.EXACT] += f"; {len(ours)} evaluations{compared}"
     findings = {promise: [text for broken, text in found if broken is promise] for promise in Promise}
     return Verdict(findings, checked, len(steps), testimony.witnessed(), len(common))
 

@@ -8,9 +8,9 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from unbroken.events import Event, Stepped
+from unbroken.events import Evaluated, Event, Stepped
 from unbroken.exact.digests import Digests
-from unbroken.exact.verdict import Tally, Verdict
+from unbroken.exact.verdict import Losses, Tally, Verdict
 from unbroken.plan.layout import Layout, Quotas, Routes
 from unbroken.plan.schedule import Pass
 
@@ -66,6 +66,8 @@ class Decision(msgspec.Struct, frozen=True):
     seconds: float
     keep: tuple[str, ...] = ()
     """Parts whose summed gradient is to be kept, for a worker that is away."""
+    evaluated: Evaluated | None = None
+    """Of the state that the step began from."""
 
 
 class News(msgspec.Struct, frozen=True):
@@ -168,6 +170,8 @@ class Work(_Message, frozen=True):
     """From this step on, in place of the layout's."""
     spared: tuple[str, ...] = ()
     """They cannot write to the store, so their shares of this save go to their replicas."""
+    evaluate: bool = False
+    """The state, on the held-out set, for the vote. With no step to compute, the vote has nothing else."""
 
 
 class Learn(_Message, frozen=True):
@@ -251,6 +255,7 @@ class Vote(_Message, frozen=True):
     """Seconds that its quota of passes took, or would have taken without errands."""
     balance: int = 0
     """See `Attempt.balance`. Modulo 2**64."""
+    held_out: Losses = {}
 
 
 class Done(_Message, frozen=True):

@@ -44,6 +44,8 @@ class Snapshot(Task):
 class Compute(Task):
     regrid: bool
     quotas: Quotas = ()
+    evaluate: bool = False
+    train: bool = True
 
 
 @dataclass(frozen=True, eq=False)
@@ -166,7 +168,8 @@ class Member:
                 self._prepared, self._stood_under = None, m.reign_of(turn.generation)
                 tasks += [Snapshot(turn, order.spared)] if order.save and self._peer.id not in order.spared else []
                 tasks += [Teach(turn, order.pupils)] if order.pupils else []
-                return [*tasks, Compute(turn, order.regrid, order.quotas)] if order.compute else tasks
+                compute = Compute(turn, order.regrid, order.quotas, order.evaluate, order.compute)
+                return [*tasks, compute] if order.compute or order.evaluate else tasks
             case m.Learn():
                 self._prepared = None
                 return [CatchUp(turn, order)]

@@ -11,7 +11,7 @@ from unbroken.exact.facts import BUILDING, Facts
 from unbroken.exact.model import Model, describe_part
 from unbroken.exact.parts import State
 from unbroken.exact.step import Step
-from unbroken.exact.verdict import Verdict
+from unbroken.exact.verdict import Losses, Tally, Verdict
 from unbroken.job import Job
 from unbroken.plan.costs import Costs
 from unbroken.saves.catalogue import read_manifest, saved_steps
@@ -24,6 +24,7 @@ from unbroken.wire.frames import Malformed
 from unbroken.wire.settings import Settings
 from unbroken.worker.attempt import Attempt
 from unbroken.worker.board import Board
+from unbroken.worker.evaluating import Evaluating
 from unbroken.worker.group import GroupFailed
 from unbroken.worker.heap import trim_after
 from unbroken.worker.mail import Abandoned, Mail
@@ -110,6 +111,10 @@ class Trainer:
             case Snapshot() if self._seat:
                 with self._trace("save"):
                     self._snapshot(self._seat, task)
+            case Compute(train=False) if self._seat:
+                held_out = self._evaluate(self._seat, task)
+                self._check()
+                return m.Vote(Tally({}, {}, {}, fits=True, finite=True, trouble=None), 0.0, 0, held_out)
             case Compute() if self._seat:
                 return self._compute(self._seat, task)
         return None
@@ -125,11 +130,18 @@ class Trainer:
         finally:
             self._attempt = seat.attempt
         assert self._attempt is not None
+        held_out = self._evaluate(seat, task) if task.evaluate else {}
         with self._trace("commit", "check"):
             tally = self._attempt.step.tally()
             self._check()  # Last, so that no gradient computed from a corrupt state gets a vote.
         self._voted = time.time()
-        return m.Vote(tally, busy, self._attempt.balance % 2**64)
+        return m.Vote(tally, busy, self._attempt.balance % 2**64, held_out)
+
+    def _evaluate(self, seat: Seat, task: Compute) -> Losses:
+        assert self._facts.held_out is not None
+        evaluating = Evaluating(self._model, seat.layout, self._mail, task.turn, self._holding.step)
+        with self._trace("compute", "evaluation"):
+            return evaluating.run(self._facts.held_out.micro_batches)
 
     def _commit(self, step: Step, decision: m.Decision) -> None:
         self._trace.add("commit", "wait", self._voted, time.time() - self._voted)

@@ -1,0 +1,57 @@
+"""Forward passes over the held-out set, for the layers that a process holds. The reference and the workers use it.
+
+The seeds leave out the step, so every evaluation sees the same examples and the same random draws.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import torch
+from torch import nn
+
+from unbroken.exact.batches import load_held_out
+from unbroken.exact.model import Model
+from unbroken.exact.step import checked_loss, checked_outputs
+from unbroken.exact.tensors import Tensors, dense
+from unbroken.exact.verdict import Losses
+
+
+class Evaluation:
+    def __init__(self, model: Model, step: int) -> None:
+        """The model holds the state after `step`."""
+        self.losses: Losses = {}
+        self._model, self._step = model, step
+
+    def forward(self, layers: range, micro_batch: int, inputs: Tensors = ()) -> Tensors:
+        """As in a step, each layer gets copies of its inputs, so it cannot tell whether a cut lies next to it."""
+        model, last = self._model, len(self._model.job.layers) - 1
+        when = f"in the evaluation of step {self._step}"
+        where = f"{when}, on micro-batch {micro_batch}"
+        batch = load_held_out(model, micro_batch, when) if layers[0] == 0 or layers[-1] == last else None
+        for index in layers:
+            name, module = model.name(index), model.layers[index]
+            arguments = batch.inputs if batch and index == 0 else [t if t is None else t.clone() for t in inputs]
+            with model.calls(f"the forward pass of {name}", where, "evaluate", index, micro_batch), _eval_mode(module):
+                output = module(*arguments)
+            if batch and index == last:
+                with model.calls("the loss", where, "held-out loss", micro_batch), torch.no_grad():
+                    result = model.job.loss(output, batch.target)
+                loss, count = checked_loss(result)
+                self.losses[micro_batch] = loss.item(), count
+                return ()
+            inputs = tuple(t if t is None else dense(t) for t in checked_outputs(output, name))
+        return inputs
+
+
+@contextmanager
+def _eval_mode(layer: nn.Module) -> Iterator[None]:
+    """Afterwards each module has its own mode again, since the builder may have put some in eval mode for good."""
+    modes = {module: module.training for module in layer.modules()}
+    layer.eval()
+    try:
+        with torch.no_grad():
+            yield
+    finally:
+        layer.train(modes[layer])
+        for module, training in modes.items():
+            module.training = training
