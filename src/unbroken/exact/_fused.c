@@ -14,6 +14,8 @@
 
 #define HIGH 0x1.8p84
 #define LOW 0x1.8p52
+#define PIECE 128
+#define AHEAD 1024
 
 static inline uint64_t bits_of(double value) {
     uint64_t bits;
@@ -22,9 +24,9 @@ static inline uint64_t bits_of(double value) {
 }
 
 FOR_EACH_PROCESSOR
-static float add_rounded(uint64_t *restrict cells, const float *restrict values, Py_ssize_t count, float scale) {
+static uint32_t add_rounded(uint64_t *restrict cells, const float *restrict values, Py_ssize_t count, float scale,
+                            uint32_t largest) {
     /* Without their sign, floats order as their bits do, and a NaN is above all. */
-    uint32_t largest = 0;
     for (Py_ssize_t i = 0; i < count; i++) {
         uint32_t bits;
         memcpy(&bits, &values[i], sizeof bits);
@@ -35,6 +37,20 @@ static float add_rounded(uint64_t *restrict cells, const float *restrict values,
         double scaled = values[i] * scale, high = scaled + HIGH, low = (scaled - (high - HIGH)) + LOW;
         /* What overflows here is garbage, but the caller sees it in the result and discards the sum. */
         cells[i] += (bits_of(high) << 32) + (bits_of(low) - bits_of(LOW));
+    }
+    return largest;
+}
+
+/* The cells left the caches long ago, and the processor's own fetching ahead stops at the end of each page. */
+static float add_ahead(uint64_t *cells, const float *values, Py_ssize_t count, float scale) {
+    uint32_t largest = 0;
+    for (Py_ssize_t start = 0; start < count; start += PIECE) {
+        for (Py_ssize_t i = start + AHEAD; i < start + AHEAD + PIECE && i < count; i += 8) {
+            __builtin_prefetch(cells + i, 1, 2);
+            if (i % 16 == 0) __builtin_prefetch(values + i, 0, 2);
+        }
+        Py_ssize_t length = count - start < PIECE ? count - start : PIECE;
+        largest = add_rounded(cells + start, values + start, length, scale, largest);
     }
     float magnitude;
     memcpy(&magnitude, &largest, sizeof magnitude);
@@ -48,7 +64,7 @@ static PyObject *add(PyObject *module, PyObject *arguments) {
     int matching = cells.len == 2 * values.len;
     if (matching) {
         Py_BEGIN_ALLOW_THREADS
-        magnitude = add_rounded(cells.buf, values.buf, values.len / sizeof(float), scale);
+        magnitude = add_ahead(cells.buf, values.buf, values.len / sizeof(float), scale);
         Py_END_ALLOW_THREADS
     }
     PyBuffer_Release(&cells);

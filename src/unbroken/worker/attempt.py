@@ -2,9 +2,9 @@
 
 from collections.abc import Container
 
-from unbroken.exact.digests import keyed
+from unbroken.exact.digests import digest, keyed
 from unbroken.exact.step import Step
-from unbroken.exact.tensors import Tensors, dense, tensor_digest
+from unbroken.exact.tensors import Tensors, dense, memory_of
 from unbroken.plan.layout import Layout
 from unbroken.plan.schedule import Kind, Pass, successor
 from unbroken.wire.messages import Progress
@@ -72,5 +72,4 @@ class Attempt:
 
 
 def _hash(one: Pass, tensors: Tensors) -> int:
-    blocks = (None if t is None else t.detach().as_strided((t.numel(),), (1,)) for t in tensors)
-    return keyed(*map(int, one), *("" if block is None else tensor_digest(block) for block in blocks))
+    return keyed(*map(int, one), *["" if t is None else digest(memory_of(t)) for t in tensors])
