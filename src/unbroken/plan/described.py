@@ -9,11 +9,12 @@ import msgspec
 from unbroken.errors import Refused
 from unbroken.exact.facts import Cost, Facts, LayerFacts
 from unbroken.exact.order import DataOrder
+from unbroken.plan.drafts import REMOTE_BYTES_PER_SECOND
 
 Count = Annotated[int, msgspec.Meta(gt=0)]
 Amount = Annotated[float, msgspec.Meta(gt=0)]
 
-MEASURED_LINK = 350e6
+MEASURED_LINK = REMOTE_BYTES_PER_SECOND
 """The link of the hosts on which the planner's constants were measured."""
 
 

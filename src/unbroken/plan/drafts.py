@@ -13,8 +13,10 @@ from unbroken.plan.layout import Layout, Schedule, Span, share_out
 # Measured on the settings of benchmarks/README.md. journal/planner.md has the figures.
 _PASS_SECONDS = 0.0003
 _LOCAL_BYTES_PER_SECOND = 600e6
-_REMOTE_BYTES_PER_SECOND = 350e6
+REMOTE_BYTES_PER_SECOND = 150e6
 """What sending or receiving costs a worker."""
+_REMOTE_JITTER, _BUBBLE = 1.1, 1.4
+"""How much longer a step takes because the speeds of separate hosts waver, and a bubble because any passes do."""
 _UPDATE_BYTES_PER_SECOND = 350e6
 """Of the sum, for clearing it, the norm, the update and the hashes."""
 _SPLIT_GAIN, _WOVEN_SPLIT_GAIN = 0.1, 0.35
@@ -23,6 +25,8 @@ _DEFERRABLE = 0.12
 """The share of the work that has to be deferrable for that."""
 _WINDOWS = ((2.0, 1.0), (1.4, 1.02), (1.0, 1.07), (0.5, 1.8), (0.0, math.inf))
 """Windows, as multiples of the least that keeps all later workers busy, and how much longer each makes a step."""
+_WIDE_WINDOWS = ((4.0, 0.96), (3.0, 0.975))
+"""On separate hosts with one span a stage. A neighbour is often late, and only running ahead gives other work."""
 
 
 @dataclass(frozen=True)
@@ -84,7 +88,9 @@ class Forecast:
         """No `schedule` leaves the choice open. `local` says that all workers share one host."""
         self._facts, self._costs, self._schedule = facts, costs, schedule
         self._batches = facts.order.micro_batches
-        self._rate = _LOCAL_BYTES_PER_SECOND if local else _REMOTE_BYTES_PER_SECOND
+        self._rate = _LOCAL_BYTES_PER_SECOND if local else REMOTE_BYTES_PER_SECOND
+        self._jitter = 1.0 if local else _REMOTE_JITTER
+        self._wide = () if local or schedule == "gpipe" else _WIDE_WINDOWS
         self._seconds: list[list[float]] = costs.seconds.tolist()
         self._sums: list[list[float]] = costs.sums.tolist()
         deferrable = sum(layer.deferrable for layer in facts.layers) / max(self._seconds[0][-1], 1e-12)
@@ -122,10 +128,13 @@ class Forecast:
             seconds * len(pool.workers) / pool.capacity for seconds, pool in zip(longest, draft.pools, strict=True)
         ]
         gain = _WOVEN_SPLIT_GAIN if len(draft.stages) > len(draft.pools) else _SPLIT_GAIN
-        bubble = (sum(paces) - paces[loads.index(max(loads))]) * (1 - gain * self._deferral)
+        widest = max(len(pool.workers) for pool in draft.pools)
+        # A small pool needs several turns to give each worker of a large one its first micro-batch.
+        ramp = max(pace * (widest / len(pool.workers) - 1) for pace, pool in zip(paces, draft.pools, strict=True))
+        bubble = (sum(paces) - paces[loads.index(max(loads))] + ramp / 2) * (1 - gain * self._deferral)
         # A little of the other stages' loads counts too: they delay the busiest whenever they jitter.
         busiest: float = math.fsum((load / max(loads)) ** 24 for load in loads) ** (1 / 96) * max(loads)
-        return max(busiest + bubble, self._seconds[0][-1])
+        return max(busiest + _BUBBLE * bubble, self._seconds[0][-1]) * self._jitter
 
     def layout(self, draft: Draft) -> Layout:
         fit = self._fit(draft)
@@ -146,14 +155,16 @@ class Forecast:
         sizes = [len(draft.pools[stage].workers) for stage in draft.stages]
         quotas = [max(pool.quotas) for pool in draft.pools]
         ends = list(pairwise(draft.cuts))
-        for width, price in _WINDOWS:
+        wide = self._wide if 1 < len(ends) == len(draft.pools) else ()
+        for width, price in (*wide, *_WINDOWS):
+            fills = 2 if (width, price) in wide else 1  # They must not take the room that a repair needs.
             windows, later = [], 0
             held: list[list[tuple[int, int, int]]] = [[] for _ in draft.pools]
             for span in reversed(range(len(ends))):
                 stage = draft.stages[span]
                 window = self._batches if self._schedule == "gpipe" else 1 + math.ceil(width * later / sizes[span])
                 windows.append(window)
-                held[stage].append((*ends[span], min(window, quotas[stage])))
+                held[stage].append((*ends[span], fills * min(window, quotas[stage])))
                 later += sizes[span]
             if all(self._costs.worker_memory(own) <= pool.memory for own, pool in zip(held, draft.pools, strict=True)):
                 return windows[::-1], price
