@@ -24,6 +24,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [schedules.md](schedules.md) | The order of passes, from GPipe to split backward passes. |
 | [planner.md](planner.md) | Choosing the stages, the cuts and the pools. |
 | [balancing.md](balancing.md) | Moving work off slow workers, and back. |
+| [errands.md](errands.md) | Balancing within a step, by handing backward passes to mates. |
 | [exchange.md](exchange.md) | Three ways to sum gradients over a pool, raced. |
 | [step-overheads.md](step-overheads.md) | Where a step's time goes besides its passes. |
 | [matrix-products.md](matrix-products.md) | Our own kernel, where PyTorch's is slow. |

@@ -7,6 +7,9 @@ steps 1.5 to 1.7 times as long.
 after two steps, and a small one after four or more that agree. The planner then looks for new quotas, cuts or pools,
 and the run halts for them if that is predicted to gain 4%.
 
+Since this was written, quotas change with no halt, and a slow worker gets help within the step: see
+[errands.md](errands.md). Halts are left for moving layers and workers.
+
 ## Quotas are not enough on desk
 
 In a pool of three, the best quotas are 9, 19 and 20, where all had 16. So the planner moves a worker and a block: pools

@@ -17,6 +17,11 @@ From the [races](../benchmarks/results/races.txt) on desk. They are rough, and o
 Letters became cheaper after this, and the constants were left. With them `auto` takes zb-v with two laps on desk and
 gru, which won both races, and zb-h1 on convnet. The predicted share on desk is 0.76; races gave 0.69 to 0.75.
 
+**Corrected on [64 hosts](errands.md).** A second lap added 0.5 s to a worker's passes, for 128 more letters of 512 KiB
+sent or received, so a letter between hosts now counts at 150 MB/s. Bubbles count 1.4 times, as measured on desk, and steps
+on separate hosts 1.1 times. The formula also left out that a small pool needs several turns to start a large one. That is why
+it once proposed a pool of 32 beside pools of four.
+
 ## A steadier survey
 
 - The clock stops while the thread waits for a core (`/proc/thread-self/schedstat`).
