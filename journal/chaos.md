@@ -65,11 +65,27 @@ processes, none gained a thread or more than 3 descriptors.
 their claim, so it waited for ever. A paused coordinator now asks the store every four deadlines whether the run has
 finished. Reading for the descriptors, we also found that a connection to a former neighbour was never closed.
 
-**`make storm` still fails its growth check, and we have not changed its limits.** Our guess is that this is no leak. A
-worker now holds one span or two as the layout changes, `--exchange torch` has a group with its own threads for each, and
-malloc keeps what it frees, in huge pages. Seeds 9 and 13 each failed in one storm and passed in the other, which fits a
-dependence on the layout. It is not proven. Next: one group for all buckets with the same members, and trimming the heap
-when a worker's layers change.
+## The growth
+
+Three workers had failed the growth check, whose limits we have not changed. We ran their seeds (9, 13 and 14) and noted, each
+second, every worker's threads by name, its descriptors by kind, and its memory by mapping. We found no leak. Each figure
+moved in steps, and each step came with a layout.
+
+| | cause | fix | before | after |
+|---|---|---|---|---|
+| memory | The first time a worker held the last layer, it mapped 12.4 MiB more of `libtorch_cpu.so`, and its heap grew by two huge pages. That is 16.4 MiB, and it failed a worker only if it came late in its life. | The survey notes which code the layers run, and a worker maps all of it at its start (`host/code.py`). | a step of 16.4 MiB | a step of 4 MiB |
+| threads | Each span and each tied weight had a Gloo group, of five threads. | One group for all buckets with the same members. A group has only Gloo's socket thread and one for its calls. | 5, 10, 15 or 20 | 5, 7 or 9 |
+| descriptors | Three for each peer, and for each group four and one a member. | Fewer groups. | | |
+
+The code is shared by all processes of a host, so mapping it early takes no memory, and the planner had counted most of it
+already. In the images job, workers of different stages had differed by 45 MiB of code. That had not yet failed a storm.
+
+Afterwards the three seeds passed, once each, with 214 faults on a machine with a load average of 50 to 170. The most
+growth was 4.9 MiB, no thread and 5 descriptors. They had passed just before the fixes too, so the steps are the evidence.
+
+**Wrong guesses.** We had blamed malloc for keeping freed memory, and meant to trim the heap. But three quarters of the step were
+code, and the rest came with the first product of two matrices, which took 12 kB without huge pages. `MADV_NOHUGEPAGE`
+on the library changed nothing: the kernel that we had still mapped it 2 MiB at a time.
 
 ## Still open
 
@@ -77,5 +93,6 @@ when a worker's layers change.
   allows the lease on top, and prints that wait by itself.
 - In the first storm, one healthy worker was still evicted just after a cut healed, and two were late for a new coordinator.
   Each was back within 0.2 s.
-- Growth is watched for under five minutes, which would miss a slow leak. One worker ended 12.2 MiB above its early peak,
-  where 16 is allowed and the first storm's most was 2.1. We did not find out why.
+- Growth is watched for under five minutes, which would miss a slow leak.
+- A worker needs more descriptors when it has more peers: 30 to 62 in these runs. One that has few peers for the first
+  half of its life and many at the end would still fail the check. So would one that goes from no group to two.

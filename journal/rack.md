@@ -53,8 +53,7 @@ Even with no waiting, these passes would allow only 80%.
 
 - **Dealing micro-batches again within a step.** It is the only cure for the slowest of the moment that we can see. A
   repair already moves micro-batches that nobody has begun, so it could start from that.
-- **A quicker start.** After all hosts were killed, the first layout took 31 s. Each host imports PyTorch and surveys all
-  34 layers again, and the coordinator waits for the stragglers.
+- **A quicker start.** After all hosts were killed, the first layout took 31 s. See [starting.md](starting.md) for what we did since.
 - **Healthy workers were gone round** a few times, when they fell quiet for a moment. None was evicted for it.
 - With equal speeds and 62 or 56 workers, the planner can propose one stage of 32 workers beside pools of two to seven.
   We saw that only in plans, never in a run. A loss of an eighth of the hosts could take such a pool whole.
