@@ -42,12 +42,33 @@ death in the first 40% of a step is cheaper to redo. With eight to a stage, repa
 
 The deadline is 5 s and a desk step is under 1 s, so waiting for an eviction is most of a freeze's cost. Workers now
 report 40 times a deadline (10 times, above 128 workers). After three and a half missed reports a worker is set aside:
-the others halt and repair the step without it. It is evicted only if it stays silent. If it speaks first, it comes
-back like any newcomer, with its layers still built.
+the others halt and repair the step without it. It is evicted only if it stays silent. If it speaks first, it is
+[taken back](#taking-it-back).
 
 It is not set aside if it alone holds some layer, or if more than half are quiet, since then the coordinator is the
 likelier trouble. Every third false alarm within twelve deadlines doubles the patience. A hung call in a process that
 still answers is not covered: nothing tells it from a long call before the deadline.
+
+### Taking it back
+
+At first it came back like any newcomer: it dropped its state, was sent all of it at the end of that step, and joined a
+step later. In bytes a parameter, with Adam:
+
+| it returns | before | now | it works again |
+|---|---|---|---|
+| while the others still halt | 12 + 4 | none | at once, and its passes stand |
+| in the step that it left | 12 + 4 | 4 | in the next step |
+| one update later | 12 + 4 | 8 | in the next step |
+| later, or for mostly other layers | 12 + 4 | 12 + 4 | as a newcomer |
+
+While a worker is away, each decision names its parts, and their holders keep the last two summed gradients if they have
+the room. At the halt that takes it back, it applies those and checks the agreed hashes, as for any transfer. A part whose
+updates nobody kept is sent whole. We did not build two other ways. Halting at once for a worker that is still current
+would save 4 bytes and cost everyone the step. Sending it updates while it is silent fails, since it drops the letters of a
+generation that it has not heard of.
+
+In 6,000 simulated runs with no violation, a worker came back within the halt 558 times. 2,525 parts were brought up
+to date by one update and 412 by two. We have not timed it on desk.
 
 ## Joins that nobody waits for
 
