@@ -17,6 +17,7 @@ import zmq
 import zmq.utils.z85
 
 from tests import strangers
+from tests.browser import fetch
 from tests.harness import GPT, PATIENCE, ROOT, Bits, Command, sets, unbroken
 from tests.servers import EtcdCluster, S3Server, eventually
 from tests.strangers import Tap, connect, say
@@ -242,14 +243,17 @@ def test_junk_on_every_port_changes_nothing(tmp_path: Path, exchange: str) -> No
         await_more_steps(run, workers=2)
         warned = any("without encryption" in event["message"] for event in run.all("warning"))
         assert warned == (exchange != "zeromq")
-        processes, since, ports = family(run), len(run.events), open_ports(run)
+        metrics = run.wait_for("started")["dashboard"] + "metrics"
+        fetch(metrics)  # Starts the dashboard's process, which has to outlive the junk too.
+        processes, since, ports = family(run), len(run.events), set(open_ports(run))
         assert all(port.startswith("127.0.0.1:") for port in ports), ports
         reached = 0
         for port in ports:
             with ExitStack() as held:
                 reached += throw_junk(port, held)
                 run.wait_for("saved", since=len(run.events))
-        assert reached >= 5, "etcd has two ports, and the coordinator and the workers one each"
+        assert reached >= 6, "etcd has two ports, and the coordinator, the workers and the dashboard one each"
+        assert b"unbroken_step " in fetch(metrics) and "Traceback" not in run.errors
         bits = assert_undisturbed_and_stop(run, processes, since)
     assert_equals_reference(bits, tmp_path / "reference")
 
@@ -299,11 +303,12 @@ def test_a_run_on_s3_leaks_no_secret_and_unpickles_nothing(tmp_path: Path, monke
         for name, value in (s3.env | {"UNBROKEN_TOKEN": TOKEN}).items():
             monkeypatch.setenv(name, value)
         words = ("run", tmp_path / "job.py", "--dir", s3.location("run"), "--json", *ENDLESS, "--save-every", 2)
-        with Command(*words, "--workers", 2, "--stages", 2) as run:
+        with Command(*words, "--workers", 2, "--stages", 2, "--tensorboard") as run:
             run.wait_for("saved")
             os.kill(run.all("layout")[-1]["workers"][0]["pid"], signal.SIGKILL)
             run.wait_for("step", since=run.events.index(run.wait_for("restored", lambda event: event["step"] > 0)))
-            public = [" ".join(process.cmdline()).encode() for process in family(run)]
+            public = [fetch(run.wait_for("started")["dashboard"] + path) for path in ("view.json", "metrics")]
+            public += [" ".join(process.cmdline()).encode() for process in family(run)]
             public += [e.key.encode() + e.value for e in Etcd(run.wait_for("started")["etcd"], PATIENCE).under("")]
             run.process.terminate()
             run.wait(128 + signal.SIGTERM)

@@ -18,7 +18,8 @@ if TYPE_CHECKING:
 
 _FAULTS = """a list in place of the storm, with lines like {"at": 3, "kind": "freeze", "hosts": [1], "seconds": 8}.
 Kinds: crash, freeze, cut (with "direction": "in" or "out", and "peers"), slow, coordinator, eighth, join, leave,
-stage (with "stage") and power. "at" counts from the first step, and "forever": true replaces "seconds\""""
+stage (with "stage") and power. "at" counts from the first step, and "forever": true replaces "seconds"
+(default: the storm)"""
 
 
 def register(add: Callable[[str, str], ArgumentParser]) -> None:
@@ -28,22 +29,40 @@ def register(add: Callable[[str, str], ArgumentParser]) -> None:
     shared.add_output_flags(parser)
     shared.add_host_flags(parser)
     flag = parser.add_argument_group("faults").add_argument
-    flag("--seed", type=int, default=0, help="of the storm (default: 0)")
-    flag("--gap", type=shared.duration, metavar="SECONDS", help="between faults, on average (default: 3 deadlines)")
+    flag("--seed", type=int, default=0, help="the storm's seed (default: 0)")
+    flag("--gap", type=shared.duration, metavar="SECONDS", help="the mean time between faults (default: 3 deadlines)")
     flag(
         "--hold-after",
         type=shared.duration,
         metavar="SECONDS",
-        help="of a stall, further faults wait for the next step, so that they hide no hang (default: 8 deadlines)",
+        help="after so long a stall, faults wait for the next step, lest they hide a hang (default: 8 deadlines)",
     )
-    flag("--harsh", action="store_true", help="add leaves, cuts between two hosts, and the loss of a stage or of power")
+    flag(
+        "--harsh",
+        action="store_true",
+        help="add leaves, cuts between two hosts, and the loss of a stage or of power (default: off)",
+    )
     flag("--faults", metavar="FILE", help=_FAULTS)
-    flag("--max-faults", type=shared.at_least(0), metavar="N", help="then let the run finish (default: no limit)")
+    flag(
+        "--max-faults",
+        type=shared.at_least(0),
+        metavar="N",
+        help="after so many faults, let the run finish (default: no limit)",
+    )
     flag("--per-host", type=shared.at_least(1), default=1, metavar="N", help="workers on each host (default: 1)")
     flag("--spare", type=shared.at_least(0), default=0, metavar="N", help="hosts that are never ended (default: 0)")
-    flag("--cold", action="store_true", help="each host that starts imports PyTorch anew, as a real machine does")
+    flag(
+        "--cold",
+        action="store_true",
+        help="each host that starts imports PyTorch anew, as a real machine does (default: hosts are forked)",
+    )
     flag("--against", metavar="DIR", help="a finished `reference` of this job (default: run one)")
-    flag("--ideal", type=float, metavar="RATE", help="tokens/s of plain PyTorch for one worker, to report the share")
+    flag(
+        "--ideal",
+        type=float,
+        metavar="RATE",
+        help="tokens/s of plain PyTorch for one worker, to report the share (default: none)",
+    )
 
 
 def _chaos(flags: Namespace) -> int:

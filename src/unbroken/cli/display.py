@@ -35,7 +35,8 @@ def describe(event: msgspec.Struct) -> str:
     """Empty for events that are shown in another way."""
     match event:
         case events.Started():
-            return f"started from step {event.from_step}" + (f", etcd at {event.etcd}" if event.etcd else "")
+            places = {"etcd": event.etcd, "dashboard": event.dashboard}
+            return f"started from step {event.from_step}" + "".join(f", {n} at {at}" for n, at in places.items() if at)
         case events.LaidOut():
             pools = Counter(worker.stage for worker in event.workers)
             sizes = " + ".join(str(pools[stage]) for stage in sorted(pools))

@@ -33,7 +33,7 @@ def add_job_flags(parser: ArgumentParser) -> None:
         action="append",
         default=[],
         metavar="NAME=VALUE",
-        help="an argument of job(): a literal, or else a string",
+        help="an argument of job(): a Python literal, or else a string; may be repeated (default: job()'s own)",
     )
     add(
         "--arithmetic",
@@ -46,34 +46,45 @@ def add_job_flags(parser: ArgumentParser) -> None:
         type=at_least(1),
         default=1,
         metavar="N",
-        help="of each worker; fixed likewise (default: 1)",
+        help="threads of each worker; fixed at a run's first start (default: 1)",
     )
 
 
 def add_output_flags(parser: ArgumentParser) -> None:
     parser.add_argument("--dir", required=True, help="a directory that all hosts share, or s3://bucket/prefix")
-    parser.add_argument("--json", action="store_true", help="print events as JSON lines instead of the display")
+    parser.add_argument("--json", action="store_true", help="print events as JSON lines (default: a progress display)")
 
 
 def add_layout_flags(parser: ArgumentParser) -> None:
     add = parser.add_argument
     add("--stages", type=at_least(1), default=1, metavar="S", help="the fewest pipeline stages (default: 1)")
     add("--max-stages", type=at_least(1), metavar="S", help="the most pipeline stages (default: no limit)")
-    add("--schedule", choices=["auto", *get_args(Schedule)], default="auto", help="(default: auto)")
+    add(
+        "--schedule",
+        choices=["auto", *get_args(Schedule)],
+        default="auto",
+        help="the order of passes, which changes no bit (default: auto)",
+    )
     add(
         "--memory",
         type=_size,
         metavar="SIZE",
-        help="of one worker, such as 2GiB (default: its share of the host)",
+        help="what one worker may use, such as 2GiB (default: its share of the host)",
     )
     add(
         "--deadline",
         type=duration,
         default=5.0,
         metavar="SECONDS",
-        help="to evict a stalled worker (default: 5)",
+        help="a stalled worker is evicted within this; one layer call must be shorter (default: 5)",
     )
-    add("--save-every", type=_cadence, default="60s", metavar="N|Ns", help="steps, or time (default: 60s)")
+    add(
+        "--save-every",
+        type=_cadence,
+        default="60s",
+        metavar="N|Ns",
+        help="steps between saves, or a time such as 90s (default: 60s)",
+    )
 
 
 def add_host_flags(parser: ArgumentParser) -> None:
@@ -83,11 +94,16 @@ def add_host_flags(parser: ArgumentParser) -> None:
         type=at_least(0),
         default=1,
         metavar="N",
-        help="on this host; 0 only coordinates (default: 1)",
+        help="workers on this host; with 0 it only coordinates (default: 1)",
     )
     add_layout_flags(parser)
     add("--from-save", type=at_least(0), metavar="STEP", help="go back to an older save (default: the newest)")
-    add("--max-restarts", type=at_least(0), metavar="N", help="of a worker that died (default: no limit)")
+    add(
+        "--max-restarts",
+        type=at_least(0),
+        metavar="N",
+        help="how often a worker that died is restarted (default: no limit)",
+    )
     add(
         "--exchange",
         choices=get_args(Transport),
@@ -99,11 +115,20 @@ def add_host_flags(parser: ArgumentParser) -> None:
         type=duration,
         default=60.0,
         metavar="SECONDS",
-        help="to hand over or save when told to stop (default: 60)",
+        help="the most time taken to hand over or save when told to stop (default: 60)",
     )
     add("--trace", type=_steps, default=(), metavar="N,N", help="steps to record for `unbroken trace` (default: none)")
-    add("--no-repair", action="store_true", help="redo a step that a fault interrupts, and save the memory for repairs")
-    add("--ports", type=_ports, metavar="LOW-HIGH", help="to listen on (default: any free ones)")
+    add(
+        "--no-repair",
+        action="store_true",
+        help="redo a step that a fault interrupts, and save the memory for repairs (default: repair it)",
+    )
+    add(
+        "--ports",
+        type=_ports,
+        metavar="LOW-HIGH",
+        help="the ports that the coordinator and workers listen on (default: any free ones)",
+    )
 
 
 def add_cluster_flags(parser: ArgumentParser) -> None:
@@ -113,13 +138,13 @@ def add_cluster_flags(parser: ArgumentParser) -> None:
         "--advertise",
         default="",
         metavar="HOST",
-        help="at which peers reach us (default: our address towards etcd)",
+        help="the name or address at which peers reach us (default: our address towards etcd)",
     )
     add(
         "--bind",
         default="",
         metavar="ADDRESS",
-        help="to listen on (default: that address, or all with --advertise)",
+        help="the address to listen on (default: our address towards etcd, or all with --advertise)",
     )
 
 

@@ -6,7 +6,7 @@ import sys
 from argparse import ArgumentParser
 from typing import NoReturn
 
-from unbroken.cli import chaos, planning, reading, training
+from unbroken.cli import chaos, planning, reading, training, watching
 from unbroken.errors import Refused, UnbrokenError
 
 
@@ -15,15 +15,19 @@ class _Parser(ArgumentParser):
         raise Refused(f"{message} (see `{self.prog} --help`)")
 
 
+def command_line() -> ArgumentParser:
+    parser = _Parser(prog="unbroken", description="Trains a PyTorch model through faults, with every bit intact.")
+    commands = parser.add_subparsers(required=True, metavar="COMMAND")
+    for module in (training, planning, reading, watching, chaos):
+        module.register(lambda name, about: commands.add_parser(name, help=about, description=about))
+    return parser
+
+
 def main() -> NoReturn:
     # Else importing NumPy takes tens of megabytes for each core, which a limit on memory counts.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
-    parser = _Parser(prog="unbroken", description="Trains a PyTorch model through faults, with every bit intact.")
-    commands = parser.add_subparsers(required=True, metavar="COMMAND")
-    for module in (training, planning, reading, chaos):
-        module.register(lambda name, about: commands.add_parser(name, help=about, description=about))
     try:
-        flags = parser.parse_args()
+        flags = command_line().parse_args()
         sys.exit(flags.command(flags))
     except UnbrokenError as error:
         print(f"unbroken: {error}", file=sys.stderr)

@@ -23,12 +23,29 @@ def register(add: Callable[[str, str], ArgumentParser]) -> None:
     parser = add("plan", "Predict the layout, memory, step time and goodput. JOB may be a described model (.toml).")
     shared.add_job_flags(parser)
     flag = parser.add_argument
-    flag("--workers", type=shared.at_least(1), default=1, metavar="N", help="on all hosts together (default: 1)")
-    flag("--hosts", type=shared.at_least(1), metavar="N", help="(default: 1, or one a worker if they are described)")
+    flag(
+        "--workers", type=shared.at_least(1), default=1, metavar="N", help="workers on all hosts together (default: 1)"
+    )
+    flag(
+        "--hosts",
+        type=shared.at_least(1),
+        metavar="N",
+        help="hosts that share the workers (default: 1, or one a worker if the hardware is described)",
+    )
     shared.add_layout_flags(parser)
-    flag("--hardware", metavar="FILE.toml", help="described as in docs/projection.md (default: like this machine)")
-    flag("--fault-every", type=shared.duration, default=math.inf, metavar="TIME", help="such as 2h (default: never)")
-    flag("--json", action="store_true", help="print one JSON object")
+    flag(
+        "--hardware",
+        metavar="FILE.toml",
+        help="the hosts, described as in docs/projection.md (default: like this machine)",
+    )
+    flag(
+        "--fault-every",
+        type=shared.duration,
+        default=math.inf,
+        metavar="TIME",
+        help="the mean time between faults, such as 2h (default: never)",
+    )
+    flag("--json", action="store_true", help="print one JSON object (default: a table)")
     parser.set_defaults(command=_plan)
 
 

@@ -7,6 +7,7 @@ from argparse import ArgumentParser, Namespace
 from collections.abc import Callable
 
 from unbroken.cli import flags as shared
+from unbroken.cli import watching
 from unbroken.cli.display import display
 from unbroken.errors import Refused
 from unbroken.exact.arithmetic import environment
@@ -23,6 +24,8 @@ def register(add: Callable[[str, str], ArgumentParser]) -> None:
     shared.add_host_flags(run)
     shared.add_host_flags(join)
     shared.add_cluster_flags(join)
+    watching.add_flags(run)
+    watching.add_flags(join)
 
 
 def _run(flags: Namespace) -> int:
@@ -48,8 +51,9 @@ def _host(flags: Namespace, token: str) -> int:
     from unbroken.host.admission import memory_share
     from unbroken.host.supervisor import host
 
-    with display(flags.json) as show:
-        return host(shared.host_settings(flags, memory_share(flags.workers)), token, show)
+    settings = shared.host_settings(flags, memory_share(flags.workers))
+    with watching.watch(flags, settings.directory) as dashboard, display(flags.json) as show:
+        return host(settings, token, show, dashboard=dashboard)
 
 
 def _reference(flags: Namespace) -> int:

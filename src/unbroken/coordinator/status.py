@@ -10,12 +10,13 @@ from unbroken.wire.messages import Work
 
 def describe(machine: Coordinator, time: float, address: str, etcd: str, stopped: bool) -> Status:
     state, detail = _state(machine, stopped)
-    last = machine.ledger.last
+    last, roster = machine.ledger.last, machine.roster
+    placed = {worker.id for worker in machine.laid_out.workers} if machine.laid_out else set()
     return Status(
         time=time,
         state=state,
         detail=detail,
-        step=machine.state.step or max([machine.ledger.saved, *(r.holding.step for r in machine.roster.live.values())]),
+        step=machine.state.step or max([machine.ledger.saved, *(r.holding.step for r in roster.live.values())]),
         steps=machine.charter.facts.steps,
         loss=last.loss if last and math.isfinite(last.loss) else None,
         saved=machine.ledger.saved,
@@ -25,6 +26,7 @@ def describe(machine: Coordinator, time: float, address: str, etcd: str, stopped
         host=machine.charter.process.host,
         coordinator=address,
         etcd=etcd,
+        joining=tuple(sorted(roster.live.keys() - placed - roster.aside - roster.leaving)),
     )
 
 

@@ -58,7 +58,13 @@ class _Signals:
             raise SystemExit(128 + number)
 
 
-def host(settings: Settings, token: str, show: Callable[[events.Event], None], kind: type[Forker] = Forker) -> int:
+def host(
+    settings: Settings,
+    token: str,
+    show: Callable[[events.Event], None],
+    kind: type[Forker] = Forker,
+    dashboard: str | None = None,
+) -> int:
     """With no `settings.etcd`, this is `run`: it starts an etcd of its own, and stays on loopback."""
     signals, local = _Signals(), not settings.etcd
     with ExitStack() as held:
@@ -81,7 +87,7 @@ def host(settings: Settings, token: str, show: Callable[[events.Event], None], k
         patiently = partial(admission.patiently, deadline=settings.deadline, warn=relay.warn)
         admission.claim_directory(store, settings.directory, held, alone=local)
         run = patiently(lambda: enrol(store, survey, computes=settings.workers > 0))
-        started = _started(settings, survey.facts.steps, patiently(lambda: saved_steps(store)))
+        started = _started(settings, survey.facts.steps, patiently(lambda: saved_steps(store)), dashboard)
         membership, keys = Membership(run.id, token), Keys(token, run.id)
         election = Election(etcd, run.id, keys)
         if not local:
@@ -100,13 +106,13 @@ def host(settings: Settings, token: str, show: Callable[[events.Event], None], k
         return _Host(candidacy, crew, liaison, relay, signals, server).run()
 
 
-def _started(settings: Settings, steps: int, saves: list[int]) -> events.Started:
+def _started(settings: Settings, steps: int, saves: list[int], dashboard: str | None) -> events.Started:
     if settings.from_save is not None:
         check_save_exists(saves, settings.from_save)
     from_step = max(saves, default=0) if settings.from_save is None else settings.from_save
     if from_step > steps:
         raise Refused(f"The run is saved at step {from_step}, beyond the job's {steps} steps. steps can only rise.")
-    return events.Started(time.time(), settings.etcd, from_step, None, steps, settings.from_save is not None)
+    return events.Started(time.time(), settings.etcd, from_step, dashboard, steps, settings.from_save is not None)
 
 
 def _addressed(settings: Settings) -> Settings:

@@ -14,6 +14,10 @@ from unbroken.wire.messages import term_of
 
 _SEGMENT_BYTES = 128 << 10
 _LARGEST_SEGMENT = 1 << 30
+_RIVALS = 3
+
+Bookmarks = dict[str, tuple[int, int]]
+"""For each coordinator's log: the last segment that a reader has seen, and how many of its events."""
 
 
 class Evidence(msgspec.Struct, frozen=True):
@@ -90,6 +94,22 @@ def read_reigns(store: Store) -> list[list[Event]]:
 def read_backwards(store: Store) -> Iterator[Event]:
     for path in reversed(store.list("history")):
         yield from reversed(_read(store, path, Event))
+
+
+def read_news(store: Store, bookmarks: Bookmarks) -> Iterator[tuple[list[Event], int]]:
+    """What the history has gained, by segment, each with the number of segments left. Moves the `bookmarks` on."""
+    listed = [(path, *path.removesuffix(".jsonl").rpartition("-")[::2]) for path in store.list("history")]
+    segments = [(path, log, int(number)) for path, log, number in listed if number.isdecimal()]
+    # A successor leaves out only what it knows to be in the store, so the older logs are read again before its own.
+    # Otherwise only a few rivals can still be writing, or one that has begun a new segment.
+    unseen = {log for _, log, number in segments if number > bookmarks.get(log, (-1,))[0]}
+    growing = unseen.union(bookmarks if unseen - bookmarks.keys() else sorted(bookmarks)[-_RIVALS:])
+    due = [(path, log, n) for path, log, n in segments if log in growing and n >= bookmarks.get(log, (0,))[0]]
+    for done, (path, log, number) in enumerate(due, 1):
+        events, (last, seen) = _read(store, path, Event), bookmarks.get(log, (0, 0))
+        seen = seen if number == last else 0
+        bookmarks[log] = number, max(len(events), seen)
+        yield events[seen:], len(due) - done
 
 
 def read_evidence(store: Store) -> Iterator[Evidence]:

@@ -45,6 +45,8 @@ class Status(msgspec.Struct, frozen=True):
     coordinator: str
     """Its address."""
     etcd: str
+    joining: tuple[str, ...] = ()
+    """Workers that are alive and not in the layout: they are catching up, or there is no use for them."""
 
     @property
     def live(self) -> bool:

@@ -1,0 +1,79 @@
+"""The dashboard and TensorBoard: as commands of their own, and beside `run` and `join`."""
+
+import re
+from argparse import ArgumentParser, ArgumentTypeError, Namespace
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+
+from unbroken.cli import flags as shared
+
+_DIR = "the run's directory, or s3://bucket/prefix"
+_ANY = "127.0.0.1:0"
+_WHERE = "where to serve the dashboard and /metrics{} (default: any free port on loopback)"
+
+
+def register(add: Callable[[str, str], ArgumentParser]) -> None:
+    dashboard = add("dashboard", "Serve the dashboard and Prometheus metrics of a run, live or past, until Ctrl-C.")
+    dashboard.add_argument("dir", metavar="DIR", help=_DIR)
+    dashboard.add_argument("--dashboard", type=_address, default=_ANY, metavar="[HOST:]PORT", help=_WHERE.format(""))
+    dashboard.set_defaults(command=_dashboard)
+    tensorboard = add("tensorboard", "Bring the TensorBoard files in DIR/tensorboard up to date with a run's history.")
+    tensorboard.add_argument("dir", metavar="DIR", help=_DIR)
+    tensorboard.set_defaults(command=_tensorboard)
+
+
+def add_flags(parser: ArgumentParser) -> None:
+    add = parser.add_argument_group("watching").add_argument
+    add(
+        "--dashboard",
+        type=lambda text: None if text == "off" else _address(text),
+        default=_ANY,
+        metavar="[HOST:]PORT",
+        help=_WHERE.format(", or off"),
+    )
+    add("--tensorboard", action="store_true", help="keep TensorBoard files in DIR/tensorboard (default: off)")
+
+
+@contextmanager
+def watch(flags: Namespace, directory: str) -> Iterator[str | None]:
+    """Gives the dashboard's URL."""
+    from unbroken.observe.beside import keep_tensorboard, serve_on_demand
+    from unbroken.observe.dashboard.address import listen, url_of
+
+    with ExitStack() as held:
+        listener = flags.dashboard and held.enter_context(listen(*flags.dashboard))
+        if listener:
+            held.enter_context(serve_on_demand(listener, directory))
+        if flags.tensorboard:
+            held.enter_context(keep_tensorboard(directory))
+        yield url_of(listener) if listener else None
+
+
+def _dashboard(flags: Namespace) -> int:
+    from unbroken.observe.dashboard.address import listen, url_of
+    from unbroken.observe.dashboard.server import Server
+    from unbroken.observe.history import open_run
+
+    open_run(flags.dir)
+    with Server(listen(*flags.dashboard), shared.directory(flags)) as server:
+        print(url_of(server.socket), flush=True)
+        server.serve_forever()
+    return 0
+
+
+def _tensorboard(flags: Namespace) -> int:
+    from unbroken.observe.beside import require_tensorboard
+    from unbroken.observe.history import open_run
+
+    require_tensorboard()
+    from unbroken.observe.tensorboard import FOLDER, catch_up
+
+    print(f"{flags.dir.rstrip('/')}/{FOLDER} reaches step {catch_up(open_run(flags.dir)[0])}")
+    return 0
+
+
+def _address(text: str) -> tuple[str, int]:
+    match = re.fullmatch(r"(?:\[?([\w.:-]+?)\]?:)?(\d{1,5})", text, re.ASCII)
+    if not match or int(match[2]) > 65535:
+        raise ArgumentTypeError(f"{text!r} is not a port such as 8080, or an address such as 0.0.0.0:8080")
+    return match[1] or "127.0.0.1", int(match[2])

@@ -1,0 +1,1 @@
+"""A read-only page and Prometheus metrics, made from a run's store alone."""

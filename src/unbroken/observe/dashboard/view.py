@@ -1,0 +1,131 @@
+"""What the page and the metrics show: the run's health, from its status, and its story."""
+
+from collections.abc import Iterator
+from typing import Literal
+
+import msgspec
+
+from unbroken.events import Failed, Finished
+from unbroken.observe.dashboard.story import Note, Slice, Story
+from unbroken.observe.tally import Tally, Use
+from unbroken.saves.record import RunState, Status
+
+Health = Literal[RunState, "stalled", "stale", "unknown"]
+Standing = Literal["working", "slow", "joining", "evicted"]
+
+_STALE_SECONDS = 15.0
+"""A live coordinator writes its status every second, and a dead one is replaced within a deadline or two."""
+_STALL_STEPS, _STALL_SECONDS, _RECOVERY_SECONDS = 5, 60.0, 600.0
+"""A run is stalled after so many steps' time with no step, but no sooner than this. A large save loads slowly."""
+_PACE_STEPS = 20
+
+
+class Cell(msgspec.Struct, frozen=True):
+    id: str
+    stage: int | None
+    standing: Standing
+    why: str = ""
+
+
+class View(msgspec.Struct, frozen=True):
+    name: str
+    time: float
+    health: Health
+    detail: str
+    silence: float | None
+    """Seconds since the run wrote its status."""
+    since_step: float | None
+    step: int
+    steps: int
+    saved: int
+    loss: float | None
+    grad_norm: float | None
+    pace: Slice
+    """The last few steps."""
+    tally: Tally
+    seconds: dict[Use, float]
+    """The tally's, and the time since that is lost already."""
+    workers: list[Cell]
+    layers: dict[int, tuple[int, ...]]
+    coordinator: str
+    whole: list[Slice]
+    recent: list[Slice]
+    notes: list[Note]
+    unread: int
+    """Segments of the history."""
+    trouble: str
+    """Why the store cannot be read."""
+
+
+def view(name: str, story: Story, status: Status | None, silence: float, now: float, unread: int, trouble: str) -> View:
+    tally, last, layout = story.tally, story.last, status.layout if status else None
+    # By the coordinator's clock, since ours may differ.
+    present = status.time + silence if status else now
+    since_step = max(present - last.time, 0.0) if last and not unread else None
+    idle = 0.0 if unread or trouble else present - (tally.booked or present)
+    health, detail = _health(story, status, silence, idle, trouble)
+    pace, seconds = Slice(), dict(tally.seconds)
+    for one in list(story.recent)[-_PACE_STEPS:]:
+        pace.absorb(one)
+    if health in ("starting", "recovering", "paused", "stalled", "stale") and idle > 0:
+        use: Use = "down" if health == "stale" else "faults" if tally.use == "training" else tally.use
+        seconds[use] = seconds.get(use, 0.0) + idle
+    return View(
+        name=name,
+        time=present,
+        health=health,
+        detail=detail,
+        silence=silence if status else None,
+        since_step=since_step,
+        step=status.step if status and health != "stale" else tally.step,
+        steps=status.steps if status else tally.steps,
+        saved=status.saved if status and (status.saved or unread) else tally.saved,
+        loss=last.loss if last and not unread else status.loss if status else None,
+        grad_norm=last.grad_norm if last and not unread else None,
+        pace=pace,
+        tally=tally,
+        seconds=seconds,
+        workers=list(_cells(status, story)) if status else [],
+        layers={worker.stage: worker.layers for worker in layout.workers} if layout else {},
+        coordinator=status.host if status else "",
+        whole=story.whole,
+        recent=list(story.recent),
+        notes=list(reversed(story.notes)),
+        unread=unread,
+        trouble=trouble,
+    )
+
+
+def _health(story: Story, status: Status | None, silence: float, idle: float, trouble: str) -> tuple[Health, str]:
+    state: Health
+    if status:
+        state, detail = status.state, status.detail
+    elif isinstance(story.ended, Finished | Failed):  # A reference writes no status.
+        return ("failed", story.ended.message) if isinstance(story.ended, Failed) else ("finished", "")
+    else:
+        state, detail = "training" if story.last else "starting", ""
+    if status and not status.live:
+        return state, detail
+    if trouble and (not status or silence > _STALE_SECONDS):
+        return "unknown", trouble
+    if status and silence > _STALE_SECONDS:
+        return "stale", "Its store is slow or away, or it was killed and the same command resumes it."
+    least = _STALL_SECONDS if state == story.tally.use == "training" else _RECOVERY_SECONDS
+    if story.last and state != "paused" and idle > max(least, _STALL_STEPS * story.last.seconds):
+        return "stalled", "It finishes no step. Look at the events below, and at what the hosts print."
+    return state, detail
+
+
+def _cells(status: Status, story: Story) -> Iterator[Cell]:
+    placed = {worker.id: worker.stage for worker in status.layout.workers} if status.layout else {}
+    joining = set(status.joining)
+    for worker in sorted(placed.keys() | joining | status.missing.keys()):
+        stage = placed.get(worker, story.stages.get(worker))
+        if worker in status.slow and (worker in joining or worker not in status.missing):
+            yield Cell(worker, stage, "slow", f"at {status.slow[worker]:.0%} of the usual speed")
+        elif worker in joining:
+            yield Cell(worker, None, "joining", "catching up, or spare")
+        elif worker in status.missing:
+            yield Cell(worker, stage, "evicted", status.missing[worker][:500])
+        else:
+            yield Cell(worker, stage, "working")
