@@ -126,6 +126,7 @@ def test_three_weeks_of_a_thousand_workers_in_a_browser(reference: Path, tmp_pat
             assert page.value("document.getElementById('map').offsetHeight") < 400
             assert 300 <= page.value("document.getElementById('loss').points.length") <= 600
             assert page.texts("#chart .failover text") == ["◆"] * 4 and page.texts("#chart .saved line")
+            assert len(page.texts("#chart .evaluated")) == 40
             assert "paused for workers" in page.texts("#uses")[0] and page.texts("#name") == ["<b>run"]
             assert len(fetch(url + "view.json")) < 300_000
             page.value("document.getElementById('recent').click()")

@@ -12,12 +12,12 @@ import numpy
 import pytest
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
-from tests.harness import GPT, Command, bits_of, sets, unbroken
+from tests.harness import JOBS, Command, bits_of, sets, unbroken
 from tests.servers import S3Server
 from unbroken.observe.tensorboard import FOLDER, catch_up
 from unbroken.saves.store import open_store
 
-SMALL = {"blocks": 2, "width": 16, "heads": 2, "sequence": 8, "batch": 8, "micro_batch": 2}
+JOB = JOBS / "varied.py"
 
 
 @pytest.fixture(params=["directory", "s3"])
@@ -42,8 +42,8 @@ def read_back(location: str, copy: Path) -> dict[str, list[tuple[int, float]]]:
 
 
 def test_no_gap_or_double_point_through_failovers_a_restore_and_a_resume(location: str, tmp_path: Path) -> None:
-    words = ("run", GPT, "--dir", location, "--json", "--tensorboard", "--workers", 2, "--stages", 2)
-    with Command(*words, "--save-every", 20, *sets(steps=10**6, **SMALL)) as first, ThreadPoolExecutor(3) as writers:
+    words = ("run", JOB, "--dir", location, "--json", "--tensorboard", "--workers", 2, "--stages", 2)
+    with Command(*words, "--save-every", 20, *sets(steps=10**6, every=7)) as first, ThreadPoolExecutor(3) as writers:
 
         def strike(pid: int, sign: str) -> None:
             assert min(writers.map(lambda _: catch_up(open_store(location)), range(3))) > 0  # They race.
@@ -58,11 +58,13 @@ def test_no_gap_or_double_point_through_failovers_a_restore_and_a_resume(locatio
         strike(first.all("layout")[-1]["workers"][0]["pid"], "restored")
         catch_up(open_store(location))
     steps = max(first.bits()) + 50
-    second = unbroken(*words, "--save-every", 20, *sets(steps=steps, **SMALL))
+    second = unbroken(*words, "--save-every", 20, *sets(steps=steps, every=7))
     assert second.errors == ""
     bits, points = bits_of(first.events + second.events), read_back(location, tmp_path / "copy")
     for tag, field in (("train/loss", 0), ("train/grad_norm", 1)):
         assert points[tag] == [(step, float(numpy.float32(bits[step][field]))) for step in range(1, steps + 1)]
+    scores = {e["step"]: float(numpy.float32(e["loss"])) for e in first.all("evaluated") + second.all("evaluated")}
+    assert points.pop("eval/loss") == [(step, scores[step]) for step in (*range(0, steps, 7), steps)]
     saves = [step for step, _ in points.pop("checkpoint/step")]
     assert saves == [step for step, _ in points.pop("checkpoint/seconds_between")] == sorted(set(saves))
     assert saves[-1] == steps and {event["step"] for event in second.all("saved")} <= set(saves)
@@ -76,7 +78,7 @@ def test_no_gap_or_double_point_through_failovers_a_restore_and_a_resume(locatio
 
 def test_a_missing_extra_gets_one_sentence(tmp_path: Path) -> None:
     without = "import sys; sys.modules['tensorboard'] = None; from unbroken.cli.main import main; main()"
-    for words in (["run", GPT, "--tensorboard", "--dir"], ["tensorboard"]):
+    for words in (["run", JOB, "--tensorboard", "--dir"], ["tensorboard"]):
         done = subprocess.run([sys.executable, "-c", without, *words, tmp_path], capture_output=True, text=True)
         (complaint,) = done.stderr.splitlines()
         assert done.returncode == 2 and "pip install 'unbroken[tensorboard]'" in complaint

@@ -40,6 +40,8 @@ def record(store: Store, steps: int, odd_name: str = "rack7", stages: int = 8) -
             log.append(layout := lay_out(set(gone)))
         loss = 1.9 + 9 / (1 + 200 * step / steps) ** 0.6 + dice.gauss(0, 0.03) + (step == 2 * steps // 3)
         log.append(events.Stepped(now := now + each, step, loss, 0.4, 4 << 20, "0" * 32, each))
+        if step % (steps // 40) == 0:
+            log.append(events.Evaluated(now, step, loss + 0.15, 1))
         if step % 6 == 0:
             log.append(events.Saved(now, step, ""))
             if step % 6000 == 0:

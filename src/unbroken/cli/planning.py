@@ -11,7 +11,6 @@ import msgspec
 from unbroken.cli import flags as shared
 from unbroken.errors import Refused
 from unbroken.exact.facts import Facts
-from unbroken.plan.described import Description, read_description
 from unbroken.plan.wishes import Wishes
 from unbroken.wire.settings import Settings
 
@@ -51,6 +50,7 @@ def register(add: Callable[[str, str], ArgumentParser]) -> None:
 
 def _plan(flags: Namespace) -> int:
     from unbroken.host.admission import memory_share
+    from unbroken.plan.described import Description, read_description
     from unbroken.plan.outlook import Prospects, outlook
 
     described = flags.job.endswith(".toml")

@@ -16,6 +16,7 @@ class Tally(msgspec.Struct):
     """The furthest."""
     steps: int = 0
     tokens: float = 0.0
+    evaluated: int = -1
     saved: int = 0
     saved_at: float = 0.0
     workers: int = 0
@@ -51,6 +52,10 @@ class Tally(msgspec.Struct):
                 return self._step(event)
             case events.LaidOut():
                 return self._lay_out(event)
+            case events.Evaluated():
+                if event.step <= self.evaluated:
+                    return False
+                self.evaluated = event.step
             case events.Saved():
                 if event.step <= self.saved:
                     return False
@@ -79,7 +84,7 @@ class Tally(msgspec.Struct):
             self._book("redoing", event.time)
             self.use = "training"
             return False
-        if self.use == "training":
+        if self.use == "training" and not event.evaluated:
             self.usual = event.seconds
         # The step that a fault interrupts may be repaired, and then reports only the time of its second half.
         self._book(self.use, event.time - max(event.seconds, self.usual))

@@ -5,6 +5,7 @@ ends. So any writer can go on from the last one, and of two that race for a numb
 """
 
 import io
+import math
 import sys
 from collections.abc import Iterator
 from typing import Any
@@ -74,6 +75,8 @@ def _records(event: events.Event, tally: Tally) -> Iterator[Any]:
                 "membership/failovers": tally.failovers,
                 "checkpoint/restores": tally.restores,
             }
+        case events.Evaluated():
+            scalars = {"eval/loss": math.nan if event.loss is None else event.loss}
         case events.Saved():
             scalars = {"checkpoint/step": event.step}
             scalars["checkpoint/seconds_between"] = event.time - saved_at if saved_at else tally.elapsed

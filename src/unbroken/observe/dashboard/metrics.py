@@ -23,6 +23,7 @@ def _lines(view: View) -> Iterator[str]:
     yield from _metric("last_step", "The step at which it will finish.", view.steps)
     yield from _metric("saved_step", "The step of the newest save.", view.saved)
     yield from _metric("loss", "Of the latest step.", view.loss)
+    yield from _metric("eval_loss", "Of the latest evaluation.", view.held_out)
     yield from _metric("grad_norm", "Of the latest step, before clipping.", view.grad_norm)
     yield from _metric("status_age_seconds", "Since the coordinator last wrote its status.", view.silence)
     yield from _metric("step_age_seconds", "Since the latest step.", view.since_step)

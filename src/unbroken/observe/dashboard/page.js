@@ -75,7 +75,7 @@ function drawFigures() {
   const left = moving ? `, ${span((view.steps - view.step) * each)} left` : "";
   const figures = [
     ["Step", whole(view.step), `of ${whole(view.steps)}${left}`],
-    ["Loss", exact(view.loss), `gradient norm ${exact(view.grad_norm)}`],
+    ["Loss", exact(view.loss), view.held_out === null ? `gradient norm ${exact(view.grad_norm)}` : `held out ${exact(view.held_out)}, norm ${exact(view.grad_norm)}`],
     ["Tokens a second", moving ? whole(pace.tokens / pace.seconds) : "–", moving ? `${span(each)} a step` : "not stepping"],
     ["Goodput", elapsed ? percent((view.seconds.training ?? 0) / elapsed) : "–", `${short(tally.tokens / (elapsed || 1))} tokens/s over ${span(elapsed)}`],
     ["Last save", view.saved ? `step ${whole(view.saved)}` : "none yet", tally.saved && !view.unread ? `${span(view.time - tally.saved_at)} ago` : ""],
@@ -95,6 +95,8 @@ function ticks(low, high, most, least = 0) {
 function drawChart() {
   const slices = view[range], chart = $("chart"), left = 46, right = chart.clientWidth - 16;
   for (const name of ["whole", "recent"]) $(name).setAttribute("aria-pressed", name === range);
+  const signs = Object.entries(view.held_out === null ? MARKS : { evaluated: "●", ...MARKS });
+  $("marks").replaceChildren(...signs.map(([kind, sign]) => html("span", {}, html("b", { class: kind }, sign), kind)));
   if (!slices.length) return chart.replaceChildren(svg("text", { x: left, y: 100 }, "No step yet."));
   const first = slices[0].step - slices[0].steps, last = slices.at(-1).step;
   const x = (step) => left + ((right - left) * (step - first)) / (last - first);
@@ -104,13 +106,15 @@ function drawChart() {
 
   function loss(top, bottom) {
     const lows = slices.map((s) => s.low), highs = slices.map((s) => s.high), means = slices.map((s) => s.loss / s.steps);
-    const low = Math.min(...lows), high = Math.max(...highs, low + Math.abs(low) * 1e-3 + 1e-9);
+    const scored = slices.filter((s) => s.held_out !== null), scores = scored.map((s) => s.held_out);
+    const low = Math.min(...lows, ...scores), high = Math.max(...highs, ...scores, low + Math.abs(low) * 1e-3 + 1e-9);
     const y = (value) => bottom - ((bottom - top) * (value - low)) / (high - low);
     return [
       ...ticks(low, high, 6).flatMap((value) => rule(y(value), exact(value))),
       svg("polygon", { points: [...points(highs, y), ...points(lows, y).reverse()].join(" ") }),
       svg("polyline", { id: "loss", points: points(means, y).join(" ") }),
       svg("circle", { cx: right, cy: y(means.at(-1)), r: 3 }),
+      ...scored.map((s) => svg("circle", { class: "evaluated", cx: x(s.step), cy: y(s.held_out), r: scored.length > MOST_GUIDES ? 1.5 : 3.5 })),
     ];
   }
 
@@ -151,7 +155,7 @@ function drawChart() {
 function drawTip(s, at, toTheLeft) {
   $("tip").textContent = [
     s.steps > 1 ? `steps ${whole(s.step - s.steps + 1)} to ${whole(s.step)}` : `step ${whole(s.step)}`,
-    `loss ${exact(s.loss / s.steps)}`,
+    `loss ${exact(s.loss / s.steps)}${s.held_out === null ? "" : `, held out ${exact(s.held_out)}`}`,
     `${span(s.seconds / s.steps)} a step, ${whole(s.workers)} workers`,
     ...Object.keys(MARKS).filter((kind) => s.marks[kind]).map((kind) => `${kind}: ${whole(s.marks[kind])}`),
   ].join("\n");
@@ -232,7 +236,6 @@ async function refresh() {
   setTimeout(refresh, 2000);
 }
 
-$("marks").append(...Object.entries(MARKS).map(([kind, sign]) => html("span", {}, html("b", { class: kind }, sign), kind)));
 for (const name of ["whole", "recent"]) $(name).onclick = () => { range = name; draw(); };
 $("chart").onpointerleave = () => ($("tip").hidden = true);
 window.onresize = draw;

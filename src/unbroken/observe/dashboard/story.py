@@ -2,6 +2,8 @@
 
 import math
 from collections import deque
+from collections.abc import Iterator
+from itertools import islice
 
 import msgspec
 
@@ -29,12 +31,15 @@ class Slice(msgspec.Struct):
     workers: int = 0
     """The fewest."""
     marks: dict[str, int] = {}
+    held_out: float | None = None
+    """The last evaluation."""
 
     def absorb(self, later: "Slice") -> "Slice":
         self.workers = min(self.workers, later.workers) if self.steps else later.workers
         self.step, self.steps, self.loss = later.step, self.steps + later.steps, self.loss + later.loss
         self.low, self.high = min(self.low, later.low), max(self.high, later.high)
         self.tokens, self.seconds = self.tokens + later.tokens, self.seconds + later.seconds
+        self.held_out = self.held_out if later.held_out is None else later.held_out
         for kind, count in later.marks.items():
             self.mark(kind, count)
         return self
@@ -61,6 +66,9 @@ class Story:
         self.stages: dict[str, int] = {}
         """Where the latest workers were, lost ones too."""
         self.last: events.Stepped | None = None
+        self.held_out: float | None = None
+        self.evaluating = 0.0
+        """Seconds of the last step that had an evaluation."""
         self.ended: events.Finished | events.Failed | None = None
         self._width, self._elapsed = 1, 0.0
         self._next = Slice()
@@ -73,7 +81,12 @@ class Story:
             case events.Stepped():
                 self._step(event)
             case events.Saved():
-                self._mark_save(event.step)
+                for own in self._holding(event.step):
+                    own.mark("saved")
+            case events.Evaluated():
+                self.held_out = event.loss
+                for own in self._holding(event.step):
+                    own.held_out = event.loss
             case events.LaidOut():
                 self._remember(event)
                 if self.tally.failovers > failovers:
@@ -99,6 +112,7 @@ class Story:
         seconds, self._elapsed = elapsed - self._elapsed, elapsed
         one = Slice(event.step, 1, loss, loss, loss, event.count, seconds, self.tally.workers, self._next.marks)
         self.last, self._next = event, Slice()
+        self.evaluating = event.seconds if event.evaluated else self.evaluating
         self.recent.append(one)
         if len(self.whole) == _SLICES and self.whole[-1].steps >= self._width:
             self.whole = [a.absorb(b) for a, b in zip(self.whole[::2], self.whole[1::2], strict=True)]
@@ -107,11 +121,10 @@ class Story:
             self.whole.append(Slice())
         self.whole[-1].absorb(one)
 
-    def _mark_save(self, step: int) -> None:
+    def _holding(self, step: int) -> Iterator[Slice]:
         """A save is sealed some steps after its own."""
         for slices in (self.whole, self.recent):
-            if found := next((own for own in reversed(slices) if own.step - own.steps < step), None):
-                found.mark("saved")
+            yield from islice((own for own in reversed(slices) if own.step - own.steps < step), 1)
 
     def _remember(self, layout: events.LaidOut) -> None:
         now = {worker.id: worker.stage for worker in layout.workers}

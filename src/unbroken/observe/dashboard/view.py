@@ -40,6 +40,7 @@ class View(msgspec.Struct, frozen=True):
     saved: int
     loss: float | None
     grad_norm: float | None
+    held_out: float | None
     pace: Slice
     """The last few steps."""
     tally: Tally
@@ -82,6 +83,7 @@ def view(name: str, story: Story, status: Status | None, silence: float, now: fl
         saved=status.saved if status and (status.saved or unread) else tally.saved,
         loss=last.loss if last and not unread else status.loss if status else None,
         grad_norm=last.grad_norm if last and not unread else None,
+        held_out=None if unread else story.held_out,
         pace=pace,
         tally=tally,
         seconds=seconds,
@@ -111,7 +113,7 @@ def _health(story: Story, status: Status | None, silence: float, idle: float, tr
     if status and silence > _STALE_SECONDS:
         return "stale", "Its store is slow or away, or it was killed and the same command resumes it."
     least = _STALL_SECONDS if state == story.tally.use == "training" else _RECOVERY_SECONDS
-    if story.last and state != "paused" and idle > max(least, _STALL_STEPS * story.last.seconds):
+    if story.last and state != "paused" and idle > max(least, _STALL_STEPS * story.last.seconds, 2 * story.evaluating):
         return "stalled", "It finishes no step. Look at the events below, and at what the hosts print."
     return state, detail
 
