@@ -45,3 +45,26 @@ found nothing worth putting off, and so chose `interleaved`, which costs little.
 On an Intel machine, a desk worker in zb-v was predicted at 627 MiB and peaked at 612. That prediction leaves out what
 repairs may keep. The AMD machine's workers peaked at 490 MiB; we did not read its prediction, which starts from a
 footprint measured on each host.
+
+## The plan against real runs
+
+`benchmarks/predicted.py` puts the step of `unbroken plan` beside a run's median. The target is 15%.
+
+These runs shared their machine with other work, and came before the constants for bubbles and remote hosts were raised.
+
+| job | workers | predicted, s | measured, s | error |
+|---|---|---|---|---|
+| desk's model, batch 48 | 1 | 1.56 | 1.62 | -4% |
+| desk's model, batch 96 | 4 | 1.01 | 0.95 | +6% |
+| gru | 3 | 3.63 | 3.77 | -4% |
+| convnet, at a load average of 157 | 3 | 6.71 | 7.73 | -13% |
+| desk's model, with steps of 1.3 to 6.1 s as the load rose to 63 | 3 | 1.25 | 4.52 | **-72%** |
+| width 512, at a load average of 133 | 4 | 1.10 | 2.25 | **-51%** |
+| 12 blocks of width 1,536, as 7 hosts on one machine | 7 | 9.3 | 5.4 | **+72%** |
+
+- **It knows nothing of other programs.** The survey's clock stops while it waits for a core.
+- **Large tensors are cheaper by the byte than desk's.** With 864 MiB of sums, clearing, norm, update and hashes ran at
+  about 600 MB/s where the planner has 350, and the exchange over loopback at about 900. A cost for each tensor, beside
+  a lower one for each byte, should fit both. Until then `link` in `--hardware` scales the two together.
+- **Rack.** The plan's step was 1.25 times its ideal. With the 5.36 s of the first runs on 64 hosts that makes 6.7 s,
+  against 9.3 measured: **-28%**. With the raised constants it is 1.54 times, or -11%, but they were fitted to such hosts.

@@ -1,0 +1,55 @@
+# A model that no host can hold
+
+**The problem.** 12 GiB of weights and optimizer state must train on hosts of 4 GiB, and survive what any run must.
+With its sums that is 20 GiB a replica. The setting `oversize` has 38 blocks of width 1,536, and a worker holds four:
+1,296 MiB of state, 864 of sums, and about 400 MiB to spare.
+
+`benchmarks/oversize.py` trains, loses a host, takes a new one, saves, kills every host, resumes on another layout,
+verifies and exports. So far it has run on **one machine**, with real `unbroken join` hosts, `--memory 3.25GiB` and at
+most 45 GB in all. So no run had both the full model and two replicas of every layer. Memory was measured, not limited:
+a host's figure is its worker's peak, as the kernel keeps it, plus its other processes. The machine was heavily
+overloaded by other work, so times are upper bounds. The raw figures are in `benchmarks/results/oversize.jsonl`.
+
+| | the full model | two replicas, before the fixes |
+|---|---|---|
+| state, GiB | 12.04 | 3.81 |
+| workers in stages | 12 in 10, then 11 in 11 | 7 in 3, then 7 in 4 |
+| store | S3 | a directory |
+| a worker, predicted at most, MiB | 3,137 | 2,944 |
+| a worker, before the first fault | 2,970 (2,815 to 3,028) | 2,899 (2,821 to 2,953) |
+| the highest peak of a worker / a host | 3,260 / 3,469 | 3,204 / 3,350 |
+| a save's stall, s | 4.0 (0.7 to 17.9) | 0.6 (0.4 to 1.1) |
+| each save, MB/s in all | 66, 441 | 724, 284 |
+| a load from peers, MB/s a worker | 267 (28 to 486) | 420 (324 to 764) |
+| a load from the save, MB/s a worker | 118 (94 to 129) | 268 (238 to 290) |
+| the peak of `verify` / `export`, MiB | 135 / 492 | 122 / 478 |
+
+In each run `verify` passed, and the steps that both layouts computed had the same bits. Ranges are over the workers.
+
+## What broke
+
+| what we saw | why | what we did |
+|---|---|---|
+| A worker that had loaded from peers stayed 300 MiB above one that had built its layers. | State arrives in frames of 4 MiB, on the heap, and ends in tensors of 36 MiB, which are mapped. Workers never give the heap back. | `malloc_trim` after each 32 MiB or more of state. Not after less: a trim also drops the pages of the activations. |
+| A new cut, from four stages to three, peaked at 2,166 MiB under `--memory 1850MiB`. A smaller job stayed at 1,153 under 1,000. | A worker held the layers that it gave until the layout stood, beside those that it took. Then it kept their holes. | If both do not fit, it frees the old as they are sent. The peaks are now 1,739 and 895 MiB. |
+| A save of 12 GiB began again after 60 s. | One writer was quiet for a moment, and going round it abandoned the save. | A save that is older than the deadline waits until the writer is back or evicted. |
+| Found by reading: a giver's spare memory was promised to its pupils, to a save's copy and to the updates kept for an absentee. | Each counted it alone. | A giver moves the save's copy to disk, and pupils are not offered the kept updates' room. |
+| Found by reading: any halt threw away a load that was under way. | Parts counted only when all had come. | Each counts once its hash is right. |
+
+**Freeing what is given has a price.** The giver was that layer's last holder, so a fault during the move sends the run
+back to its save. And it is no hard bound: a worker that receives much faster than it sends still holds both for a while.
+A taker that asks for each part when it has room would bound it, but a ring of full workers could then wait for each other.
+
+## Wrong guesses
+
+- That long hashes and transfers would break heartbeats. Hashing a worker's state takes 0.13 s, and letters already go
+  in pieces. The one false eviction was for a backward pass of 5 s, at a load average above 500.
+- That the exchange would need bounding. It already works on 16 MiB at a time. 864 MiB of sums took 1.5 to 1.7 s in a pool of two.
+- Our first rule for freeing left out the two copies of the part that is being loaded. It peaked at 1,909 MiB of 1,850.
+
+## Left as it is
+
+- The others wait while a newcomer loads, since nobody has the memory for a copy to teach it from.
+- Each replica reads its stage from the store by itself, so a restore reads the save once for each replica.
+- The save's stall is mostly its copy's way to the local disk. It is long when that disk is busy.
+- `export` reads the optimizer's shards too, which are two thirds of the save.
