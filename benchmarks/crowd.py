@@ -30,7 +30,7 @@ from settings import ROOT
 Line = dict[str, Any]
 
 _JOB = ROOT / "benchmarks" / "jobs" / "tiny.py"
-_FAULTS = ("crash", "freeze", "cut", "coordinator", "slow", "eighth")
+_KINDS = "crash,freeze,cut,coordinator,slow,eighth"
 """In turn, since a short random storm seldom draws the two that matter most here."""
 
 
@@ -100,7 +100,7 @@ def train(flags: Namespace, scratch: Path) -> Line:
 
 
 def _write_faults(flags: Namespace, scratch: Path) -> Path:
-    kinds = (_FAULTS * flags.faults)[: flags.faults]
+    kinds = (flags.kinds.split(",") * flags.faults)[: flags.faults]
     times = (flags.calm + number * flags.gap for number in range(flags.faults))
     faults = [{"at": at, "kind": kind, "seconds": 1.5 * flags.deadline} for at, kind in zip(times, kinds, strict=True)]
     (path := scratch / "faults.jsonl").write_text("".join(f"{json.dumps(fault)}\n" for fault in faults))
@@ -154,6 +154,7 @@ def main() -> int:
     add("--deadline", type=float, default=20.0, help="longer than usual, since all workers share a few cores")
     add("--steps", type=int, default=28)
     add("--faults", type=int, default=12, help="how many")
+    add("--kinds", default=_KINDS, help="of the faults, in turn")
     add("--calm", type=float, default=30.0, help="seconds from step 1 to the first fault")
     add("--gap", type=float, default=25.0, help="seconds between faults")
     add("--flag", action="append", default=[], metavar="=--NAME=VALUE", help="of `unbroken chaos`")

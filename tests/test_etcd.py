@@ -242,6 +242,16 @@ def test_a_living_coordinator_clears_a_doubt_and_so_foils_a_candidate(etcd: Etcd
     assert not Tenure(election, Claim(2, "elsewhere:1"), deadline=600).win(doubted.revision)
 
 
+def test_a_claim_says_how_large_the_crowd_is_and_outlives_its_first_lease(etcd: Etcd) -> None:
+    election = Election(etcd, "run", Keys("token", "run"))
+    tenure = Tenure(election, Claim(1, "somewhere:1"), deadline=600)
+    assert tenure.win(0)
+    tenure.hosts, first = 997, tenure._lease
+    assert tenure.rival() == 0
+    etcd.revoke(first)
+    assert election.look().claim == Claim(1, "somewhere:1", hosts=950)
+
+
 def test_a_doubt_does_not_prolong_a_claim(etcd: Etcd) -> None:
     election, claim, lease = Election(etcd, "run", Keys("token", "run")), Claim(1, "somewhere:1"), etcd.grant(600)
     assert election.take(claim, 0, lease)
