@@ -83,8 +83,9 @@ def train(flags: Namespace, scratch: Path) -> Line:
     words += [f"--workers={flags.workers}", f"--per-host={flags.per_host}", f"--deadline={flags.deadline}"]
     words += [f"--dir={scratch / 'run'}", f"--faults={_write_faults(flags, scratch)}", "--memory=1GiB", *flags.flag]
     heard, (*shared, spare) = [], sorted(os.sched_getaffinity(0))
+    variables = {"GLIBC_TUNABLES": "", "TMPDIR": str(scratch)}  # Huge pages would not fit so many.
     words = ["taskset", "--cpu-list", ",".join(map(str, shared)), *words]
-    with subprocess.Popen(words, env=environment({"GLIBC_TUNABLES": ""}), stdout=subprocess.PIPE) as chaos:
+    with subprocess.Popen(words, env=environment(variables), stdout=subprocess.PIPE) as chaos:
         onlooker, began = Onlooker(chaos.pid), time.time()
         for line in chaos.stdout:
             heard.append(event := json.loads(line))
@@ -96,7 +97,7 @@ def train(flags: Namespace, scratch: Path) -> Line:
             print(f"{event['time'] - began:7.1f}  {_describe(event)}", file=sys.stderr, flush=True)
     if not heard or heard[-1]["event"] != "verdict":
         sys.exit("The run ended without a verdict.")
-    return _figures(heard, onlooker, began)
+    return _figures(heard, onlooker, began, 6 * flags.deadline)
 
 
 def _write_faults(flags: Namespace, scratch: Path) -> Path:
@@ -112,7 +113,9 @@ def _describe(event: Line) -> str:
     return " ".join(f"{key}={value}" for key, value in shown.items())[:200]
 
 
-def _figures(heard: Sequence[Line], onlooker: Onlooker, began: float) -> Line:
+def _figures(heard: Sequence[Line], onlooker: Onlooker, began: float, patience: float) -> Line:
+    """An eviction more than `patience` after a fault is not put down to it."""
+
     def of(kind: str) -> list[Line]:
         return [event for event in heard if event["event"] == kind]
 
@@ -121,7 +124,11 @@ def _figures(heard: Sequence[Line], onlooker: Onlooker, began: float) -> Line:
     for a, b in pairwise(event["time"] for event in steps):
         if cost := onlooker.spent(a, b):
             (changed if any(a < then <= b for then in changes) else calm).append((b - a, *cost))
-    struck = {f"host{host}" for fault in of("fault") for host in fault["hosts"]}
+    struck = [(f"host{host}-", fault["time"]) for fault in of("fault") for host in fault["hosts"]]
+
+    def healthy(eviction: Line) -> bool:
+        return not any(eviction["worker"].startswith(h) and 0 < eviction["time"] - t < patience for h, t in struck)
+
     return {
         "passed": verdict["passed"],
         "violations": [text for finding in verdict["findings"] for text in finding["violations"]][:5],
@@ -130,7 +137,7 @@ def _figures(heard: Sequence[Line], onlooker: Onlooker, began: float) -> Line:
         "first_step": round(steps[0]["time"] - began, 1),
         "layouts": [len(event["workers"]) for event in of("layout")],
         "evicted": Counter(event["reason"].split()[0] for event in of("evicted")),
-        "healthy_evicted": sum(event["worker"].partition("-")[0] not in struck for event in of("evicted")),
+        "healthy_evicted": sum(map(healthy, of("evicted"))),
         "calm_step": _medians(calm),
         "step_with_a_change": _medians(changed),
         "lost": [[loss["kind"], round(loss["seconds"], 1)] for loss in verdict["losses"]],
@@ -162,7 +169,8 @@ def main() -> int:
     flags = parser.parse_args()
     given = {name: value for name, value in vars(flags).items() if name not in ("out", "flag")}
     head = given | {"commit": commit(), "processor": processor(), "cores": len(os.sched_getaffinity(0))}
-    with tempfile.TemporaryDirectory(prefix="unbroken-crowd-") as scratch:
+    # In memory, since a thousand writers that wait for a core hold up every rename on their file system.
+    with tempfile.TemporaryDirectory(prefix="unbroken-crowd-", dir="/dev/shm") as scratch:
         result = head | train(flags, Path(scratch))
     print(line := json.dumps(result))
     if flags.out:
