@@ -137,10 +137,20 @@ class Placement:
             before, after = (max(n / speed for n, speed in zip(q, speeds, strict=True)) for q in (old, new))
             quotas.append(new if after < (1 - _DEALING_GAIN) * before else old)
         layout = msgspec.structs.replace(self.layout, quotas=tuple(quotas))
-        if layout.quotas == self.layout.quotas or not self._fits(layout):
+        if layout.quotas == self.layout.quotas or not self._fits(layout) or self._ends_repairs(layout):
             return ()
         self.layout = layout
         return layout.quotas
+
+    def _ends_repairs(self, layout: Layout) -> bool:
+        """Until the next halt, a worker holds its buffers for repairs even if its quota leaves no room for them."""
+        assert self.layout is not None
+        return any(
+            self._costs.allowance(self.layout, stage, memory, True).repairs
+            and not self._costs.allowance(layout, stage, memory, True).repairs
+            for stage, pool in enumerate(layout.pools)
+            for memory in {self._roster.live[worker].peer.memory for worker in pool}
+        )
 
     def look_ahead(self, team: Set[str], step: int, generation: int) -> dict[str, m.Learn]:
         """Plans for everyone who is here, if anything has changed. Returns the first orders of new pupils."""

@@ -7,6 +7,7 @@ import numpy
 from numpy.typing import NDArray
 
 from unbroken.exact.facts import Facts
+from unbroken.plan.errands import mates_of
 from unbroken.plan.layout import Layout
 
 Table = NDArray[numpy.float64]
@@ -23,7 +24,7 @@ class Allowance(NamedTuple):
 
     repairs: bool
     errands: int
-    """How many it may take in a step."""
+    """How many it may take from each mate in a step."""
     room: int
     """Bytes still to spare."""
 
@@ -93,7 +94,8 @@ class Costs:
         room -= repairs * self.repair_memory(layout, stage)
         # One errand runs at a time. Of each other, the letters are held: before it runs, or for a repair after.
         running = int(max(self.activations[span.start, span.stop] for span in spans))
-        letters = max(self._outputs[span.start] + self._outputs[span.stop] for span in spans) + 1
+        letters = max(self._outputs[span.start] + self._outputs[span.stop] for span in spans)
+        letters = letters * len(mates_of(layout, layout.pools[stage][0])) + 1  # Nobody has more mates than the first.
         errands = min(max(room - running, 0) // 2 // letters, max(layout.quotas[stage]))
         return Allowance(repairs, errands, room - (running + errands * letters if errands else 0))
 

@@ -38,7 +38,9 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
     left: float
     """Seconds of passes that it has yet to run."""
     each: float | None
-    """Seconds that it needs for a micro-batch in all of the stage's spans. None if it takes no errands."""
+    """Seconds that it needs for a micro-batch in all of the stage's spans. None if it cannot tell yet."""
+    capacity: int
+    """For how many errands from each mate it has memory, in this turn."""
     open: frozenset[int]
     """The spans of which it may still hand over some."""
     given: tuple[tuple[int, int], ...]
@@ -88,6 +90,8 @@ class _Mate:
     left: float = math.inf
     """As it last said. We do not count the time since, as it may have spent that waiting."""
     each: float | None = None
+    capacity: int = 0
+    given: int = 0
     untold: tuple[tuple[int, int], ...] = ()
 
 
@@ -95,7 +99,7 @@ class Errands:
     """One worker's part in them, in one turn. It has no sockets or clocks."""
 
     def __init__(self, turn: int, agenda: Agenda, pace: Pace, mates: Sequence[str], capacity: int) -> None:
-        """It stops offering to help after `capacity` errands."""
+        """Each mate keeps to `capacity` itself, since it may hand over many before it hears from us again."""
         self.givers: dict[tuple[int, int], str] = {}
         """Of the errands that we took, by span and micro-batch."""
         self._turn, self._agenda, self._pace, self._capacity = turn, agenda, pace, capacity
@@ -117,6 +121,7 @@ class Errands:
         if standing.turn == self._turn:
             mate = self._mates[name]
             mate.open, mate.left, mate.each = standing.open, standing.left, standing.each
+            mate.capacity = standing.capacity
             for span, micro_batch in standing.given:
                 self.givers[span, micro_batch] = name
                 self._agenda.adopt(span, micro_batch)
@@ -126,7 +131,8 @@ class Errands:
 
     def choose(self, arrived: Container[Pass]) -> tuple[str, Pass] | None:
         """A pass to hand over, and to whom."""
-        factor, willing = self._pace.factor or 0.0, [name for name, mate in self._mates.items() if mate.each]
+        factor = self._pace.factor or 0.0
+        willing = [name for name, mate in self._mates.items() if mate.each and mate.given < mate.capacity]
         left = factor * self._pace.left(self._agenda) if willing else 0.0
         if all(_LEAD * self._mates[name].left >= left for name in willing):
             return None
@@ -140,6 +146,7 @@ class Errands:
     def hand_over(self, name: str, one: Pass) -> None:
         self._agenda.give_up(one)
         self._mates[name].left = self._seconds_with(one, name)
+        self._mates[name].given += 1
         self._mates[name].untold += ((one.span, one.micro_batch),)
 
     def bulletins(self) -> dict[str, Standing]:
@@ -150,11 +157,11 @@ class Errands:
         fallen = fall > min(_NEWS * self._planned, _LATE_NEWS * left) and fall * (factor or 0) > _LEAST_SECONDS
         due = still != self._open or fallen or fall < 0  # If it has risen, other givers must not pick us too.
         self._open, self._left_when_told = still, left if due else self._left_when_told
-        each = factor * self._pace.each if factor and len(self.givers) < self._capacity else None
+        seconds, each = left * (factor or 0), factor * self._pace.each if factor else None
         told = {}
         for name, mate in self._mates.items():
             if due or mate.untold:
-                told[name], mate.untold = Standing(self._turn, left * (factor or 0), each, still, mate.untold), ()
+                told[name], mate.untold = Standing(self._turn, seconds, each, self._capacity, still, mate.untold), ()
         return told
 
     def _seconds_with(self, one: Pass, name: str) -> float:

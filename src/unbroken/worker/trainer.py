@@ -124,6 +124,7 @@ class Trainer:
         self._applied = None
         if task.quotas:
             seat.deal(task.quotas)
+            self._kept.fit(seat.allowance.room)
             self._mail.watch(task.turn.generation, seat.peers())
         try:
             busy = seat.compute(task.turn, self._holding.step + 1, task.regrid, self._trace)
