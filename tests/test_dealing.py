@@ -1,12 +1,13 @@
 """Micro-batches are dealt to a pool by quota, so that a worker has few neighbours."""
 
-import random
+import math
 from collections import Counter
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from unbroken.plan.layout import deal, share_out
+from unbroken.plan.layout import Layout, Span, deal, share_out
 
 
 @given(st.integers(1, 300), st.lists(st.floats(0.05, 20), min_size=1, max_size=12))
@@ -23,13 +24,32 @@ def test_each_worker_gets_its_quota(quotas: list[int], wider: int) -> None:
     assert [places.count(place) for place in range(len(quotas))] == quotas and len(places) == sum(quotas)
 
 
-@given(st.integers(1, 20), st.integers(1, 12))
+@given(st.integers(1, 100), st.integers(1, 12))
 def test_even_pools_are_rigid_pipelines(rounds: int, workers: int) -> None:
     places = deal([rounds] * workers, workers)
     assert places == places[:workers] * rounds
 
 
-@given(st.randoms())
-def test_a_worker_has_few_neighbours_in_the_next_pool_however_large(draw: random.Random) -> None:
-    ours, theirs = (deal(share_out(2048, [draw.uniform(0.5, 1) for _ in range(n)]), 64) for n in (64, 61))
-    assert max(Counter(place for place, _ in set(zip(ours, theirs, strict=True))).values()) <= 3
+@pytest.mark.parametrize(("micro_batches", "pipelines"), [(24, 4), (96, 8), (512, 32)])
+def test_a_missing_workers_share_goes_round_the_others(micro_batches: int, pipelines: int) -> None:
+    """At every point of the step, not just in all. Else one worker would have a rush while the others wait."""
+    places = deal(share_out(micro_batches, [1.0] * (pipelines - 1)), pipelines)
+    for end in range(1, micro_batches + 1):
+        so_far = Counter(places[:end])
+        assert all(abs(so_far[place] - quota * end / micro_batches) < 2 for place, quota in Counter(places).items())
+
+
+_SPEEDS = st.lists(st.floats(0.5, 1), min_size=1, max_size=64)
+
+
+@given(_SPEEDS, _SPEEDS)
+def test_a_worker_watches_its_few_neighbours_in_the_next_pool(ours: list[float], theirs: list[float]) -> None:
+    quotas = share_out(512, ours), share_out(512, theirs)
+    pools = tuple(tuple(f"{stage}-{place}" for place in range(len(own))) for stage, own in enumerate(quotas))
+    layout = Layout((Span(0, 1, 0, 1), Span(1, 2, 1, 1)), pools, quotas, "1f1b")
+    routes = layout.routes()
+    pairs, watched = set(zip(*routes, strict=True)), {w: layout.neighbours(w, routes) for w in layout.workers}
+    assert len(pairs) < len(layout.workers)
+    assert all(one in watched[other] and other in watched[one] for one, other in pairs)
+    neighbours = Counter(one for one, _ in pairs)
+    assert all(neighbours[w] <= 1 + math.ceil(n / min(quotas[1])) for w, n in zip(pools[0], quotas[0], strict=True))

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from tests.harness import Command, Event, sets, unbroken
-from tests.trial import VARIED, Trial, boss, evictions, pids, pools, settled
+from tests.trial import VARIED, Entry, Trial, boss, evictions, pids, pools, settled
 
 TWO_STAGES = ("--stages", 2, "--max-stages", 2)
 PASSES = ["last-forward", "last-backward", "very-last-backward"]
@@ -24,9 +24,13 @@ def patient(folder: Path, *flags: object, **given: object) -> Trial:
 def passes(trial: Trial, run: Command, step: int, dead: Collection[int]) -> Counter[tuple[object, ...]]:
     """How often the survivors ran each pass of a step. A forward pass that is handed to a mate counts there."""
     run.wait_for("step", lambda event: event["step"] == step)
-    entries = [e for e in trial.diary("forward", "backward", "half", "forget") if e.step == step and e.pid not in dead]
-    counts = Counter((e.what, *e.details) for e in entries if e.what != "forget")
-    counts.subtract(("forward", *e.details) for e in entries if e.what == "forget")
+
+    def ours(*kinds: str) -> list[Entry]:
+        return [entry for entry in trial.diary(*kinds) if entry.step == step and entry.pid not in dead]
+
+    counts = Counter((e.what, *e.details) for e in ours("forward", "backward", "half"))
+    forgotten, handed = (Counter((e.pid, e.details) for e in ours(kind)) for kind in ("forget", "hand"))
+    counts.subtract(("forward", *details) for _, details in (forgotten & handed).elements())
     return counts
 
 

@@ -46,6 +46,17 @@ def _last(kind: str, span: int | None = None) -> Point:
     return Point("unbroken.worker.attempt:Attempt", "run", when)
 
 
+def _errand(kind: str, after: bool = False) -> Point:
+    def when(_: object, one: Any, __: object, ___: object, post: Any, *____: object) -> bool:
+        return one.kind.name == kind and one[:2] in post.errands.givers
+
+    return Point("unbroken.worker.seat:Seat", "_run", when, after)
+
+
+def _handed(_: object, __: object, one: Any, attempt: Any) -> tuple[object, ...]:
+    return "hand", attempt.step.number, attempt._layout.spans[one.span].start, one.micro_batch
+
+
 PHASES = {
     "forward": Point("torch.nn:Linear", "forward"),
     "backward": Point("unbroken.exact.split", "_engine_run_backward"),
@@ -54,6 +65,9 @@ PHASES = {
     "very-last-backward": _last("BACKWARD", span=0),
     "second-half": _last("WEIGHTS"),
     "repairing": Point("unbroken.worker.seat:Seat", "compute", lambda seat, *_: seat._repair),
+    "handed": Point("unbroken.worker.post:Post", "tell", lambda post: post.awaited, after=True),
+    "errand-backward": _errand("BACKWARD"),
+    "errand-done": _errand("BACKWARD", after=True),
     "tallying": Point("unbroken.exact.step:Step", "tally"),
     "evaluating": Point("unbroken.exact.evaluation:Evaluation", "forward", lambda _, __, batch, *___: batch > 8),
     "evaluating-the-end": Point(
@@ -86,6 +100,7 @@ _DIARY: dict[Point, Callable[..., tuple[object, ...]]] = {
     Point("unbroken.exact.step:Step", "backward"): lambda s, layers, m, *_: ("backward", s.number, layers[0], m),
     Point("unbroken.exact.step:Step", "second_half"): lambda s, layers, m: ("half", s.number, layers[0], m),
     Point("unbroken.exact.step:Step", "forget"): lambda s, layers, m: ("forget", s.number, layers[0], m),
+    Point("unbroken.worker.post:Post", "_hand_over"): _handed,
     PHASES["giving"]: lambda *_: ("give", 0),
     PHASES["keeping-up"]: lambda _, __, verdict, *___: ("update", verdict.step),
 }

@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     from tests.simulation.run import Run
 
 P = TypeVar("P", bound=Process)
+ERRAND_MOMENTS = ("handing", "handed", "adopted", "errand forward", "errand backward", "relaying", "new quotas")
 
 
 @dataclass(frozen=True, eq=False)
@@ -118,8 +119,7 @@ class Harm:
 
     def hiccup(self) -> None:
         for worker in self._workers():
-            worker.freeze()
-            self._world.after(self._draw.uniform(0.04, 0.7) * DEADLINE, None, self._thaw, worker)
+            self._hiccup(worker)
 
     def slow_worker(self) -> None:
         for worker in self._workers():
@@ -171,12 +171,30 @@ class Harm:
 
     def poison(self) -> None:
         """A worker sends tensors that come from corrupt weights, and dies before it can find that out."""
+        self._run.traps.append(Trap("pass", self._poison))
 
-        def corrupt(worker: Worker) -> None:
-            worker.trainer.flip(weights_only=True)
-            self._run.traps.extend(Trap(moment, Worker.kill, worker) for moment in ("pass", "exchange"))
+    # Errands, and new quotas.
 
-        self._run.traps.append(Trap("pass", corrupt))
+    def kill_in_errand(self) -> None:
+        self._in_errand(lambda victim, _: victim.kill())
+
+    def freeze_in_errand(self) -> None:
+        self._in_errand(lambda victim, _: self._freeze([victim]))
+
+    def hiccup_in_errand(self) -> None:
+        self._in_errand(lambda victim, _: self._hiccup(victim))
+
+    def cut_in_errand(self) -> None:
+        self._in_errand(lambda victim, other: self._cut([victim.name], [other.name]))
+
+    def corrupt_in_errand(self) -> None:
+        self._in_errand(lambda victim, _: victim.trainer.flip())
+
+    def poison_in_errand(self) -> None:
+        self._in_errand(lambda victim, _: self._poison(victim))
+
+    def failover_in_errand(self) -> None:
+        self._in_errand(lambda *_: self._draw.choice((self.kill_coordinator, self.rival))())
 
     # Joins.
 
@@ -308,6 +326,22 @@ class Harm:
     def _in_lesson(self, moment: str, spring: Callable[[Worker], object]) -> None:
         self.join()
         self._run.traps.append(Trap(moment, spring))
+
+    def _in_errand(self, spring: Callable[[Worker, Worker], object]) -> None:
+        """Strikes the worker that gets to some moment of one, or else its partner."""
+
+        def either(worker: Worker) -> None:
+            spring(*self._draw.sample([worker, self._run.workers[worker.partner]], 2))
+
+        self._run.traps.append(Trap(self._draw.choice(ERRAND_MOMENTS), either))
+
+    def _poison(self, worker: Worker) -> None:
+        worker.trainer.flip(weights_only=True)
+        self._run.traps.extend(Trap(moment, Worker.kill, worker) for moment in ("pass", "exchange"))
+
+    def _hiccup(self, worker: Worker) -> None:
+        worker.freeze()
+        self._world.after(self._draw.uniform(0.04, 0.7) * DEADLINE, None, self._thaw, worker)
 
     def _thaw(self, worker: Worker) -> None:
         if worker.name not in self.maimed:

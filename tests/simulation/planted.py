@@ -18,10 +18,13 @@ from unbroken.coordinator.roster import Roster
 from unbroken.coordinator.school import School
 from unbroken.errors import Damaged
 from unbroken.plan import layout
+from unbroken.plan.errands import Errands, Standing
+from unbroken.plan.schedule import Kind, Pass
 from unbroken.saves import catalogue
 from unbroken.wire import messages as m
 from unbroken.wire.clock import Stopwatch
 from unbroken.worker.member import Apply, Member
+from unbroken.worker.post import Post
 
 
 @dataclass(frozen=True)
@@ -139,6 +142,27 @@ def _forget_sent(real: Any, attempt: Attempt) -> Any:
     return real(attempt)
 
 
+def _keep_the_forward(real: Any, attempt: Attempt, forward: Pass) -> int:
+    return attempt._forwards[forward][0]
+
+
+def _heed_no_mate(real: Any, errands: Errands, span: int) -> bool:
+    return errands._agenda.has_finished(span)
+
+
+def _await_no_result(real: Any, post: Post, *arguments: Any) -> None:
+    real(post, *arguments)
+    post.awaited.clear()
+
+
+def _send_outputs_again(real: Any, post: Post, one: Pass, inputs: Any, made_by: Pass | None = None) -> None:
+    real(post, one, inputs, None if one.kind == Kind.FORWARD else made_by)
+
+
+def _ignore_capacity(real: Any, errands: Errands, name: str, standing: Standing) -> None:
+    real(errands, name, msgspec.structs.replace(standing, capacity=1000))
+
+
 def _never_content(real: Any, placement: Placement, team: Any) -> bool:
     return not placement.school.courses
 
@@ -180,4 +204,10 @@ BUGS = {
     "a pupil's hash is not checked": Bug(Trainer, "check_lesson", _nothing, "replicas"),
     "pupils never join": Bug(School, "worth_waiting_for", _nothing, "liveness"),
     "layouts never stop changing": Bug(Placement, "wants_halt", _never_content, "liveness"),
+    "a giver does not forget": Bug(Attempt, "forget", _keep_the_forward, "balance", "kill_in_errand"),
+    "an exchange does not wait for mates": Bug(Errands, "has_finished", _heed_no_mate, "replicas", "kill_in_errand"),
+    "an errand's result is not passed on": Bug(Post, "_hand_over", _await_no_result, "liveness", "kill_in_errand"),
+    "an errand's outputs are sent again": Bug(Post, "send", _send_outputs_again, "memory", "kill_in_errand"),
+    "a giver ignores its mate's memory": Bug(Errands, "hear", _ignore_capacity, "memory", "kill_in_errand"),
+    "new quotas ignore the memory for repairs": Bug(Placement, "_ends_repairs", _nothing, "memory", "kill_in_errand"),
 }

@@ -1,11 +1,13 @@
 """What a seed decides before its run starts. Each run has only a few kinds of fault, so that they meet often."""
 
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache
+from typing import get_args
 
 from tests.simulation.symbols import Shape
 from unbroken.plan.costs import Costs
+from unbroken.plan.layout import Schedule
 from unbroken.plan.wishes import Wishes
 from unbroken.wire.settings import Cadence
 
@@ -23,6 +25,8 @@ CORRUPTING = (
     "corrupt_pupil",
     "corrupt_giver",
     "flip_among_three",
+    "corrupt_in_errand",
+    "poison_in_errand",
 )
 GRACEFUL = ("leave", "stop_all", "join")
 _REPAIRS = (
@@ -40,6 +44,8 @@ KINDS = (
     *("cut_pair", "cut_host", "cut_coordinator", "partition", "bad_network", "reset_connection", "lose_letter"),
     *("power_loss", "damage_save"),
 )
+ERRANDS = tuple(f"{harm}_in_errand" for harm in ("kill", "freeze", "hiccup", "cut", "corrupt", "poison", "failover"))
+"""Only for runs with `restless` speeds. In the others they would seldom strike."""
 WITNESSED = ("miscompute", "missum", "flip_among_three", "slow_store", "flaky_store", "lose_letter", "jump_clock")
 """A wrong update can be found only by a replica that contradicts it, so none of these takes the last one away."""
 ENDLESS = 10**6
@@ -51,6 +57,8 @@ AIMED = {
 """By their first seed, scenarios for what chance seldom reaches."""
 EVALUATING = 9 * 10**9
 """From this seed on, the job has a held-out set."""
+RESTLESS = range(3005, min(AIMED), 6)
+"""The seeds whose speeds change from step to step. They begin after those that the suite samples for other faults."""
 
 
 @dataclass(frozen=True)
@@ -74,6 +82,7 @@ class Scenario:
     faults: int
     lasting: bool
     """Whether a worker stays frozen or cut off, or the coordinator's host cut off, when the other faults stop."""
+    restless: bool = False
 
 
 def workers_for(seed: int) -> int:
@@ -86,6 +95,32 @@ def workers_for(seed: int) -> int:
 
 
 def scenario_for(seed: int, draw: random.Random) -> Scenario:
+    scenario = _steady(seed, draw)
+    return _restless(scenario, draw) if seed in RESTLESS and sum(scenario.hosts) < 100 else scenario
+
+
+def _restless(steady: Scenario, draw: random.Random) -> Scenario:
+    """Errands need a worker that is behind, and that has several micro-batches to spare."""
+    workers, old = sum(steady.hosts), steady.shape
+    shape = replace(old, micro_batches=draw.choice((12, 20)) if workers < 12 else 3 * workers)
+    wishes = Wishes(min(steady.wishes.stages, workers // 2), None, draw.choice(get_args(Schedule)))
+    window = shape.micro_batches if wishes.schedule == "gpipe" else 1
+    work = shape.micro_batches * sum(layer.seconds for layer in shape.facts(1).layers)
+    return replace(
+        steady,
+        shape=shape,
+        wishes=wishes,
+        steps=draw.randint(5, 10),
+        memory=int(costs_of(shape).worker_memory([(0, shape.layers, window)])) + (draw.choice((32, 999, 999)) << 20),
+        pace=draw.choice((0.5, 1.0)) * workers / work,
+        bunch=0,
+        kinds=(*draw.sample(ERRANDS, 3), "kill_in_errand", *draw.sample(KINDS, 2)),
+        lasting=steady.lasting and workers > wishes.stages + 1,
+        restless=True,
+    )
+
+
+def _steady(seed: int, draw: random.Random) -> Scenario:
     workers = workers_for(seed)
     each = draw.choice((1, 2, 2, 3)) if workers < 12 else 8
     hosts = (each,) * (workers // each) + (workers % each,) * (workers % each > 0) + (0,) * (draw.random() < 0.2)

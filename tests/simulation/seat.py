@@ -1,11 +1,12 @@
 """worker/attempt.py and worker/seat.py on symbolic tensors, around the real `Agenda`, `Errands` and `Post`."""
 
+from collections import Counter
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any
 
 from tests.simulation.seating import Seating
 from tests.simulation.symbols import State, Step
-from tests.simulation.world import Activity
+from tests.simulation.world import Activity, Violation
 from unbroken.plan.errands import Errands, Pace
 from unbroken.plan.layout import Layout, Quotas
 from unbroken.plan.schedule import Agenda, Kind, Pass, successor
@@ -17,6 +18,7 @@ if TYPE_CHECKING:
     from tests.simulation.worker import Worker
 
 _JITTER = 0.06
+_MOODS = (1.2, 1.0, 0.8, 0.5, 0.3)
 
 
 class Attempt:
@@ -84,18 +86,22 @@ class Seat:
     def deal(self, quotas: Quotas) -> None:
         run, self._dealing = self._worker.run, self.seating.dealt(quotas)
         self._allowance = run.costs.allowance(self._dealing.layout, self._stage, run.scenario.memory, self._apart)
+        if self._apart and not self._allowance.repairs:
+            raise Violation("memory", f"{self._worker.name} holds buffers for repairs, and has no room for them")
         self._world.paths["quotas changed with no halt"] += 1
 
     def compute(self, turn: m.Turn, number: int, regrid: bool) -> Activity[float]:
         worker, seating = self._worker, self.seating
         repair, self._repair = self._repair, None
+        if worker.run.scenario.restless and self._world.chance(0.3):
+            worker.mood = self._world.random.choice(_MOODS)
         if repair is None or self.attempt is None:
             repairable = self._allowance.repairs and not regrid
             self.attempt = Attempt(Step(worker.run.facts, number), seating.layout, turn.generation, repairable)
             self._world.paths["attempt that cannot be kept"] += not repairable
         dealing = seating.repairing if repair else self._dealing
         agenda = Agenda(seating.layout, dealing.lanes[worker.name], self.attempt.done, self.attempt.halves)
-        errands = Errands(turn.number, agenda, self._pace, self._mates.names, self._allowance.errands)
+        errands = _Errands(turn.number, agenda, self._pace, self._mates.names, self._allowance.errands)
         post = Post(self._letters, turn, dealing.routes, repair, self._mates, errands, None)
         self._world.paths["second half carried into a repair"] += len(self.attempt.halves)
         for following, tensor in self.attempt.sent.items():
@@ -106,6 +112,8 @@ class Seat:
         if repair:
             yield from worker.reach("repaired")
         yield from self._exchange(turn, self.attempt.step)
+        if left := [key for key in self._mail.letters if isinstance(key[0], int) and key[0] <= turn.number]:
+            raise Violation("memory", f"{worker.name} never took the letters {left}")
         return errands.busy
 
     def _work_off(self, agenda: Agenda, attempt: Attempt, post: Post, repairing: bool) -> Activity[None]:
@@ -113,13 +121,13 @@ class Seat:
         while post.awaited or not all(map(post.errands.has_finished, agenda.spans)):
             self._mail.check(generation)
             if post.needs_attention():
-                post.attend(attempt)
+                yield from self._attend(post, attempt)
                 continue
             if (one := agenda.take(post)) is None:
                 yield from self._mail.wait(generation)
                 continue
             post.tell()
-            tensor, split, errand = post.take(one) or 0, agenda.splits(one), one[:2] in post.errands.givers
+            tensor, split, giver = post.take(one) or 0, agenda.splits(one), post.errands.givers.get(one[:2])
             seconds = self._seconds(one, split)
             self._owed += seconds
             if self._owed >= worker.run.scenario.bunch:
@@ -130,10 +138,31 @@ class Seat:
             if made := attempt.run(one, tensor, worker.trainer.states, split):
                 post.send(*made, made_by=one)
             post.errands.ran(one, split, seconds)
-            if errand:
-                self._world.paths["errand in a repair" if repairing else "errand"] += 1
+            if giver:
+                self._world.paths["errand in a repair" if repairing else "errand"] += one.kind == Kind.BACKWARD
+                yield from worker.reach(f"errand {one.kind.name.lower()}", giver)
             if worker.run.traps:
-                yield from worker.reach("errand" if errand else "repair" if repairing else "pass")
+                yield from worker.reach("repair" if repairing else "pass")
+
+    def _attend(self, post: Post, attempt: Attempt) -> Activity[None]:
+        worker, errands = self._worker, post.errands
+        if offer := errands.choose(post):
+            yield from worker.reach("handing", offer[0])
+        if result := next((one for one in sorted(post.awaited) if one in post), None):
+            yield from worker.reach("relaying", errands.takers[result.span + 1, result.micro_batch])
+        given, taken = len(errands.takers), len(errands.givers)
+        post.attend(attempt)
+        if max(Counter(errands.givers.values()).values(), default=0) > self._allowance.errands:
+            raise Violation("memory", f"{worker.name} was given more errands than it has room for")
+        for (span, _), taker in list(errands.takers.items())[given:]:
+            self._world.paths[f"errand in {self.seating.layout.schedule}, {self._place_of(span)}"] += 1
+            yield from worker.reach("handed", taker)
+        for giver in list(errands.givers.values())[taken:]:
+            yield from worker.reach("adopted", giver)
+
+    def _place_of(self, span: int) -> str:
+        last = len(self.seating.layout.spans) - 1
+        return "only span" if not last else "first span" if not span else "last span" if span == last else "inner span"
 
     def _exchange(self, turn: m.Turn, step: Step) -> Activity[None]:
         worker = self._worker
@@ -155,7 +184,20 @@ class Seat:
         seconds = 0.0
         for layer in run.facts.layers[span.start : span.stop]:
             seconds += (layer.forward, layer.backward - split * layer.deferrable, layer.deferrable)[one.kind]
-        return seconds * run.scenario.pace / self._worker.speed * (1 + _JITTER * self._world.random.random())
+        speed = self._worker.speed * self._worker.mood
+        return seconds * run.scenario.pace / speed * (1 + _JITTER * self._world.random.random())
+
+
+class _Errands(Errands):
+    """It remembers who took ours."""
+
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self.takers: dict[tuple[int, int], str] = {}
+
+    def hand_over(self, name: str, one: Pass) -> None:
+        super().hand_over(name, one)
+        self.takers[one[:2]] = name
 
 
 class _Letters:

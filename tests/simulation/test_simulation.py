@@ -6,12 +6,15 @@ import subprocess
 import sys
 from collections import Counter
 from pathlib import Path
+from typing import get_args
 
 import pytest
 
+from tests.simulation.harm import ERRAND_MOMENTS
 from tests.simulation.planted import BUGS
 from tests.simulation.run import simulate
-from tests.simulation.scenario import AIMED, EVALUATING, KINDS, scenario_for, workers_for
+from tests.simulation.scenario import AIMED, ERRANDS, EVALUATING, KINDS, RESTLESS, scenario_for, workers_for
+from unbroken.plan.layout import Schedule
 
 _PATHS = (
     *("restored", "paused", "step reported again", "two coordinators at once", "damaged save refused"),
@@ -31,15 +34,25 @@ _PATHS = (
     *("layout with quotas by speed", "layout settled with everyone in it"),
     *(f"fault: {kind}" for kind in KINDS),
 )
+_ERRAND_PATHS = (
+    *(f"fault: {kind}" for kind in ERRANDS),
+    *(f"struck in: {moment}" for moment in ERRAND_MOMENTS),
+    *(f"errand in {schedule}, {span} span" for schedule in get_args(Schedule) for span in ("first", "inner", "last")),
+    *("errand in 1f1b, only span", "errand in a repair", "quotas changed with no halt", "repair of a repair"),
+    *("repair of another coordinator's step", "balance off: tensors of a corrupt state"),
+)
 
 
-def test_the_promises_hold_in_a_sample_whose_faults_bite() -> None:
+@pytest.mark.parametrize(
+    ("seeds", "required"), [(range(1000), _PATHS), (RESTLESS[:300], _ERRAND_PATHS)], ids=["steady", "restless"]
+)
+def test_the_promises_hold_in_a_sample_whose_faults_bite(seeds: range, required: tuple[str, ...]) -> None:
     paths = Counter[str]()
-    for seed in range(1000):
+    for seed in seeds:
         result = simulate(seed)
         assert not result.check, str(result)
         paths += result.paths
-    assert [path for path in _PATHS if not paths[path]] == []
+    assert [path for path in required if not paths[path]] == []
 
 
 @pytest.mark.parametrize(
@@ -89,6 +102,6 @@ def test_a_seed_gives_one_transcript_whatever_the_order_of_sets() -> None:
 def test_a_planted_bug_is_caught(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
     bug = BUGS[name]
     bug.plant(monkeypatch.setattr)
-    seeds = (seed for seed in range(3000) if workers_for(seed) < 12)
+    seeds = (seed for seed in (RESTLESS[:3000] if bug.needs in ERRANDS else range(3000)) if workers_for(seed) < 12)
     seeds = (seed for seed in seeds if not bug.needs or bug.needs in scenario_for(seed, random.Random(seed)).kinds)
     assert bug.caught_by in (simulate(seed).check for seed in seeds)

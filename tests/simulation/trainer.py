@@ -114,7 +114,8 @@ class Trainer:
         self._applied = None
         if task.quotas:
             seat.deal(task.quotas)
-            self._mail.watch(task.turn.generation, seat.seating.peers[self._me])
+            self._mail.watch(task.turn.generation, peers := seat.seating.peers[self._me])
+            yield from self._worker.reach("new quotas", max(peers))
         try:
             busy = yield from seat.compute(task.turn, self.holding.step + 1, task.regrid)
         finally:

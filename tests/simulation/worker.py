@@ -31,7 +31,10 @@ class Worker(Process):
         self.clock = Stopwatch(DEADLINE)
         self.repairs = not self.world.chance(run.scenario.forgetful)
         self.misses_orders = False
-        self.speed = 1.0
+        self.speed = self.mood = 1.0
+        """Faults set the one, and a restless scenario the other."""
+        self.partner = ""
+        """Whom it had to do with at the last moment that it reached."""
         self.lag = 0.0
         """What each lesson takes it as a pupil, on top of the usual."""
         self.hang = 0.0
@@ -94,8 +97,9 @@ class Worker(Process):
         yield seconds
         self.hung_since = None
 
-    def reach(self, moment: str) -> Activity[None]:
+    def reach(self, moment: str, partner: str = "") -> Activity[None]:
         """Springs a fault that lies in wait for this moment."""
+        self.partner = partner
         for trap in self.run.traps:
             if trap.moment == moment and trap.victim in (None, self) and self.world.chance(0.4):
                 self.run.traps.remove(trap)
