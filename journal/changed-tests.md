@@ -47,3 +47,17 @@ No limit was raised, and no kind of fault or planted bug of acace4c was dropped.
 | "Evicted as silent, but had just reported" ignores a deaf worker's reports, and the run's end | Right. Such reports are not meant to count, and an eviction at the end must still follow a fault. |
 | A cut from a peer outside the layout holds up no exchange (7a96019) | Right. The real exchange takes nothing from a pupil. |
 | The planted "a sum is kept that the repair does not count" gave way to another (646574c) | Both are newer than acace4c. The check that catches it is the same. |
+
+## Errands and the new way to deal
+
+The checker had written neither the changes nor the code that they test. The replacements in the last column are the
+checker's own.
+
+| change | was the old test wrong? | as strict? |
+|---|---|---|
+| `passes` in `test_repair.py` subtracts a forgotten forward pass (7b723cc) | Yes. An errand runs a forward pass twice on purpose, with no fault. | Nearly. It excused any forgotten pass, so a repair that dropped the survivors' forward passes that way would have got by. Now the same worker must also have handed that micro-batch to a mate. |
+| `test_dealing.py` drops "as much of its home as fits" (1921844) | Yes. Workers have no home pipeline any more, and a bound on neighbours took its place. | No. Its bound of 3 is false: some speeds that it could draw give 4. The bound now follows from the quotas, for pools of any size, and each neighbour must be watched. |
+| Even pools are rigid only if the micro-batches go round evenly (1921844) | Yes. The rest are dealt in stretches now. | As strict as the design allows. Otherwise the bound on neighbours holds. |
+| "A missing worker's share goes round the others" was deleted (1921844) | Only in its exact list. | No. Nothing checked that a worker's micro-batches are spread over the step. It is back: nobody is ever two ahead or behind. The worst of its cases is 1.9. |
+
+In the simulation, the passes of an errand had stopped springing the traps `pass` and `repair`. They spring them again.

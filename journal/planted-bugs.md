@@ -34,14 +34,15 @@ They are in `tests/simulation/planted.py`, and each must be caught within 3,000 
 |---|---|
 | `commit` | decide without a lost worker's vote |
 | `saves` | shards of a save under way cleaned up |
-| `replicas` | a skipped micro-batch; no self-check of corrupt state; no self-check between vote and update; the balance is not checked; a lost share is not dealt again; an exchange overwrites the sums that are kept; second halves are dropped at a halt; a pupil's hash is not checked |
+| `replicas` | a skipped micro-batch; no self-check of corrupt state; no self-check between vote and update; the balance is not checked; a lost share is not dealt again; an exchange overwrites the sums that are kept; second halves are dropped at a halt; a pupil's hash is not checked; an exchange does not wait for mates |
 | `exact` | replicas' hashes not compared |
 | `healthy` | a paused coordinator blames its workers; a lost order is not repeated |
 | `deadline` | the silent are never evicted; a worker that hears nothing is waited for; cuts between workers ignored |
 | `history` | a failover drops unrecorded steps |
-| `liveness` | the evicted never return; kept tensors are not sent again; pupils never join; layouts never stop changing |
+| `liveness` | the evicted never return; kept tensors are not sent again; pupils never join; layouts never stop changing; an errand's result is not passed on |
 | `crash` | keepers of two generations mixed |
-| `balance` | a kept attempt forgets its balance |
+| `balance` | a kept attempt forgets its balance; a giver does not forget |
+| `memory` | an errand's outputs are sent again; a giver ignores its mate's memory; new quotas ignore the memory for repairs |
 
 ## What this does not show
 

@@ -43,3 +43,22 @@ were repairs, none went back to a save, and every step had the reference's bits.
   going round the quiet.
 - A worker that is back from a hiccup is sent the whole state, however little it missed.
 - A giver's spare memory is promised both to its pupils and to the copy for a save.
+
+## A second review: errands, and quotas with no halt
+
+Again by someone who had not written the code. Neither reading nor faults showed a micro-batch that was lost or counted
+twice, a deadlock, a letter left behind, an unwatched neighbour or wrong evidence. All three bugs were about `--memory`.
+
+| bug | found by | fix |
+|---|---|---|
+| A worker said that it was full only in its next bulletin. Until then each mate could hand it any number of errands. | reading; then 17 of 147 restless runs of the simulation | a bulletin says how many each mate may hand over, and the mate counts |
+| Larger quotas could turn repairs off for want of memory, while the second buffer of sums stayed and was no longer counted. | reading; then 1 of 490 restless runs | such quotas wait for a halt |
+| Updates that are kept for an absent worker stayed when new quotas took their room. | reading; no test shows it | they are dropped, as after a halt |
+
+`tests/test_errands.py` has real workers take turns at being slow. It waits until errands have happened in several
+spans, with the awkward jobs, and kills a giver that awaits a result, and a taker before and after its backward pass.
+
+Left as it is:
+
+- The copy for a save is sized before new quotas take effect, and may outlive the room that it was given.
+- After an errand, a layer has seen a micro-batch twice with no fault at all. A job that logs its calls can tell.

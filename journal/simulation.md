@@ -8,7 +8,7 @@ one thread, with all time and chance drawn from a seed.
 
     make simulate                               # 100,000 runs, on all cores
     python -m tests.simulation --seed 1234      # one run, as a transcript
-    pytest tests/simulation                     # 1,000 runs, the planted bugs and the findings
+    pytest tests/simulation                     # 1,300 runs, the planted bugs and the findings
 
 The last summary is in [benchmarks/results/simulation.txt](../benchmarks/results/simulation.txt). It counts the paths
 that the runs reached. What they found is in [commit.md](commit.md#what-the-simulation-found).
@@ -40,6 +40,10 @@ or next to a seal. Others lie in wait for a worker to reach a pass, an exchange,
 After two to nine faults all is mended, and the run must finish within 60 deadlines. In about one
 run of ten a worker stays frozen, or a cut stays, and it must finish all the same.
 
+**Errands.** They need a worker that is behind, with micro-batches to spare, and few of the usual runs have one. So
+every sixth seed from 3,005 is restless: 12 or 20 micro-batches, any schedule, and speeds that change from step to step.
+Seven further kinds of fault wait there for a moment of an errand or for new quotas, and strike either of the two parties.
+
 **Settling.** A short run can finish while a newcomer is still shut out. So 15% of the runs have no last step. They
 end when every worker that no lasting fault has touched is in one layout, and it has stayed for 12 steps and 1.5
 deadlines.
@@ -55,6 +59,7 @@ deadlines.
 | `saves` | after every change to the store, the newest save is whole, right and no older than any reported; so is what gets restored |
 | `replicas` | what a worker applies, loads or learns is the true state |
 | `balance` | the tensors taken in a step are those that were made, unless something was corrupt |
+| `memory` | no mate hands over more errands than it may, no letter for a pass is left untaken, and new quotas leave room for the buffers for repairs |
 | `exact` | every step event, repeats too, has the true hash, loss, norm, count and examples |
 | `history` | no step up to a reported save is missing from the store's history |
 | `deadline` | the silent and the stuck are out within a deadline of the coordinator's true running time; so, later, are the deaf and the cut off |

@@ -2,7 +2,6 @@
 
 import dataclasses
 import os
-import random
 import runpy
 import sys
 import time
@@ -13,9 +12,27 @@ import traps
 
 from unbroken import Job
 from unbroken.worker.attempt import Attempt
+from unbroken.worker.seat import Seat
 
 _MICRO_BATCHES = 16
-_PAUSE = 0.02
+_PAUSE = 0.03
+
+
+def _take_turns() -> None:
+    """In each step one worker pauses before every pass."""
+    compute, run, slow = Seat.compute, Attempt.run, False
+
+    def begin(seat: Seat, turn: Any, step: int, *others: Any) -> float:
+        nonlocal slow
+        workers = seat.layout.workers
+        slow = workers[step % len(workers)] == seat._mail.me and not Path(os.environ["TRAPS"], "hurry").exists()
+        return compute(seat, turn, step, *others)
+
+    def pause(*arguments: Any) -> Any:
+        time.sleep(slow * _PAUSE)
+        return run(*arguments)
+
+    Seat.compute, Attempt.run = begin, pause
 
 
 def job(name: str, steps: int = 24, seed: int = 0, **arguments: object) -> Job:
@@ -25,14 +42,6 @@ def job(name: str, steps: int = 24, seed: int = 0, **arguments: object) -> Job:
     inner: Job = runpy.run_path(str(path))["job"](steps=steps, **arguments)
     if path.parent.name == "exact":  # The others obey traps already.
         traps.install(steps)
-    run = Attempt.run
-
-    def run_slowly(attempt: Attempt, *given: Any) -> Any:
-        slow = random.Random(f"{os.getpid()} {attempt.step.number}").random() < 0.4
-        if slow and not Path(os.environ["TRAPS"], "hurry").exists():
-            time.sleep(_PAUSE)
-        return run(attempt, *given)
-
-    Attempt.run = run_slowly
+    _take_turns()
     # The last micro-batch is a short one.
     return dataclasses.replace(inner, global_batch=_MICRO_BATCHES * inner.micro_batch - 1, seed=seed)
