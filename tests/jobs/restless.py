@@ -15,27 +15,29 @@ from unbroken.worker.attempt import Attempt
 from unbroken.worker.seat import Seat
 
 _MICRO_BATCHES = 16
-_PAUSE = 0.03
+_PAUSE, _LONG_PAUSE = 0.008, 0.02
+"""Before each pass. A worker that is much slower than this would be left out of the layout."""
 
 
 def _take_turns() -> None:
-    """In each step one worker pauses before every pass."""
-    compute, run, slow = Seat.compute, Attempt.run, False
+    """In each step another worker is slow."""
+    compute, run, seconds = Seat.compute, Attempt.run, 0.0
 
     def begin(seat: Seat, turn: Any, step: int, *others: Any) -> float:
-        nonlocal slow
+        nonlocal seconds
         workers = seat.layout.workers
-        slow = workers[step % len(workers)] == seat._mail.me and not Path(os.environ["TRAPS"], "hurry").exists()
+        slow = workers[step % len(workers)] == seat._mail.me
+        seconds = 0 if Path(os.environ["TRAPS"], "hurry").exists() else _LONG_PAUSE if slow else _PAUSE
         return compute(seat, turn, step, *others)
 
     def pause(*arguments: Any) -> Any:
-        time.sleep(slow * _PAUSE)
+        time.sleep(seconds)
         return run(*arguments)
 
     Seat.compute, Attempt.run = begin, pause
 
 
-def job(name: str, steps: int = 24, seed: int = 0, **arguments: object) -> Job:
+def job(name: str, steps: int = 40, seed: int = 0, **arguments: object) -> Job:
     """`name` is a job file's path from here."""
     path = Path(__file__).parent / name
     sys.path.append(str(path.parent))

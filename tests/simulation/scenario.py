@@ -103,7 +103,7 @@ def _restless(steady: Scenario, draw: random.Random) -> Scenario:
     """Errands need a worker that is behind, and that has several micro-batches to spare."""
     workers, old = sum(steady.hosts), steady.shape
     shape = replace(old, micro_batches=draw.choice((12, 20)) if workers < 12 else 3 * workers)
-    wishes = Wishes(min(steady.wishes.stages, workers // 2), None, draw.choice(get_args(Schedule)))
+    wishes = Wishes(min(draw.choice((1, 2, 3, 3, 3, 3)), workers // 2), None, draw.choice(get_args(Schedule)))
     window = shape.micro_batches if wishes.schedule == "gpipe" else 1
     work = shape.micro_batches * sum(layer.seconds for layer in shape.facts(1).layers)
     return replace(
