@@ -28,6 +28,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [errands.md](errands.md) | Balancing within a step, by handing backward passes to mates. |
 | [exchange.md](exchange.md) | Three ways to sum gradients over a pool, raced. |
 | [step-overheads.md](step-overheads.md) | Where a step's time goes besides its passes. |
+| [cost-of-passes.md](cost-of-passes.md) | Why a pass costs more than in a plain loop, item by item. |
 | [matrix-products.md](matrix-products.md) | Our own kernel, where PyTorch's is slow. |
 | [starting.md](starting.md) | From the command to the first layout, on one core. |
 | [rack.md](rack.md) | The benchmark on many machines. |

@@ -25,8 +25,15 @@ Rack's model has 4 blocks here.
 | MKL held to AVX2 | 0.61 (0.59-0.64) | 0.61 (0.60-0.62) | 0.73 (0.66-0.74) | 0.94 (0.93-0.97) |
 | the same, with ours in its place | 0.99 (0.94-1.01) | 0.95 (0.91-0.99) | 0.86 (0.79-0.89) | 1.03 (0.91-1.11) |
 
-On family 25 the gain is clear for the GPT, and within the noise for the other two. In a race of real desk runs there, a
-worker's passes took 1,076 ms a step against 1,178.
+On family 25 the gain is clear for the GPT, and within the noise for the other two. Real runs there, by `race.py` on a
+noisy machine:
+
+| | share of the ideal, MKL and ours | passes, ms a step |
+|---|---|---|
+| desk, 6 turns | 0.744 and 0.776 | 1,178 and 1,076 |
+| desk, 12 turns, while the host held our cores back | 0.694 and 0.827 | 1,502 and 1,334 |
+| desk, 8 turns, against an ideal that has our product too | 0.744 with ours | 1,127 |
+| gru, 5 turns | 0.553 and 0.551 | 1,705 and 1,714 |
 
 The last two rows stand in for AMD's processors with AVX-512, where MKL keeps to AVX2: 1.6 times as fast on the GPT.
 **We had no such processor to measure on.** On Intel, MKL is at 160 to 174 GFLOPS a core, and we did not beat it.

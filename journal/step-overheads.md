@@ -40,6 +40,7 @@ In the last race the ideal's step was 910 ms and ours about 1,320. Waits were 11
 the passes themselves: 1,179 ms, or 1.3 times the plain loop, and 1.2 in an earlier race. Of that, waiting for a core
 is 32 ms, the sum 21 and splitting about 50. A profile of a real worker shows no other large item: copies of inputs,
 unpacking, sending, seeding and choosing the next pass take about 1% each. In one process on another processor the
-same passes cost 0.99 to 1.07 times the plain loop, so much of the gap is unexplained. Caches are our guess, untested.
+same passes cost 0.99 to 1.07 times the plain loop, so much of the gap was unexplained. We guessed at cold activations, and
+[were wrong](cost-of-passes.md).
 
 Not tried: shared memory between a host's workers, and dealing micro-batches during a step.
