@@ -40,6 +40,8 @@ class Cost(NamedTuple):
     seconds: float
     megabytes: float
     packets: float
+    waiting: float
+    """Seconds for which its main thread was ready, and had no core."""
 
 
 class Onlooker:
@@ -63,7 +65,8 @@ class Onlooker:
                 pid = self.coordinator
                 seconds, card = sum(psutil.Process(pid).cpu_times()[:2]), Path(f"/proc/{pid}/net/dev").read_text()
                 counts = [int(word) for word in card.splitlines()[-1].partition(":")[2].split()]
-                cost = Cost(seconds, (counts[0] + counts[8]) / 1e6, counts[1] + counts[9])
+                waiting = int(Path(f"/proc/{pid}/schedstat").read_text().split()[1]) / 1e9
+                cost = Cost(seconds, (counts[0] + counts[8]) / 1e6, counts[1] + counts[9], waiting)
                 self.samples.append((time.time(), pid, cost))
             time.sleep(0.05)
 
