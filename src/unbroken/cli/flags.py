@@ -1,16 +1,18 @@
 """The flags that several commands share, and the values that they take."""
 
 import math
+import os
 import re
+import sys
 from argparse import ArgumentParser, ArgumentTypeError, Namespace
 from collections.abc import Callable
 from pathlib import Path
 from typing import get_args
 
-from unbroken.exact.arithmetic import Arithmetic, JobFile
+from unbroken.exact.arithmetic import Arithmetic, JobFile, environment
 from unbroken.plan.layout import Schedule
 from unbroken.plan.wishes import Wishes
-from unbroken.wire.settings import Cadence, Settings, Transport
+from unbroken.wire.settings import KEPT, Cadence, Settings, Transport
 
 _UNITS = {
     "": 1,
@@ -99,6 +101,13 @@ def add_host_flags(parser: ArgumentParser) -> None:
     add_layout_flags(parser)
     add("--from-save", type=at_least(0), metavar="STEP", help="go back to an older save (default: the newest)")
     add(
+        "--keep-saves",
+        type=at_least(KEPT),
+        default=KEPT,
+        metavar="N",
+        help=f"how many of the newest saves stay, for replay (default: {KEPT})",
+    )
+    add(
         "--max-restarts",
         type=at_least(0),
         metavar="N",
@@ -152,6 +161,12 @@ def job_file(flags: Namespace) -> JobFile:
     return JobFile(str(Path(flags.job).absolute()), tuple(flags.set), Arithmetic(flags.arithmetic, flags.threads))
 
 
+def enter_environment(arithmetic: Arithmetic) -> None:
+    """Starts this command again, unless its variables are right for the arithmetic."""
+    if not (wanted := environment(arithmetic)).items() <= os.environ.items():
+        os.execve(sys.executable, [sys.executable, "-P", "-m", "unbroken", *sys.argv[1:]], os.environ | wanted)
+
+
 def directory(flags: Namespace) -> str:
     """Absolute, since a job may change its working directory."""
     return flags.dir if "://" in flags.dir or not flags.dir else str(Path(flags.dir).absolute())
@@ -176,6 +191,7 @@ def host_settings(flags: Namespace, memory: int) -> Settings:
         stop_timeout=flags.stop_timeout,
         trace=flags.trace,
         repair=not flags.no_repair,
+        keep_saves=flags.keep_saves,
     )
 
 

@@ -6,7 +6,7 @@ import sys
 from argparse import ArgumentParser
 from typing import NoReturn
 
-from unbroken.cli import chaos, planning, reading, training, watching
+from unbroken.cli import chaos, planning, reading, replaying, training, watching
 from unbroken.errors import Refused, UnbrokenError
 
 
@@ -18,7 +18,7 @@ class _Parser(ArgumentParser):
 def command_line() -> ArgumentParser:
     parser = _Parser(prog="unbroken", description="Trains a PyTorch model through faults, with every bit intact.")
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
-    for module in (training, planning, reading, watching, chaos):
+    for module in (training, planning, reading, replaying, watching, chaos):
         module.register(lambda name, about: commands.add_parser(name, help=about, description=about))
     return parser
 

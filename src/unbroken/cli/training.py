@@ -2,7 +2,6 @@
 
 import os
 import secrets
-import sys
 from argparse import ArgumentParser, Namespace
 from collections.abc import Callable
 
@@ -10,7 +9,6 @@ from unbroken.cli import flags as shared
 from unbroken.cli import watching
 from unbroken.cli.display import display
 from unbroken.errors import Refused
-from unbroken.exact.arithmetic import environment
 
 
 def register(add: Callable[[str, str], ArgumentParser]) -> None:
@@ -58,12 +56,7 @@ def _host(flags: Namespace, token: str) -> int:
 
 def _reference(flags: Namespace) -> int:
     file = shared.job_file(flags)
-    if not environment(file.arithmetic).items() <= os.environ.items():
-        os.execve(
-            sys.executable,
-            [sys.executable, "-P", "-m", "unbroken", *sys.argv[1:]],
-            os.environ | environment(file.arithmetic),
-        )
+    shared.enter_environment(file.arithmetic)
     from unbroken.host.reference import reference
 
     with display(flags.json) as show:

@@ -21,11 +21,13 @@ _RETRY_SECONDS = 0.5
 
 
 class Clerk:
-    def __init__(self, store: Store, machine: Coordinator, post: Callable[[Callable[[], None]], None]) -> None:
-        """`post` has a call made on the machine's own thread."""
+    def __init__(
+        self, store: Store, machine: Coordinator, post: Callable[[Callable[[], None]], None], keep: int
+    ) -> None:
+        """`post` has a call made on the machine's own thread. `keep` is `--keep-saves`."""
         self.status: Status | None = None
         """Written with the next flush."""
-        self._store, self._machine, self._post = store, machine, post
+        self._store, self._machine, self._post, self._keep = store, machine, post, keep
         self._log = history_log(store, machine.charter.generation)
         self._changed = threading.Condition()
         self._events: list[Event] = []
@@ -120,4 +122,4 @@ class Clerk:
         with self._tidying, suppress(UnbrokenError):  # What is left now goes after the next save.
             if self._untidy.is_set():
                 self._untidy.clear()
-                catalogue.clean(self._store)
+                catalogue.clean(self._store, self._keep)

@@ -104,7 +104,7 @@ class _Shell:
         self._candidacy, self._address, self._tenure, self._host = candidacy, address, tenure, host
         self._machine = Coordinator(charter)
         self._inbox = Inbox()
-        self._clerk = Clerk(store, self._machine, self._inbox.post)
+        self._clerk = Clerk(store, self._machine, self._inbox.post, s.keep_saves)
         self._board = Switchboard(router)
         self._audience = Audience(generation, s.deadline, self._board.send, candidacy.hosts)
         self._routes: dict[str, Route] = {}

@@ -5,7 +5,7 @@ from typing import TypeVar
 
 import msgspec
 
-from unbroken.exact.arithmetic import Arithmetic
+from unbroken.exact.arithmetic import Arithmetic, JobFile
 from unbroken.exact.facts import Facts
 from unbroken.exact.order import DataOrder, HeldOut
 
@@ -51,6 +51,7 @@ class Survey(msgspec.Struct, frozen=True):
     """Hashes of the job file and of the neighbours that it imported."""
     code: frozenset[tuple[str, int]] = frozenset()
     """See host/code.py."""
+    file: JobFile | None = None
 
 
 def job_differences(run: JobIdentity, ours: JobIdentity) -> Iterator[str]:

@@ -77,7 +77,8 @@ def assemble(
         settings[f"the optimizer of layer {index}"] = probe.optimizer
     identity = JobIdentity(FORMAT, file.arithmetic, facts.order, settings, _rates(model), held)
     layers = {name: probe.digest for name, probe in zip(names, probes, strict=True)}
-    return Survey(facts, identity, BitsIdentity(library(), processor(), kernels, examples, layers), _sources(file))
+    bits = BitsIdentity(library(), processor(), kernels, examples, layers)
+    return Survey(facts, identity, bits, _sources(file), file=file)
 
 
 def source_digest(path: str) -> str:

@@ -31,7 +31,7 @@ _FLUSH_SECONDS = 1.0
 def reference(file: JobFile, directory: str, show: Callable[[events.Event], None]) -> None:
     """Always starts from step 0: it is what resumed runs are checked against."""
     job = open_job(file)
-    survey = _survey(job, file)
+    survey = survey_here(job, file)
     store = open_store(directory)
     with ExitStack() as held:
         claim_directory(store, directory, held, alone=True)
@@ -75,7 +75,7 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
         report(events.Finished(time.time(), job.steps, manifest.hash))
 
 
-def _survey(job: Job, file: JobFile) -> Survey:
+def survey_here(job: Job, file: JobFile) -> Survey:
     probes = []
     outputs: Samples = ((), ())
     for index in range(len(job.layers)):

@@ -19,8 +19,7 @@ from unbroken.saves.manifest import (
 )
 from unbroken.saves.store import Store
 from unbroken.wire.messages import Shard
-
-KEPT = 3
+from unbroken.wire.settings import KEPT
 
 
 def saved_steps(store: Store) -> list[int]:
@@ -83,17 +82,17 @@ def seal(store: Store, manifest: Manifest) -> int:
     return newest
 
 
-def clean(store: Store) -> None:
+def clean(store: Store, keep: int = KEPT) -> None:
     """Removes all but the newest few saves, and orphans older than the newest."""
     files = store.list("saves")
     steps = _saved(files + store.list("receipts"))
     if not steps:
         return
-    for step in steps[:-KEPT]:
+    for step in steps[:-keep]:
         store.delete(_receipt(step))
         store.delete(manifest_path(step))
-    wanted = {manifest_path(step) for step in steps[-KEPT:]}
-    for step in steps[-KEPT:]:
+    wanted = {manifest_path(step) for step in steps[-keep:]}
+    for step in steps[-keep:]:
         try:
             wanted.update(shard.path for shard in read_manifest(store, step).shards)
         except Damaged:

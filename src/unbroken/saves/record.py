@@ -7,6 +7,7 @@ import msgspec
 
 from unbroken.errors import Damaged, Refused
 from unbroken.events import LaidOut
+from unbroken.exact.arithmetic import JobFile
 from unbroken.exact.identity import BitsIdentity, JobIdentity, Survey, bits_differences, job_differences
 from unbroken.saves.catalogue import saved_steps
 from unbroken.saves.store import Store
@@ -23,6 +24,8 @@ class RunRecord(msgspec.Struct, frozen=True):
     """Keeps runs that share an etcd apart."""
     job: JobIdentity
     parts: tuple[str, ...]
+    file: JobFile | None = None
+    """As the first host was given it. Only `replay` reads it."""
 
 
 class Status(msgspec.Struct, frozen=True):
@@ -59,7 +62,7 @@ def enrol(store: Store, survey: Survey, computes: bool) -> RunRecord:
 
     A host that only coordinates does not compute, so its processor does not matter.
     """
-    ours = RunRecord(secrets.token_hex(8), survey.job, tuple(survey.facts.parts()))
+    ours = RunRecord(secrets.token_hex(8), survey.job, tuple(survey.facts.parts()), survey.file)
     run = _first(store, _RUN, ours)
     _refuse(list(job_differences(run.job, survey.job)))
     if computes:

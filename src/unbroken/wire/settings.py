@@ -8,6 +8,8 @@ from unbroken.exact.arithmetic import JobFile
 from unbroken.plan.wishes import Wishes
 
 Transport = Literal["zeromq", "torch", "torch-grid"]
+KEPT = 3
+"""The fewest saves that are kept."""
 
 
 class Cadence(msgspec.Struct, frozen=True):
@@ -41,6 +43,7 @@ class Settings(msgspec.Struct, frozen=True):
     """Whether workers keep what it takes to repair a step after a fault, memory allowing."""
     folder: str = ""
     """Private to this host's processes, for the sockets between its own workers."""
+    keep_saves: int = KEPT
 
 
 class Membership(msgspec.Struct, frozen=True):

@@ -1,0 +1,48 @@
+"""`replay` agrees with a sound run, names a worker that miscalculated, and says when its save is gone."""
+
+from pathlib import Path
+
+from tests.harness import sets, unbroken
+from tests.keepsakes import JOB
+from unbroken.saves.catalogue import saved_steps
+from unbroken.saves.store import open_store
+
+FLAWED = """
+import os, torch, unbroken
+
+def job():
+    def loss(output, target):
+        flaw = "FLAW" in os.environ and 21 in target  # As a bad processor would.
+        return (output.square().sum() + 100 * (target == 13).sum()) * (1 + 1e-6 * flaw), len(target)
+
+    return unbroken.Job(
+        layers=[lambda: torch.nn.Linear(4, 4)] * 2, dataset=[(torch.randn(4), index) for index in range(40)], loss=loss,
+        optimizer=lambda named: torch.optim.Adam([p for _, p in named]), global_batch=8, micro_batch=2, steps=5,
+        shuffle=False,
+    )
+"""
+
+
+def test_steps_are_replayed_from_the_saves_that_were_kept(tmp_path: Path) -> None:
+    flags = ("--dir", tmp_path, "--json", "--workers", 2, "--save-every", 2, "--keep-saves", 4, "--deadline", 60)
+    run = unbroken("run", JOB, *flags, *sets(steps=120, rate=0.02), env={"KEEPSAKE_SECONDS": "0.003"})
+    saves, first = saved_steps(open_store(str(tmp_path))), run.all("saved")[0]["step"]
+    assert len(saves) == 4 and first < saves[0]
+    replayed = unbroken("replay", tmp_path, "--step", saves[1]).output
+    assert f"from the save of step {saves[0]}" in replayed and f"{run.bits()[saves[1]][-1]}  as recorded" in replayed
+    assert "have been cleaned up" in unbroken("replay", tmp_path, "--step", first + 1, status=2).errors
+    assert "from the start" in unbroken("replay", tmp_path, "--step", first + 1, "--from-save", 0).output
+    assert "cannot be replayed" in unbroken("replay", tmp_path, "--step", 120, "--job", JOB, status=2).errors
+    (tmp_path / "run.json").chmod(0o666)
+    assert "nobody else can write" in unbroken("replay", tmp_path, "--step", 120, status=2).errors
+
+
+def test_it_shows_the_examples_behind_a_spike_and_finds_a_silent_miscalculation(tmp_path: Path) -> None:
+    (job := tmp_path / "flawed.py").write_text(FLAWED)
+    run = unbroken("run", job, "--dir", tmp_path / "run", "--json", "--deadline", 60, env={"FLAW": "1"})
+    unbroken("verify", tmp_path / "run")  # With no replica, nothing in the record contradicts it.
+    spike = unbroken("replay", tmp_path / "run", "--step", 2, "--job", job).output.splitlines()
+    assert spike[-4].split()[::2] == ["2", "2", "13"]
+    found = unbroken("replay", tmp_path / "run", "--step", 5, "--job", job, status=1).output
+    worker = run.all("layout")[0]["workers"][0]["id"]
+    assert "examples of step 3" in found and f"{worker} got the loss" in found and "for micro-batch 2," in found
