@@ -37,6 +37,11 @@ def register(add: Callable[[str, str], ArgumentParser]) -> None:
     export = add("export", "Write the newest save's weights as safetensors, for nn.Sequential(*layers).")
     export.add_argument("dir", metavar="DIR", help=_DIR)
     export.add_argument("out", metavar="OUT", help="a folder on this machine")
+    export.add_argument(
+        "--huggingface",
+        metavar="MODEL",
+        help="write for from_pretrained: the folder with the job's config.json (default: do not)",
+    )
     export.set_defaults(command=_export)
 
 
@@ -66,9 +71,15 @@ def _status(flags: Namespace) -> int:
 
 
 def _export(flags: Namespace) -> int:
-    from unbroken.observe.export import export
+    if flags.huggingface:
+        from unbroken import huggingface
 
-    print(f"exported step {export(flags.dir, flags.out)} to {flags.out}")
+        step = huggingface.export(flags.dir, flags.out, flags.huggingface)
+    else:
+        from unbroken.observe.export import export
+
+        step = export(flags.dir, flags.out)
+    print(f"exported step {step} to {flags.out}")
     return 0
 
 

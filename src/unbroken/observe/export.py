@@ -2,11 +2,12 @@
 
 import json
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import safetensors
 import safetensors.torch
+from torch import Tensor
 
 from unbroken.errors import Damaged, Refused, UnbrokenError
 from unbroken.exact.parts import EXTRA, State
@@ -20,15 +21,18 @@ FILE_BYTES = 64 << 20
 """A file is no larger, unless one tensor is. One file and one shard are in memory at a time."""
 _SINGLE, _INDEX = "model.safetensors", "model.safetensors.index.json"
 
+Rename = Callable[[str, Tensor], str]
+"""Of several tensors that it gives one name, only one is written. They must be uses of one weight."""
 
-def export(directory: str, out: str) -> int:
+
+def export(directory: str, out: str, rename: Rename = lambda name, _: name) -> int:
     """Returns the step. An earlier export in `out` is replaced, but only once the whole save has been read."""
     store, _ = open_run(directory)
     if "://" in out:
         raise Refused(f"OUT must be a folder on this machine, not {out}.")
     while manifest := newest_save(store):
         try:
-            _write(store, manifest, Path(out))
+            _write(store, manifest, Path(out), rename)
             return manifest.step
         except Damaged:
             if still_counts(store, manifest.step):  # Otherwise a live run cleared it away as we read it.
@@ -38,12 +42,12 @@ def export(directory: str, out: str) -> int:
     raise Refused(f"{directory} has no save yet. Wait for one, or stop the run, which saves first.")
 
 
-def _write(store: Store, manifest: Manifest, out: Path) -> None:
+def _write(store: Store, manifest: Manifest, out: Path, rename: Rename) -> None:
     out.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=out, prefix=".export-") as drafts:
         places: dict[str, int] = {}
         count = size = 0
-        for tensors in _files(store, manifest):
+        for tensors in _files(store, manifest, rename):
             count += 1
             metadata = {"format": "pt", "step": str(manifest.step), "hash": manifest.hash}
             _save(tensors, Path(drafts, str(count)), metadata)
@@ -65,13 +69,13 @@ def _save(tensors: State, path: Path, metadata: dict[str, str]) -> None:
     path.chmod(path.parent.parent.stat().st_mode & 0o666)  # It would be for its owner only, whatever the folder is.
 
 
-def _files(store: Store, manifest: Manifest) -> Iterator[State]:
+def _files(store: Store, manifest: Manifest, rename: Rename) -> Iterator[State]:
     tensors: State = {}
     size = 0
     for shard in manifest.shards:
         found = {name: tensor for name, tensor in read_tensors(store, shard).items() if not name.startswith(EXTRA)}
         found |= {alias: found[name].clone() for alias, name in manifest.aliases.items() if name in found}
-        for name, tensor in sorted(found.items()):
+        for name, tensor in sorted({rename(name, tensor): tensor for name, tensor in found.items()}.items()):
             if tensors and size + tensor.nbytes > FILE_BYTES:
                 yield tensors
                 tensors, size = {}, 0

@@ -1,0 +1,108 @@
+"""Builders of a model's layers. The whole model exists only on the meta device, where it takes no memory."""
+
+import copy
+import json
+import os
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import torch
+from safetensors import SafetensorError, safe_open
+from torch import Tensor, nn
+from transformers import AutoConfig, AutoModelForCausalLM
+
+from unbroken.errors import Refused
+from unbroken.huggingface.layers import recipes
+
+Source = Any
+"""A configuration of transformers, or the path of a local folder with config.json."""
+
+_IGNORED = -100
+
+
+def token_loss(logits: Tensor, target: Tensor) -> tuple[Tensor, Tensor]:
+    """`target` has the token that follows each input token, or -100 where none counts. It is not shifted here."""
+    loss = nn.functional.cross_entropy(logits.flatten(0, 1).float(), target.flatten(), reduction="sum")
+    return loss, (target != _IGNORED).sum()
+
+
+class CausalLM:
+    """Give `layers` and `tied` to a `Job`. The first layer takes token ids, and the last gives logits."""
+
+    def __init__(self, source: Source, *, pretrained: bool | None = None, dtype: torch.dtype = torch.float32) -> None:
+        """If `pretrained`, which is the default for a folder, the weights start as those in its safetensors files."""
+        self.folder = Path(source).absolute() if isinstance(source, str | os.PathLike) else None
+        config = _read_config(self.folder) if self.folder else copy.deepcopy(source)
+        self._recipes = recipes(config)
+        with torch.device("meta"):
+            self.skeleton = AutoModelForCausalLM.from_config(config, dtype=dtype, attn_implementation="sdpa")
+        self.layers = [partial(self._build, index) for index in range(len(self._recipes))]
+        self.tied = [[(0, "tokens.weight"), (-1, "logits.weight")]] if config.tie_word_embeddings else []
+        self.names = {
+            f"{index}.{name}.{key}": f"{path}.{key}"
+            for index, recipe in enumerate(self._recipes)
+            for name, path in recipe.modules.items()
+            for key in self.skeleton.get_submodule(path).state_dict()
+        }
+        """From each weight's name in a save to its name in transformers. A tied weight has one name there."""
+        if self.tied:
+            self.names[f"{len(self.layers) - 1}.logits.weight"] = self.names["0.tokens.weight"]
+        if pretrained and self.folder is None:
+            raise Refused("pretrained=True needs the folder of a checkpoint, not a configuration.")
+        self._stored = self._find_weights(self.folder) if self.folder and pretrained is not False else {}
+
+    def _build(self, index: int) -> nn.Module:
+        recipe = self._recipes[index]
+        modules = {name: copy.deepcopy(self.skeleton.get_submodule(path)) for name, path in recipe.modules.items()}
+        layer = recipe.kind(**modules).to_empty(device="cpu")
+        with torch.no_grad():
+            for module in modules.values():
+                if not (self._stored and module.state_dict()):  # Rotary angles are in no checkpoint.
+                    module.apply(self.skeleton._init_weights)
+            for name, weight in layer.state_dict(prefix=f"{index}.").items() if self._stored else ():
+                file, key = self._stored[name]
+                with safe_open(file, "pt") as tensors:
+                    weight.copy_(tensors.get_tensor(key))
+        return layer
+
+    def _find_weights(self, folder: Path) -> dict[str, tuple[Path, str]]:
+        """The file and key of each. Only headers are read."""
+        listed, shapes, found = _list_tensors(folder), self.skeleton.state_dict(), {}
+        for ours, theirs in self.names.items():
+            # A checkpoint of the model without its head, such as GPT-2's first, has no prefix.
+            keys = [theirs, theirs.removeprefix(f"{self.skeleton.base_model_prefix}.")]
+            if (key := next((key for key in keys if key in listed), None)) is None:
+                raise Refused(f"The checkpoint in {folder} lacks {theirs}. Is config.json that of these weights?")
+            file, shape = listed[key]
+            if shape != list(shapes[theirs].shape):
+                raise Refused(
+                    f"{key} in {file} has the shape {shape}, but config.json makes it {list(shapes[theirs].shape)}."
+                )
+            found[ours] = file, key
+        return found
+
+
+def _read_config(folder: Path) -> Any:
+    if not (folder / "config.json").is_file():
+        raise Refused(f"There is no config.json in {folder}. Download the model first, and give its folder.")
+    config = AutoConfig.from_pretrained(folder, local_files_only=True, trust_remote_code=False)
+    if getattr(config, "quantization_config", None):
+        raise Refused(f"The model in {folder} is quantized. Give one with floating-point weights.")
+    return config
+
+
+def _list_tensors(folder: Path) -> dict[str, tuple[Path, list[int]]]:
+    single, index = folder / "model.safetensors", folder / "model.safetensors.index.json"
+    listed: dict[str, tuple[Path, list[int]]] = {}
+    try:
+        sharded = index.exists() and not single.exists()
+        names = set(json.loads(index.read_text())["weight_map"].values()) if sharded else {single.name}
+        for file in (folder / name for name in sorted(names)):
+            with safe_open(file, "pt") as tensors:
+                listed |= {key: (file, tensors.get_slice(key).get_shape()) for key in tensors.keys()}  # noqa: SIM118
+    except (OSError, SafetensorError, ValueError, KeyError) as error:
+        raise Refused(
+            f"Cannot read the safetensors checkpoint in {folder}: {error}. For new weights, pass pretrained=False."
+        ) from None
+    return listed
