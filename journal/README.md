@@ -17,6 +17,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [repair.md](repair.md) | Keeping the survivors' work when a fault breaks a step. |
 | [abandoning-gloo.md](abandoning-gloo.md) | Leaving a blocked Gloo group without ending the process. |
 | [saves.md](saves.md) | Saves with many writers that count wholly or not at all. |
+| [evaluation.md](evaluation.md) | A held-out loss that outlives faults by riding on the next step. |
 | [oversize.md](oversize.md) | Training, moving and saving a model that no host can hold. |
 | [security.md](security.md) | Keeping strangers out with one token. |
 

@@ -78,9 +78,9 @@ def test_waiting_for_the_deaf_is_caught_by_many_aimed_seeds(monkeypatch: pytest.
 
 
 def test_evaluations_are_right_and_whole_through_faults() -> None:
-    results = [simulate(seed) for seed in range(EVALUATING, EVALUATING + 99)]
+    results = [simulate(seed) for seed in range(EVALUATING, EVALUATING + 300)]
     assert [str(result) for result in results if result.check] == []
-    assert sum("evaluated" in result.paths for result in results) > 90
+    assert sum("evaluated" in result.paths for result in results) > 270
 
 
 def _aimed_at(kind: str) -> range:
