@@ -82,6 +82,13 @@ def test_a_live_run_is_shown_training_paused_and_dead(tmp_path: Path) -> None:
         assert scrape_until(url, {"state:stale": 1, "state:paused": 0})["step"] == max(run.bits())
 
 
+def test_a_run_that_waits_for_its_first_layout_shows_who_has_come(tmp_path: Path) -> None:
+    with Command("run", GPT, "--dir", tmp_path, "--json", *sets(**SMALL), "--stages", 2) as run:
+        scrape_until(run.wait_for("started")["dashboard"], {"state:paused": 1, "workers:joining": 1, "step": 0})
+        run.process.terminate()
+        assert run.wait(128 + signal.SIGTERM).errors == ""
+
+
 def test_a_finished_run_is_served_read_only_to_this_machine(reference: Path) -> None:
     with dashboard(reference) as (url, command):
         assert scrape_until(url, {"state:finished": 1, "step": 5})["tokens_total"] == 5 * 8 * 8

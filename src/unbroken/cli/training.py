@@ -50,7 +50,7 @@ def _host(flags: Namespace, token: str) -> int:
     from unbroken.host.supervisor import host
 
     settings = shared.host_settings(flags, memory_share(flags.workers))
-    with watching.watch(flags, settings.directory) as dashboard, display(flags.json) as show:
+    with display(flags.json) as shown, watching.watch(flags, shown) as (show, dashboard):
         return host(settings, token, show, dashboard=dashboard)
 
 

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 
 from unbroken.cli import flags as shared
+from unbroken.events import Event
 
 _DIR = "the run's directory, or s3://bucket/prefix"
 _ANY = "127.0.0.1:0"
@@ -35,18 +36,17 @@ def add_flags(parser: ArgumentParser) -> None:
 
 
 @contextmanager
-def watch(flags: Namespace, directory: str) -> Iterator[str | None]:
-    """Gives the dashboard's URL."""
+def watch(flags: Namespace, show: Callable[[Event], None]) -> Iterator[tuple[Callable[[Event], None], str | None]]:
+    """Gives what to show the events with, and the dashboard's URL."""
     from unbroken.observe.beside import keep_tensorboard, serve_on_demand
     from unbroken.observe.dashboard.address import listen, url_of
 
+    directory, url = shared.directory(flags), None
     with ExitStack() as held:
-        listener = flags.dashboard and held.enter_context(listen(*flags.dashboard))
-        if listener:
+        if flags.dashboard:
+            url = url_of(listener := held.enter_context(listen(*flags.dashboard)))
             held.enter_context(serve_on_demand(listener, directory))
-        if flags.tensorboard:
-            held.enter_context(keep_tensorboard(directory))
-        yield url_of(listener) if listener else None
+        yield held.enter_context(keep_tensorboard(directory, show)) if flags.tensorboard else show, url
 
 
 def _dashboard(flags: Namespace) -> int:

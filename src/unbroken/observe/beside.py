@@ -13,16 +13,22 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 
 from unbroken.errors import Refused, UnbrokenError
+from unbroken.events import Event, LaidOut
 from unbroken.saves.record import read_status
 from unbroken.saves.store import open_store
 
+Show = Callable[[Event], None]
+
+_SERVER, _WRITER = "unbroken.observe.dashboard.server", "unbroken.observe.tensorboard"
 _NICE = 10
 _FIRST_WAIT, _LONGEST_WAIT = 30.0, 600.0
 """Seconds between two TensorBoard files. The wait grows, so that weeks do not leave too many."""
 _LAST_WRITE_SECONDS = 30.0
+_LAST_LOOK_SECONDS = 3.5
+"""For an open page to learn how the run ended."""
 
 
 class _Helper:
@@ -32,7 +38,12 @@ class _Helper:
         self.closed = threading.Event()
         self._starting = threading.Lock()
         self._process: subprocess.Popen[bytes] | None = None
-        threading.Thread(target=tend, args=(self,), name="beside", daemon=True).start()
+        self.thread = threading.Thread(target=tend, args=(self,), name="beside", daemon=True)
+        self.thread.start()
+
+    @property
+    def busy(self) -> bool:
+        return self._process is not None and self._process.returncode is None
 
     def run(self, module: str, *words: str, nice: int = _NICE, keep: tuple[int, ...] = ()) -> None:
         with suppress(OSError):  # Out of memory or of processes. Training has more need of them.
@@ -69,13 +80,10 @@ def serve_on_demand(listener: socket.socket, directory: str) -> Iterator[None]:
         visitors = select.poll()
         visitors.register(descriptor, select.POLLIN)
         while not helper.closed.wait(1) and visitors.poll():
-            helper.run("unbroken.observe.dashboard.server", directory, str(descriptor), keep=(descriptor,))
+            helper.run(_SERVER, directory, str(descriptor), keep=(descriptor,))
 
-    helper = _Helper(tend)
-    try:
+    with _beside(tend, lambda helper: time.sleep(_LAST_LOOK_SECONDS if helper.busy else 0)):
         yield
-    finally:
-        helper.close()
 
 
 def require_tensorboard() -> None:
@@ -86,40 +94,42 @@ def require_tensorboard() -> None:
 
 
 @contextmanager
-def keep_tensorboard(directory: str) -> Iterator[None]:
-    """The host that has the coordinator writes. It does no harm if others do too."""
+def keep_tensorboard(directory: str, show: Show) -> Iterator[Show]:
+    """Gives a `show` that notes where the coordinator is. Its host writes, and it does no harm if others do too."""
     require_tensorboard()
-    began = time.monotonic()
+    began, here, ours = time.monotonic(), socket.gethostname(), False
 
-    def write(helper: _Helper, nice: int = 0) -> None:
-        with suppress(UnbrokenError):
-            if (status := read_status(open_store(directory))) and status.host == socket.gethostname():
-                helper.run("unbroken.observe.tensorboard", directory, nice=nice)
+    def note(event: Event) -> None:
+        nonlocal ours
+        ours = event.coordinator.host == here if isinstance(event, LaidOut) else ours
+        show(event)
 
     def tend(helper: _Helper) -> None:
         while not helper.closed.wait(min(_FIRST_WAIT + (time.monotonic() - began) / 20, _LONGEST_WAIT)):
-            write(helper, _NICE)
+            if ours:
+                helper.run(_WRITER, directory)
 
-    def finish(helper: _Helper) -> None:
-        write(helper)
-        helper.closed.set()
+    def write_the_rest(helper: _Helper) -> None:
+        with suppress(UnbrokenError):  # The last coordinator may have ended the run without a layout.
+            if ours or ((status := read_status(open_store(directory))) and status.host == here):
+                helper.run(_WRITER, directory, nice=0)
 
-    helper = _Helper(tend)
-    try:
-        yield
-    except UnbrokenError as error:
-        if not isinstance(error, Refused):  # The steps before a failure are the ones that people look at.
-            _see_through(finish)
-        raise
-    else:
-        _see_through(finish)
-    finally:
-        helper.close()
+    def finish(_: _Helper) -> None:
+        with closing(_Helper(write_the_rest)) as last:
+            last.thread.join(_LAST_WRITE_SECONDS)
+
+    with _beside(tend, finish):
+        yield note
 
 
-def _see_through(work: Callable[[_Helper], None]) -> None:
-    helper = _Helper(work)
-    try:
-        helper.closed.wait(_LAST_WRITE_SECONDS)
-    finally:
-        helper.close()
+@contextmanager
+def _beside(tend: Callable[[_Helper], None], finish: Callable[[_Helper], None]) -> Iterator[None]:
+    """A run that failed is finished off too, but not one that was refused, or told to end at once."""
+    with closing(_Helper(tend)) as helper:
+        try:
+            yield
+        except UnbrokenError as error:
+            if not isinstance(error, Refused):
+                finish(helper)
+            raise
+        finish(helper)

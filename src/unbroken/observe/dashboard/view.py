@@ -78,7 +78,7 @@ def view(name: str, story: Story, status: Status | None, silence: float, now: fl
         detail=detail,
         silence=silence if status else None,
         since_step=since_step,
-        step=status.step if status and health != "stale" else tally.step,
+        step=status.step if status and (unread or health != "stale") else tally.step,
         steps=status.steps if status else tally.steps,
         saved=status.saved if status and (status.saved or unread) else tally.saved,
         loss=last.loss if last and not unread else status.loss if status else None,
