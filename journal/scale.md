@@ -1,0 +1,78 @@
+# A thousand workers under one coordinator
+
+**The problem.** Larkspur runs on 512 and 1,000 one-core hosts, and nothing had run with more than 64. We first ran
+real workers on one machine with a tiny model (`make crowd`, raw results in `benchmarks/results/crowd.jsonl`). With the
+default deadline, 1,000 of them made no step in 95 s, and healthy ones were evicted.
+
+That machine was shared and far too small, so its times say little. For the coordinator's costs we also gave the real
+one stand-ins: real `Member`s and connections, one host each, larkspur's shape, the default deadline, and a sleep of
+6 s in place of a step. They offer no repair, so `Assign` is about half its size. That script was not kept, and its output
+is `results/crowd-stand-ins.txt`.
+
+| the coordinator's processor seconds, and megabytes | 128 | 256 | 512 | 1,000 |
+|---|---|---|---|---|
+| a step of 6.5 s, before | | 0.8, 6.4 | 1.4, 15 | 1.9, 29 |
+| now | 0.5, 1.2 | 0.8, 1.7 | 0.7, 2.8 | 1.1, 4.5 |
+| a step with a crash, before | | 1.6, 22 | 2.0, 70\* | 6.1, 430\* |
+| now | 0.9, 2.5 | 1.3, 5.2 | 1.6, 14 | 1.9, 40 |
+
+\* Two layouts, since new quotas then needed one. They no longer do, which is not our doing here.
+
+So it takes a sixth of a core at 1,000, with 6,000 packets a second. A plan takes 0.35 s of a step's 1.1.
+**Votes and heartbeats are therefore not combined on the way up,** as the first design had it. A tree would add
+relays that can fail. We expect to need one at some thousands of hosts.
+
+## The bottlenecks, in the order that we took them
+
+| what grew | what we did |
+|---|---|
+| Any closed connection made the coordinator ping all workers and hosts, four times. It also did so every second. | ZeroMQ names the descriptor that closed, so only that route is tried (`switchboard.py`). |
+| Every report that crossed an order was answered with the order again. | Not within a fifth of a deadline, on one connection. |
+| `Assign` lists all workers: 206 kB with a repair, to each of 1,000. | Long messages are squeezed with zlib, once for all: 24 to 29 kB. Deltas would be smaller, but need a common past. |
+| At every halt, each worker sent the layout back, and again in each heartbeat. | It is sent only to a new coordinator, and a heartbeat with nothing new is a few bytes. |
+| Each `Work` carried the 2,048 examples of two steps. | They stay with the coordinator. A successor takes those of the last steps from the data order, and `verify` checks them against the workers' evidence. |
+| The loss of 125 workers is 125 events, each to 1,000 hosts. | Events go in batches, and none twice. |
+| A worker with no layout yet reported eight times a second. | The coordinator tells it the size of the crowd. From 250 up, `slack` stretches heartbeats, pings, checks and plans. |
+| Each worker rewrote its evidence every 5 s, and wrote a shard of each save. Every starting host lists those. | Every 20 s at 1,000, and 16 writers for a small stage. |
+| All hosts asked etcd and stood for election at once. With 256 hosts that took two elections. | Eight deputies stand, after any hosts without workers. The rest ask in turns (`manners.py`). It then took one, but no less time: 5.1 s against 5.2. |
+| While 250 hosts started, a newcomer twice took the office of a living coordinator. We think that its lease had lapsed. | A crowd's coordinator has twice the lease, and a starting host backs off when etcd is slow. We also gave etcd a core, so this was not tested alone. |
+
+Three more changes are precautions, since on some networks a first packet takes seconds and one machine cannot show
+that. A newly dialled peer has 7.5 s more to answer at 1,000. A successor waits out gaps among those that report.
+It goes on without the last few, and evicts them only 15 s later.
+
+## The storms
+
+Every step of each had the reference's bits. **Both runs with 1,000 workers failed promise 4,** and we have not mended
+that. They had eight cores, shared with other work, so a step took 14 s and the deadline was 20 s.
+
+| workers, hosts | deadline | faults | step 1 | longest wait, and with a new coordinator | healthy ones evicted | verdict |
+|---|---|---|---|---|---|---|
+| 256, 256 | 5 s | 6 | 27 s | 2.1 s, 4.8 s | 0 | passed |
+| 1,000, 125 | 20 s | 12 | 50 s | **22.6 s**, 19.0 s | **9** | failed |
+| 1,000, 125 | 20 s | 6 | 51 s | 15.9 s, **26.7 s** | **1** | failed |
+
+Each had crashes, freezes, cuts, slow hosts, and the loss of the coordinator and of an eighth of the hosts at once.
+
+- **22.6 s.** The coordinator's clock had lost over 4 s, we think while it waited for a core. In the run with 256 it
+  waited for one more than half of the time.
+- **The nine** took no order for 14 s. Our store was then on a disk, where 1,000 starved writers queued for the file
+  system's one lock on renames, and a save took 160 s. It is now in memory, and this did not recur.
+- **26.7 s.** A crowd's successor waits a quarter of a deadline after the last worker that reports, and the first layout
+  ended the wait only after that. We chose this over evicting the slow to connect.
+- **The one** was "cut off" from a single peer, on a host that had been frozen over a minute before. The link seems to have been
+  dead for 25 s from a new layout on. We did not find out why. A dialler's handshake may take 30 s, which is a suspect.
+
+## Not done
+
+- **A restore from a save** still has every worker read its whole stage from the store.
+- **Peers.** A layout gives a worker about 25, of which 21 are its pool's exchange. But one had 362 sockets open, two for
+  each peer, since new quotas and layouts bring new neighbours and an idle connection stays for four deadlines.
+- **A plan stops the coordinator,** and its clock discounts any stop above a tenth of the deadline. So on a starved
+  coordinator, evictions come late.
+- More than 256 separate hosts. At 512, their idle threads alone took more cores than we had.
+
+## Wrong guesses
+
+- That the messages of a step would be the trouble. Layouts were, and the repeats that slowness brought on.
+- That a warning of an unanswering etcd showed it to be swamped. It came from a host that we had cut off.
