@@ -8,7 +8,7 @@ import json
 import socket
 import sys
 from argparse import ArgumentParser
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
 from dataclasses import asdict, dataclass
 from subprocess import Popen
@@ -29,9 +29,15 @@ class Ideal:
 
 
 def measure_ideal(
-    setting: Setting, cores: Sequence[int], seconds: float, micro_batch: int | None = None, memory: int | None = None
+    setting: Setting,
+    cores: Sequence[int],
+    seconds: float,
+    micro_batch: int | None = None,
+    memory: int | None = None,
+    variables: Mapping[str, str] | None = None,
 ) -> Ideal:
-    variables = TUNING | {"PLAIN_MEMORY": str(memory or psutil.virtual_memory().available // len(cores))}
+    memory = memory or psutil.virtual_memory().available // len(cores)
+    variables = {**TUNING, "PLAIN_MEMORY": str(memory), **(variables or {})}
     words = [sys.executable, str(ROOT / "benchmarks" / "plain.py"), *setting.job_words()]
     with ExitStack() as stack:
         loops = [stack.enter_context(started(words, [core], variables)) for core in cores]

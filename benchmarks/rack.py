@@ -62,8 +62,9 @@ class Host:
                     if self._records:
                         clerk.submit(self._record, label, run)
                 elif self._works:
-                    ideal = measure_ideal(self._setting, sorted(os.sched_getaffinity(0))[:1], run.steps, 1)
-                    self._log(label, "ideal", rate=ideal.total)
+                    core = sorted(os.sched_getaffinity(0))[:1]
+                    ideal = measure_ideal(self._setting, core, run.steps, 1, variables=run.variables)
+                    self._log(label, "ideal", rate=ideal.total, variables=run.variables)
 
     def _meet(self, label: str) -> None:
         """The last host calls the roll, and names a time at which all will have read that it has."""
@@ -91,7 +92,8 @@ class Host:
             self._endure(label, run, join)
             for _ in range(60):
                 time.sleep(0.1 * join.running)
-            self._log(label, "end", status=join.status, sockets=join.sockets, coordinator=join.coordinator_load)
+            usage = {"sockets": join.sockets, "peak": join.peak, "coordinator": join.coordinator_load}
+            self._log(label, "end", status=join.status, **usage)
         return self._sign(label, "left")
 
     def _await_end(self, label: str) -> None:
@@ -153,7 +155,7 @@ class Host:
         return [sys.executable, "-m", "unbroken", "join", *words]
 
     def _variables(self, run: Run) -> dict[str, str]:
-        return {**os.environ, "PYTHONPATH": f"{_tree(run) / 'src'}:{os.environ.get('PYTHONPATH', '')}"}
+        return {**os.environ, **run.variables, "PYTHONPATH": f"{_tree(run) / 'src'}:{os.environ.get('PYTHONPATH', '')}"}
 
     def _sign(self, label: str, roll: str) -> None:
         time.sleep(self._pause * self._index / len(self._addresses) * self._works)  # Not all at once.

@@ -13,7 +13,7 @@ from contextlib import ExitStack, suppress
 from typing import IO, Any
 
 import psutil
-from machine import family, open_sockets
+from machine import family, open_sockets, peak_memory
 
 from unbroken.chaos.faults import Fault
 
@@ -31,6 +31,8 @@ class Join:
         self.over = False
         self.sockets = 0
         """The most that a worker had open."""
+        self.peak = 0
+        """The most bytes that a worker held."""
         self.coordinator_load: list[tuple[int, float, float]] = []
         """While it coordinated: the time, and the share of a core that the coordinator and the whole host used."""
         self._measured, self._seconds = 0.0, {}
@@ -81,6 +83,7 @@ class Join:
             with suppress(psutil.Error, OSError):
                 if member.name() == "ub-worker":
                     self.sockets = max(self.sockets, open_sockets(member.pid))
+                    self.peak = max(self.peak, peak_memory(member.pid))
                 elif member.name() == "ub-candidate":
                     before, self._seconds[member.pid] = self._seconds.get(member.pid), sum(member.cpu_times()[:2])
                     if before is not None:

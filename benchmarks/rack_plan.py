@@ -20,6 +20,8 @@ class Run(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     warm_up: int = 4
     """Steps that are not timed. The faults' clock starts at the last of them."""
     flags: tuple[str, ...] = ()
+    variables: dict[str, str] = {}
+    """Added to the environment."""
     tree: str = ""
     """A checkout to run in place of this one, by the name of its folder, which lies beside ours."""
     faults: tuple[Fault, ...] = ()

@@ -35,6 +35,7 @@ def report(logs: Path, series: str) -> Iterator[Line]:
             processors = Counter(line["processor"] for line in workers.values())
             yield head | {
                 "time": round(own["ideal"][0]["time"]),
+                "variables": own["ideal"][0].get("variables", {}),
                 "ideal": sum(rates),
                 "rates": rates,
                 "processors": processors,
@@ -75,11 +76,19 @@ def _figures(own: dict[str, list[Line]], heard: Sequence[events.Event], workers:
         "evicted": [[since(e.time), e.reason] for e in evictions],
         "healthy_evicted": sum(_healthy(homes.get(e.worker), e.time, strikes) for e in evictions if e.worker in homes),
         "most_sockets": max(line.get("sockets", 0) for line in own["end"]),
+        "peak_mib": sorted(line["peak"] >> 20 for line in own["end"] if line.get("peak")),
         "coordinator_load": sorted([since(t), *load] for x in own["end"] for t, *load in x.get("coordinator", ())),
         "faults": [[s.kind, since(s.time), since(s.until), s.hosts] for s in strikes],
         "lost": [[x.kind, since(x.time), round(x.seconds, 2)] for x in timeline.losses(returns_in(heard))],
+        "resumed": [[s.kind, _resumed(s.until, heard)] for s in strikes if s.kind in ("stage", "power") and s.until],
         "breakdown_ms": _breakdown(record["traces"]),
     }
+
+
+def _resumed(returned: float, heard: Sequence[events.Event]) -> float | None:
+    """Seconds from the hosts' return to the end of a step, even one that is done again."""
+    later = [event.time for event in heard if isinstance(event, events.Stepped) and event.time > returned]
+    return round(min(later) - returned, 2) if later else None
 
 
 def _healthy(host: int | None, time: float, strikes: Sequence[Strike]) -> bool:
