@@ -9,11 +9,12 @@ from tests.simulation.etcd import Ballot
 from tests.simulation.store import Client
 from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE, Process
-from unbroken.coordinator.election import Office, doubt_seconds
+from unbroken.coordinator.election import Office
 from unbroken.saves.contract import StoreError
 from unbroken.saves.logs import highest_term
 from unbroken.wire import messages as m
 from unbroken.wire.etcd import EtcdAway
+from unbroken.wire.messages import doubt_seconds
 
 if TYPE_CHECKING:
     from tests.simulation.run import Run

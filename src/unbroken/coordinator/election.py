@@ -8,7 +8,6 @@ import msgspec
 from unbroken.events import Started
 from unbroken.exact.facts import Facts
 from unbroken.wire.etcd import Etcd
-from unbroken.wire.messages import slack
 from unbroken.wire.settings import Membership, Settings
 from unbroken.wire.sockets import Keys
 
@@ -95,15 +94,6 @@ class Election:
 
     def _signature(self, body: bytes) -> bytes:
         return self._keys.sign(b"claim " + body).hex().encode()
-
-
-def doubt_seconds(deadline: float, hosts: int = 0) -> float:
-    """Silence after which a host doubts the claim, and then again how long the coordinator has to clear the doubt.
-
-    Hosts hear from it ten times a deadline, and less often in a crowd.
-    A false alarm costs a layout, and evicts nobody.
-    """
-    return min(max(0.15 * deadline, 0.75), 0.35 * deadline) * slack(hosts)
 
 
 def lease_seconds(deadline: float) -> int:

@@ -3,10 +3,9 @@
 from collections.abc import Set
 
 from unbroken.coordinator.charter import Charter
-from unbroken.coordinator.election import doubt_seconds
 from unbroken.coordinator.roster import CLOSED, SILENCE, Roster
 from unbroken.plan.layout import Layout
-from unbroken.wire.messages import Report, slack
+from unbroken.wire.messages import Report, doubt_seconds, slack
 
 _STRAGGLERS = 0.25
 """The share of the deadline for which the last few are waited for, when the rest hold the whole state."""

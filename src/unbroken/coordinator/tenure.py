@@ -7,9 +7,9 @@ from contextlib import suppress
 
 import msgspec
 
-from unbroken.coordinator.election import Claim, Election, doubt_seconds, lease_seconds
+from unbroken.coordinator.election import Claim, Election, lease_seconds
 from unbroken.wire.etcd import EtcdAway
-from unbroken.wire.messages import slack, term_of
+from unbroken.wire.messages import doubt_seconds, slack, term_of
 
 
 class Tenure:

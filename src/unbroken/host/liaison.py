@@ -9,7 +9,7 @@ from functools import partial
 import msgspec
 import zmq
 
-from unbroken.coordinator.election import Candidacy, Claim, Election, Office, doubt_seconds
+from unbroken.coordinator.election import Candidacy, Claim, Election, Office
 from unbroken.errors import Refused
 from unbroken.events import Event
 from unbroken.host.admission import refuses_connections
@@ -18,6 +18,7 @@ from unbroken.host.manners import Manners, manners
 from unbroken.wire import messages as m
 from unbroken.wire.etcd import EtcdAway
 from unbroken.wire.inbox import Inbox
+from unbroken.wire.messages import doubt_seconds
 from unbroken.wire.sockets import Line, Network
 
 # As shares of the deadline.

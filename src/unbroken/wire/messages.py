@@ -43,6 +43,15 @@ def heartbeat(deadline: float, crowd: int) -> float:
     return deadline / 40 if crowd <= 128 else deadline / 20 * max(slack(crowd), 2)
 
 
+def doubt_seconds(deadline: float, hosts: int = 0) -> float:
+    """Silence after which a host doubts the claim, and then again how long the coordinator has to clear the doubt.
+
+    Hosts hear from it ten times a deadline, and less often in a crowd.
+    A false alarm costs a layout, and evicts nobody.
+    """
+    return min(max(0.15 * deadline, 0.75), 0.35 * deadline) * slack(hosts)
+
+
 def size_of(layout: Layout | None) -> int:
     return sum(map(len, layout.pools)) if layout else 0
 
