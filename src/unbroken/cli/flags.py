@@ -142,7 +142,7 @@ def add_host_flags(parser: ArgumentParser) -> None:
 
 def add_cluster_flags(parser: ArgumentParser) -> None:
     add = parser.add_argument
-    add("--etcd", required=True, metavar="A:PORT,B:PORT", help="the client addresses of etcd's members")
+    add("--etcd", required=True, metavar="A:PORT,B:PORT", help="etcd's members, each with https:// in front for TLS")
     add(
         "--advertise",
         default="",

@@ -1,5 +1,6 @@
 """What a host settles before it starts any worker: its job, its run, its address and its right to take part."""
 
+import errno
 import fcntl
 import ipaddress
 import os
@@ -21,7 +22,7 @@ from unbroken.exact.identity import Survey
 from unbroken.host.forker import Forker, Surveyed, Surveyor
 from unbroken.saves.record import read_status
 from unbroken.saves.store import Store, StoreError, open_store
-from unbroken.wire.etcd import Etcd, EtcdAway
+from unbroken.wire.etcd import Etcd, EtcdAway, EtcdDenies
 from unbroken.wire.settings import Settings
 
 T = TypeVar("T")
@@ -62,7 +63,7 @@ def patiently(attempt: Callable[[], T], deadline: float, warn: Callable[[str], N
         try:
             return attempt()
         except (EtcdAway, StoreError) as error:
-            if time.monotonic() > end:
+            if time.monotonic() > end or isinstance(error, EtcdDenies):
                 raise Refused(str(error)) from None
             if not warned:
                 warn(f"Waiting to start. {error}")
@@ -111,8 +112,26 @@ def refuse_wrong_token(election: Election, deadline: float) -> None:
     end = time.monotonic() + lease_seconds(deadline) + 1.5  # A dead coordinator's claim has expired by then.
     while not election.reserve(lease_seconds(deadline)):
         if time.monotonic() > end:
-            raise Refused("UNBROKEN_TOKEN is not the token of the live run. Use the one that its other hosts have.")
+            raise Refused("UNBROKEN_TOKEN is not the token of the live run: use the one that its other hosts have.")
         time.sleep(0.2)
+
+
+def check_ports(settings: Settings) -> None:
+    """A worker that finds no port would be restarted for ever."""
+    if settings.ports is None:
+        return
+    (low, high), need, free = settings.ports, settings.workers + 1, 0
+    for port in range(low, high + 1):
+        with socket.socket() as probe:
+            probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)  # So the probe keeps nobody else out.
+            try:
+                probe.bind((settings.bind, port))
+                free += 1
+            except OSError as error:
+                free += error.errno != errno.EADDRINUSE  # A bad --bind has its own message.
+        if free == need:
+            return
+    raise Refused(f"This host needs {need} free ports, and {low}-{high} has {free}: give --ports a wider range.")
 
 
 def refuses_connections(address: str) -> bool:
@@ -132,7 +151,7 @@ def find_address(endpoints: str) -> str:
         with suppress(EtcdAway, UnbrokenError):
             found.append(Etcd(endpoint).local_address())
     named_loopback = all(
-        e.strip().removeprefix("http://").startswith(("127.", "localhost")) for e in endpoints.split(",")
+        e.strip().removeprefix("https://").startswith(("127.", "localhost")) for e in endpoints.split(",")
     )
     if found and not named_loopback:  # Debian resolves a machine's own name to loopback.
         found += [

@@ -24,6 +24,7 @@ Show = Callable[[Event], None]
 
 _SERVER, _WRITER = "unbroken.observe.dashboard.server", "unbroken.observe.tensorboard"
 _NICE = 10
+_SECRETS = ("UNBROKEN_TOKEN", "ETCDCTL_")
 _FIRST_WAIT, _LONGEST_WAIT = 30.0, 600.0
 """Seconds between two TensorBoard files. The wait grows, so that weeks do not leave too many."""
 _LAST_WRITE_SECONDS = 30.0
@@ -52,7 +53,7 @@ class _Helper:
                     return
                 self._process = subprocess.Popen(
                     [sys.executable, "-P", "-m", module, str(os.getpid()), *words],
-                    env={name: value for name, value in os.environ.items() if name != "UNBROKEN_TOKEN"},
+                    env={name: value for name, value in os.environ.items() if not name.startswith(_SECRETS)},
                     pass_fds=keep,
                     stdin=subprocess.DEVNULL,
                     stdout=subprocess.DEVNULL,

@@ -6,18 +6,15 @@ answer. Only a swap, which must not be made twice, goes to one member after the 
 
 import http.client
 import queue
-import re
 import socket
 import threading
-import time
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
 import msgspec
 
-from unbroken.errors import Refused
+from unbroken.wire.etcd_member import Denied, Member
 
-ANSWER_LIMIT = 16 << 20
 NOT_FOUND = 5  # gRPC's code
 _MOMENT = 0.1
 """Seconds."""
@@ -26,6 +23,10 @@ _TROUBLE = (OSError, http.client.HTTPException, ValueError)
 
 class EtcdAway(Exception):
     """No member gave an answer. A change that raised this may still have happened."""
+
+
+class EtcdDenies(EtcdAway):
+    """Every member turned our credentials down. A run that is under way rides this out like any other absence."""
 
 
 @dataclass(frozen=True)
@@ -87,7 +88,7 @@ class Etcd:
     """Safe to share between threads and across a fork, since each request has its own connection."""
 
     def __init__(self, endpoints: str, timeout: float = 1.0) -> None:
-        self._members = [_parse(endpoint.strip()) for endpoint in endpoints.split(",")]
+        self._members = [Member(endpoint.strip()) for endpoint in endpoints.split(",")]
         self._timeout = timeout
         self._first = 0
 
@@ -131,14 +132,14 @@ class Etcd:
     def local_address(self) -> str:
         """This machine's IPv4 address on the route to etcd."""
         problems = []
-        for host, port in self._members:
+        for member in self._members:
             try:
                 # Connecting a datagram socket picks a route and sends nothing.
                 with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
-                    probe.connect((host, port))
+                    probe.connect(member.address)
                     return str(probe.getsockname()[0])
             except OSError as error:
-                problems.append(f"{host}:{port}: {error}")
+                problems.append(f"{member}: {error}")
         raise EtcdAway(f"There is no route to etcd ({'; '.join(problems)}). Check --etcd.")
 
     def _range(self, request: dict[str, Any]) -> list[Entry]:
@@ -194,18 +195,13 @@ class Etcd:
         raise self._away(problems)
 
     def _ask_one(self, index: int, path: str, body: bytes, kind: type[Answer]) -> Answer:
-        return _decode(_post(self._members[index], f"/v3/{path}", body, self._timeout), kind)
+        return _decode(self._members[index].post(path, body, self._timeout), kind)
 
     def _away(self, problems: dict[int, Exception]) -> EtcdAway:
-        said = ("{}:{}: {!r}".format(*self._members[index], str(error)[:200]) for index, error in problems.items())
-        return EtcdAway(f"etcd does not answer ({'; '.join(said)}).")
-
-
-def _parse(endpoint: str) -> tuple[str, int]:
-    found = re.fullmatch(r"([\w-]{1,63}(?:\.[\w-]{1,63})*\.?):(\d{1,5})", endpoint, re.ASCII)
-    if not found or not 0 < int(found[2]) < 65536:
-        raise Refused(f"{endpoint!r} is not an address of etcd. Give them as HOST:PORT,HOST:PORT.")
-    return found[1], int(found[2])
+        if all(isinstance(error, Denied) for error in problems.values()):
+            return EtcdDenies(f"Cannot use etcd at {self._members[0]}: {problems[0]}.")
+        said = "; ".join(f"{self._members[index]}: {str(error)[:200]!r}" for index, error in problems.items())
+        return EtcdAway(f"etcd does not answer ({said}): start it, or check --etcd, which needs https:// for TLS.")
 
 
 def _decode(body: bytes, kind: type[Answer]) -> Answer:
@@ -214,33 +210,3 @@ def _decode(body: bytes, kind: type[Answer]) -> Answer:
         return msgspec.json.decode(body, type=kind, strict=False)
     except (msgspec.DecodeError, RecursionError):
         raise ValueError(body[:200].decode(errors="replace")) from None
-
-
-class _TimedSocket(socket.socket):
-    """One deadline for all reads, so that an answer that trickles in cannot hold a call for long."""
-
-    deadline: float
-
-    def recv_into(self, buffer: Any, nbytes: int = 0, flags: int = 0) -> int:
-        left = self.deadline - time.monotonic()
-        if left <= 0:
-            raise TimeoutError("timed out")
-        self.settimeout(left)
-        return super().recv_into(buffer, nbytes, flags)
-
-
-def _post(member: tuple[str, int], path: str, body: bytes, timeout: float) -> bytes:
-    with _TimedSocket(socket.AF_INET) as stream:
-        stream.deadline = time.monotonic() + timeout
-        stream.settimeout(timeout)
-        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        stream.connect(member)
-        connection = http.client.HTTPConnection(*member)
-        connection.sock = stream
-        # With this header, a member that is cut off from the leader says so at once.
-        connection.request("POST", path, body, {"Grpc-Metadata-Hasleader": "true"})
-        with connection.getresponse() as response:
-            answer = response.read(ANSWER_LIMIT + 1)
-    if len(answer) > ANSWER_LIMIT:
-        raise ValueError("the answer is too long")
-    return answer
