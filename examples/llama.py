@@ -16,10 +16,13 @@ import numpy
 import torch
 from torch import Tensor
 from torch.utils.data import Subset
-from transformers import LlamaConfig
 
 from unbroken import Job
 from unbroken.huggingface import CausalLM, token_loss
+
+# isort: split
+# After ours, which says how to install it.
+from transformers import LlamaConfig
 
 
 class Tokens(torch.utils.data.Dataset[tuple[Tensor, Tensor]]):

@@ -93,6 +93,7 @@ def host(
         if not local:
             patiently(lambda: admission.refuse_wrong_token(election, settings.deadline))
             settings = patiently(lambda: _addressed(settings))
+        admission.check_ports(settings)
         network = Network(keys, settings)
         network.listen(zmq.PULL)[0].close()  # Refuses a bad --bind here, and not in each worker.
         relay.put(started)

@@ -35,7 +35,7 @@ class DirectoryStore:
                 _sync([_open(held, str(folder.parent), FOLDER) for folder in missing])
                 self._open_root(held)
         except OSError as error:
-            raise StoreError(f"Cannot make {root}: {error.strerror}. Choose another directory.") from error
+            raise StoreError(f"Cannot make {root}: {error.strerror}; choose another directory.") from error
 
     def get(self, path: str, limit: int | None = None) -> bytes | None:
         *folders, name = path_parts(path, self._root)
@@ -105,16 +105,16 @@ class DirectoryStore:
             raise StoreError(f"Cannot {verb} {path} in {self._root}: {error.strerror}.") from error
 
     def _open_root(self, held: ExitStack) -> int:
-        advice = "Check that it exists, is mounted and may be read."
+        advice = "check that it exists, is mounted and may be read."
         try:
             root = _open(held, self._root, FOLDER)
         except OSError as error:
-            raise StoreError(f"Cannot open {self._root}: {error.strerror}. {advice}") from error
+            raise StoreError(f"Cannot open {self._root}: {error.strerror}; {advice}") from error
         status = os.fstat(root)
         identity = (status.st_dev, status.st_ino)
         # Unmounting leaves another, empty directory under the same name.
         if self._identity not in (None, identity) and not os.listdir(root):
-            raise StoreError(f"{self._root} has been replaced by an empty directory. {advice}")
+            raise StoreError(f"{self._root} has been replaced by an empty directory; {advice}")
         self._identity = identity
         return root
 

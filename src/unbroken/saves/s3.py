@@ -107,8 +107,8 @@ class S3Store:
         except (BaseError, OSError, ValueError) as error:
             # Not chained: a server's refusal can quote the request, with its key and token.
             raise StoreError(
-                f"Cannot {verb} {path} in {self._location}: {_reason(error)}. "
-                "Check the server, the bucket, the AWS_* variables and this host's clock."
+                f"Cannot {verb} {path} in {self._location}: {_reason(error)}; "
+                "check the server, the bucket, the AWS_* variables and this host's clock."
             ) from None
 
 
@@ -120,6 +120,8 @@ def _code(error: Exception) -> str | None:
 
 def _reason(error: Exception) -> str:
     reason = _code(error) or str(error).partition("\n")[0]
+    if unanswered := re.search(r"(\w+://[^/\s]+)\S* in .*error sending request", reason):
+        reason = f"{unanswered[1]} does not answer"
     for name, value in os.environ.items():
         if value and re.match(r"AWS_.*(KEY|TOKEN)", name):
             reason = re.sub(rf"(?<!\w){re.escape(value)}(?!\w)", "***", reason)

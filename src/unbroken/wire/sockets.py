@@ -69,7 +69,8 @@ class Network:
                 else socket.bind_to_random_port(bind)
             )
         except zmq.ZMQBaseError as error:
-            raise Refused(f"Cannot listen on {self._settings.bind}: {error}. Check --bind and --ports.") from None
+            reason = "every port is in use" if isinstance(error, zmq.ZMQBindError) else error
+            raise Refused(f"Cannot listen on {self._settings.bind}: {reason}; check --bind and --ports.") from None
         return socket, f"{self._settings.advertise}:{port}"
 
     def listen_nearby(self, kind: int, name: str) -> Socket | None:
