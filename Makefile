@@ -6,7 +6,7 @@ BENCH ?= desk
 # A test starts up to a dozen processes, so a test for every core would starve them.
 JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: bench bench-setup report setup demo storm crowd simulate test lint format
+.PHONY: bench bench-setup report setup demo storm crowd simulate slurm test lint format
 
 setup: $(READY)
 
@@ -41,6 +41,12 @@ crowd: $(READY)
 
 simulate: $(READY)
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 100000
+
+# As root, with Debian's slurmctld, slurmd, slurm-client, munge and iproute2. Slurm sees only loopback, and ends with the test.
+# It needs an address other than 127.0.0.1 to look names up.
+slurm: $(READY)
+	PATH="$(CURDIR)/$(BIN):$$PATH" unshare --net --uts --pid --fork --kill-child --mount-proc sh -c \
+		'hostname localhost && ip link set lo up && ip address add 127.0.0.2/8 dev lo && pytest tests/slurm.py; exit $$?'
 
 test: lint
 	$(BIN)/pytest -n $(JOBS) --dist worksteal

@@ -1,0 +1,51 @@
+#!/bin/bash
+# Trains on every node of a Slurm job. All that follows the script's name goes to `unbroken join`:
+#
+#     sbatch --nodes 8 deploy/slurm.sh job.py --dir /shared/run --workers 4 --stages 2
+#
+# A killed task is started again, alone. A preemption or the time limit saves the run and puts the job back in the queue.
+#
+#SBATCH --job-name=unbroken
+#SBATCH --exclusive
+#SBATCH --mem=0
+#SBATCH --no-kill
+#SBATCH --requeue
+#SBATCH --open-mode=append
+#SBATCH --signal=TERM@120
+
+export UNBROKEN_TOKEN=${UNBROKEN_TOKEN:-$(openssl rand -hex 32)}
+
+# With no ETCD=A:PORT,B:PORT of your own, one runs beside this script. Slurm ends the job with this node anyway.
+if [[ -z $ETCD ]]; then
+    port=$((20000 + SLURM_JOB_ID % 5000 * 2)) data=$(mktemp -d)
+    ETCD=$(hostname):$port
+    trap 'rm -rf "$data"' EXIT
+    etcd --data-dir "$data" --log-level error --listen-peer-urls "http://127.0.0.1:$((port + 1))" \
+        --listen-client-urls "http://0.0.0.0:$port" --advertise-client-urls "http://$ETCD" &
+fi
+
+# A step of its own for each node, since Slurm cannot start one task of a step again.
+keep_host() {
+    while true; do
+        srun --nodes 1 --ntasks 1 --nodelist "$1" --cpus-per-task "${SLURM_CPUS_PER_TASK:-$SLURM_CPUS_ON_NODE}" \
+            unbroken join "${@:2}" --etcd "$ETCD"
+        status=$?
+        case $status in 0 | 1 | 2 | 143) return $status ;; esac
+        sleep 1
+    done
+}
+
+hosts=()
+for node in $(scontrol show hostnames); do
+    keep_host "$node" "$@" &
+    hosts+=($!)
+done
+for host in "${hosts[@]}"; do
+    wait "$host"
+    statuses+=" $? "
+done
+
+[[ $statuses == *" 0 "* ]] && exit 0
+# `scancel` ends this script too, so it does not come this far.
+[[ $statuses == *" 143 "* ]] && scontrol requeue "$SLURM_JOB_ID"
+exit 1
