@@ -4,8 +4,8 @@ import json
 import shlex
 import sys
 import tempfile
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from goodput import Trial, run_unbroken, source_tree
@@ -22,29 +22,35 @@ class Variant:
     name: str
     tree: Path = ROOT
     flags: tuple[str, ...] = ()
+    variables: Mapping[str, str] = field(default_factory=dict)
 
 
 Contender = Variant | Peer
 
 
 def variant(text: str) -> Variant:
-    """From "NAME=FLAGS" or "NAME=TREE FLAGS", where TREE is a folder or a git revision."""
+    """From "NAME=FLAGS" or "NAME=TREE FLAGS", where TREE is a folder or a git revision. Any KEY=VALUE is exported."""
     name, _, rest = text.partition("=")
-    words = shlex.split(rest)
+    variables = dict(word.split("=", 1) for word in shlex.split(rest) if _is_variable(word))
+    words = [word for word in shlex.split(rest) if not _is_variable(word)]
     tree = source_tree(words.pop(0)) if words and not words[0].startswith("-") else ROOT
-    return Variant(name, tree, tuple(words))
+    return Variant(name, tree, tuple(words), variables)
+
+
+def _is_variable(word: str) -> bool:
+    return "=" in word and word[0].isupper()
 
 
 def describe(contender: Contender) -> str:
     if isinstance(contender, Variant):
-        return " ".join([commit(contender.tree), *contender.flags])
+        return " ".join([commit(contender.tree), *contender.flags, *map("=".join, contender.variables.items())])
     return "no stages" if contender.name == "torchft-flat" else contender.schedule
 
 
 def time_once(contender: Contender, trial: Trial, layer_seconds: Sequence[float], ideal: float | None) -> Timing | None:
     """None if the run does not count."""
     if isinstance(contender, Variant):
-        watched, sound = run_unbroken(trial, contender.tree, contender.flags)
+        watched, sound = run_unbroken(trial, contender.tree, contender.flags, contender.variables)
     else:
         watched = _run_peer(contender, trial, layer_seconds)
         sound = any(event.get("step") == trial.warm_up + trial.steps for event in watched.events)

@@ -18,6 +18,8 @@ from peers.brief import SCHEDULES
 from peers.commands import PEERS, Peer, time_layers
 from results import add_run, publish
 
+_OURS = {"IDEAL_PRODUCTS": "ours"}
+
 
 def race_schedules(names: Sequence[str], trial: Trial, layer_seconds: Sequence[float]) -> dict[str, float]:
     """A short run of each. They go by the median step, which a single hiccup does not move."""
@@ -31,18 +33,20 @@ def race_schedules(names: Sequence[str], trial: Trial, layer_seconds: Sequence[f
 
 def alternate(contenders: Sequence[Contender], trial: Trial, seconds: Sequence[float], flags: Namespace) -> dict:
     runs = {contender.name: {"as": describe(contender)} for contender in contenders}
-    ideals, size, failures = [], flags.ideal_micro_batch, 0
+    ideals, ours, size, failures = [], [], flags.ideal_micro_batch, 0
     for turn in range(flags.rounds):
         ideal = measure_ideal(trial.setting, trial.cores, flags.ideal_seconds, size)
         ideals, size = [*ideals, ideal.total], ideal.micro_batch
         print(f"round {turn + 1}: the ideal is {ideal.total:,.0f} tokens/s at micro-batch {size}", flush=True)
+        if flags.both_ideals:
+            ours.append(measure_ideal(trial.setting, trial.cores, flags.ideal_seconds, size, variables=_OURS).total)
         first = turn % len(contenders)  # So that nobody always runs just after the same other.
         for contender in [*contenders[first:], *contenders[:first]]:
             if timed := time_once(contender, trial, seconds, ideal.total):
                 add_run(runs[contender.name], asdict(timed))
                 print(f"round {turn + 1}: {contender.name} reaches {timed.share:.1%}", flush=True)
             failures += timed is None
-    return {"ideal": ideals, "ideal_micro_batch": size, "failures": failures, "runs": runs}
+    return {"ideal": ideals, "ideal_ours": ours, "ideal_micro_batch": size, "failures": failures, "runs": runs}
 
 
 def add_contender_flags(parser: ArgumentParser) -> None:
@@ -70,6 +74,7 @@ def main() -> None:
     add("--rounds", type=int, default=3, help="runs of each (default: 3)")
     add("--schedules", type=_names, default=list(SCHEDULES), help=f"to race for the peers: {','.join(SCHEDULES)}")
     add("--ideal-micro-batch", type=int, metavar="N", help="if its best size is known (default: search)")
+    add("--both-ideals", action="store_true", help="also measure an ideal that has our matrix product")
     flags = parser.parse_args()
     trial = chosen_trial(flags)
     seconds = time_layers(trial.setting, trial.cores[0]) if flags.peers else []

@@ -9,7 +9,7 @@ import subprocess
 import sys
 import tempfile
 from argparse import ArgumentParser, Namespace
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
@@ -51,9 +51,9 @@ def source_tree(name: str) -> Path:
     return tree
 
 
-def run_unbroken(trial: Trial, tree: Path, flags: Sequence[str]) -> tuple[Watched, bool]:
+def run_unbroken(trial: Trial, tree: Path, flags: Sequence[str], variables: Mapping[str, str]) -> tuple[Watched, bool]:
     """Also says whether the run passed `unbroken verify`. One that did not does not count."""
-    command, environment = [sys.executable, "-m", "unbroken"], {"PYTHONPATH": str(tree / "src")}
+    command, environment = [sys.executable, "-m", "unbroken"], {"PYTHONPATH": str(tree / "src"), **variables}
     with tempfile.TemporaryDirectory(prefix="unbroken-bench-") as directory:
         words = [*command, "run", *trial.job_words(), "--dir", directory, "--workers", str(trial.setting.workers)]
         words += [*trial.setting.flags(), "--json", *flags]
@@ -91,7 +91,7 @@ def main() -> None:
     trial, tree, ideal = chosen_trial(flags), source_tree(flags.tree), flags.ideal
     if ideal is None:
         ideal = measure_ideal(trial.setting, trial.cores, flags.ideal_seconds).total
-    watched, verified = run_unbroken(trial, tree, others)
+    watched, verified = run_unbroken(trial, tree, others, {})
     if watched.status:
         sys.exit(f"The run ended with status {watched.status}. Its last event was {watched.events[-1:]}.")
     figures = asdict(timing(watched, trial.warm_up, ideal, trial.setting.workers, trial.slowdown))

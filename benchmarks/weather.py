@@ -32,7 +32,8 @@ Figures = dict[str, Any]
 def unbroken(command: str, variant: Variant, setting: Setting, directory: Path, *flags: object) -> Watched:
     words = [sys.executable, "-m", "unbroken", command, *setting.job_words(), "--workers", setting.workers]
     words += [*setting.flags(), "--dir", directory, "--json", *flags, *variant.flags]
-    return watch(list(map(str, words)), sorted(os.sched_getaffinity(0)), {"PYTHONPATH": str(variant.tree / "src")})
+    variables = {"PYTHONPATH": str(variant.tree / "src"), **variant.variables}
+    return watch(list(map(str, words)), sorted(os.sched_getaffinity(0)), variables)
 
 
 def storm_unbroken(variant: Variant, setting: Setting, seed: int, flags: Namespace, scratch: Path) -> Figures | None:
