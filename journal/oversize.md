@@ -10,27 +10,28 @@ most 45 GB in all. So no run had both the full model and two replicas of every l
 a host's figure is its worker's peak, as the kernel keeps it, plus its other processes. The machine was heavily
 overloaded by other work, so times are upper bounds. The raw figures are in `benchmarks/results/oversize.jsonl`.
 
-| | the full model | two replicas, before the fixes |
-|---|---|---|
-| state, GiB | 12.04 | 3.81 |
-| workers in stages | 12 in 10, then 11 in 11 | 7 in 3, then 7 in 4 |
-| store | S3 | a directory |
-| a worker, predicted at most, MiB | 3,137 | 2,944 |
-| a worker, before the first fault | 2,970 (2,815 to 3,028) | 2,899 (2,821 to 2,953) |
-| the highest peak of a worker / a host | 3,260 / 3,469 | 3,204 / 3,350 |
-| a save's stall, s | 4.0 (0.7 to 17.9) | 0.6 (0.4 to 1.1) |
-| each save, MB/s in all | 66, 441 | 724, 284 |
-| a load from peers, MB/s a worker | 267 (28 to 486) | 420 (324 to 764) |
-| a load from the save, MB/s a worker | 118 (94 to 129) | 268 (238 to 290) |
-| the peak of `verify` / `export`, MiB | 135 / 492 | 122 / 478 |
+| | the full model | two replicas | two replicas, before the fixes |
+|---|---|---|---|
+| state, GiB | 12.04 | 6.34 | 3.81 |
+| workers in stages | 12 in 10, then 11 in 11 | 12 in 5, then 12 in 6 | 7 in 3, then 7 in 4 |
+| store | S3 | a directory | a directory |
+| a worker, predicted at most, MiB | 3,137 | 2,945 | 2,944 |
+| a worker, before the first fault | 2,970 (2,815 to 3,028) | 2,992 (2,884 to 3,043) | 2,899 (2,821 to 2,953) |
+| the highest peak of a worker / a host | 3,260 / 3,469 | 3,207 / 3,362 | 3,204 / 3,350 |
+| a save's stall, s | 4.0 (0.7 to 17.9) | 1.8 (0.8 to 2.6) | 0.6 (0.4 to 1.1) |
+| each save, MB/s in all | 66, 441 | 1138, 1220, 1411, 1900 | 724, 284 |
+| a load from peers, MB/s a worker | 267 (28 to 486) | 231 (119 to 420) | 420 (324 to 764) |
+| a load from the save, MB/s a worker | 118 (94 to 129) | 253 (202 to 288) | 268 (238 to 290) |
+| the peak of `verify` / `export`, MiB | 135 / 492 | 131 / 479 | 122 / 478 |
 
 In each run `verify` passed, and the steps that both layouts computed had the same bits. Ranges are over the workers.
+The run in the middle had a deadline of 20 s, for the load. The others had 5 s.
 
 ## What broke
 
 | what we saw | why | what we did |
 |---|---|---|
-| A worker that had loaded from peers stayed 300 MiB above one that had built its layers. | State arrives in frames of 4 MiB, on the heap, and ends in tensors of 36 MiB, which are mapped. Workers never give the heap back. | `malloc_trim` after each 32 MiB or more of state. Not after less: a trim also drops the pages of the activations. |
+| A worker that had loaded from peers stayed 300 MiB above one that had built its layers. | State arrives in frames of 4 MiB, on the heap, and ends in tensors of 36 MiB, which are mapped. Workers never give the heap back. | `malloc_trim` after each 32 MiB or more of state, and the two are now alike. Not after less: a trim also drops the pages of the activations. |
 | A new cut, from four stages to three, peaked at 2,166 MiB under `--memory 1850MiB`. A smaller job stayed at 1,153 under 1,000. | A worker held the layers that it gave until the layout stood, beside those that it took. Then it kept their holes. | If both do not fit, it frees the old as they are sent. The peaks are now 1,739 and 895 MiB. |
 | A save of 12 GiB began again after 60 s. | One writer was quiet for a moment, and going round it abandoned the save. | A save that is older than the deadline waits until the writer is back or evicted. |
 | Found by reading: a giver's spare memory was promised to its pupils, to a save's copy and to the updates kept for an absentee. | Each counted it alone. | A giver moves the save's copy to disk, and pupils are not offered the kept updates' room. |

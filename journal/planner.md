@@ -50,19 +50,23 @@ footprint measured on each host.
 
 `benchmarks/predicted.py` puts the step of `unbroken plan` beside a run's median. The target is 15%.
 
-These runs shared their machine with other work, and came before the constants for bubbles and remote hosts were raised.
+Each was run once, for 4 to 8 timed steps, on a machine that was fairly quiet.
 
 | job | workers | predicted, s | measured, s | error |
 |---|---|---|---|---|
-| desk's model, batch 48 | 1 | 1.56 | 1.62 | -4% |
-| desk's model, batch 96 | 4 | 1.01 | 0.95 | +6% |
-| gru | 3 | 3.63 | 3.77 | -4% |
-| convnet, at a load average of 157 | 3 | 6.71 | 7.73 | -13% |
-| desk's model, with steps of 1.3 to 6.1 s as the load rose to 63 | 3 | 1.25 | 4.52 | **-72%** |
-| width 512, at a load average of 133 | 4 | 1.10 | 2.25 | **-51%** |
-| 12 blocks of width 1,536, as 7 hosts on one machine | 7 | 9.3 | 5.4 | **+72%** |
+| desk's model, batch 48 | 1 | 1.59 | 1.68 | -5% |
+| desk's model, batch 96, in 3 stages | 3 | 1.23 | 1.26 | -2% |
+| desk's model, batch 96 | 4 | 0.94 | 0.94 | -1% |
+| gru | 3 | 3.91 | 3.55 | +10% |
+| convnet | 3 | 4.24 | 4.17 | +2% |
+| 8 blocks of width 512 | 4 | 1.08 | 0.94 | +15% |
 
-- **It knows nothing of other programs.** The survey's clock stops while it waits for a core.
+Where it misses:
+
+- **It knows nothing of other programs.** An earlier round of these six met load averages of up to 157, and two of
+  them were off by -51% and -72%.
+- **Oversize.** 12 blocks of width 1,536 on 7 hosts of one machine took 5.4 s against 9.3 predicted: **+72%**. Since the
+  constants for remote hosts were raised, 20 blocks took 4.9 to 10 s in their quieter steps, against 18.1.
 - **Large tensors are cheaper by the byte than desk's.** With 864 MiB of sums, clearing, norm, update and hashes ran at
   about 600 MB/s where the planner has 350, and the exchange over loopback at about 900. A cost for each tensor, beside
   a lower one for each byte, should fit both. Until then `link` in `--hardware` scales the two together.
