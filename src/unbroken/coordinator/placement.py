@@ -6,7 +6,6 @@ import msgspec
 
 from unbroken import events
 from unbroken.coordinator.absences import Absences
-from unbroken.coordinator.calibration import Calibration
 from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.recovery import current_parts
 from unbroken.coordinator.repair import Mended, mend
@@ -42,7 +41,7 @@ class Placement:
         self.absences = Absences()
         self.halt_wanted = False
         self._charter, self._facts, self._roster = charter, charter.facts, roster
-        self._costs, self._calibration = Costs(charter.facts), Calibration(charter.facts)
+        self._costs = Costs(charter.facts)
         self._awaited: set[str] = set()
         """Newcomers that cannot catch up in the background, or need not. The next halt takes them in."""
         self._proposal: Layout | None = None
@@ -121,19 +120,12 @@ class Placement:
 
     # While the workers compute.
 
-    def observe(self, votes: Mapping[str, m.Vote]) -> bool:
+    def observe(self, busy: Mapping[str, float]) -> bool:
         """Takes a step's times. True if they call for a new layout at once."""
         assert self.layout is not None
-        busy = {worker: vote.busy for worker, vote in votes.items()}
-        hosts = len({self._roster.live[worker].peer.host for worker in votes})
-        if facts := self._calibration.observe(
-            {w: v.layer_seconds for w, v in votes.items()}, max(busy.values()), hosts
-        ):
-            self.speeds.rescale(facts, self.layout)
-            self._facts, self.planner, self._stale = facts, Planner(facts, self._charter.wishes), True
         change = self.speeds.observe(self.layout, busy, self._roster.now)
         self._stale, self._step_seconds = self._stale or change > 0, max(busy.values())
-        return change > _URGENT_CHANGE or change * self._step_seconds > 2 * _HALT_SECONDS * m.slack(len(votes))
+        return change > _URGENT_CHANGE or change * self._step_seconds > 2 * _HALT_SECONDS
 
     def deal_again(self) -> Quotas:
         """Those for the next step, or none if they stay as they are."""
@@ -178,8 +170,7 @@ class Placement:
         seconds, newcomers = self.planner.predict(self.layout, everyone), set(plan.layout.workers) - held.keys()
         self._rebalanced = [then for then in self._rebalanced if 0 <= step - then < _RESTLESS_STEPS]
         gain = min(_GAIN * max(len(self._rebalanced), 1) ** 1.5, _MOST_GAIN)
-        halt = _HALT_SECONDS * m.slack(len(workers))
-        better = seconds - plan.seconds > max(min(gain * seconds, halt), _GAIN * seconds, _GAIN_SECONDS)
+        better = seconds - plan.seconds > max(min(gain * seconds, _HALT_SECONDS), _GAIN * seconds, _GAIN_SECONDS)
         self._proposal = plan.layout if better or newcomers or courses else None
         if len(workers) > 2 * len(team):  # Then waiting for them costs less than going on without them.
             self._awaited |= newcomers

@@ -60,19 +60,6 @@ class Speeds:
     def slow(self) -> dict[str, float]:
         return {worker: round(self.of(worker), 2) for worker in self._records if self.of(worker) < _SLOW}
 
-    def rescale(self, facts: Facts, layout: Layout) -> None:
-        """The layers' times have been corrected. What was put down to a pool's speed may have been their error."""
-        old, self._seconds = self._seconds, [layer.seconds for layer in facts.layers]
-        self._work, self._busy, shifts = {}, {}, dict[str, float]()
-        for stage, pool in enumerate(layout.pools):
-            before, after = (sum(times[i] for i in layout.layers_of(stage)) for times in (old, self._seconds))
-            shifts |= dict.fromkeys(pool, math.log(after / before) if before else 0.0)
-        usual = statistics.median_high(shifts.values())
-        for worker in shifts.keys() & self._records.keys():
-            record, shift = self._records[worker], shifts[worker] - usual
-            record.believed += shift if record.believed else 0.0
-            record.samples = deque((sample + shift for sample in record.samples), record.samples.maxlen)
-
     def observe(self, layout: Layout, busy: Mapping[str, float], now: float) -> float:
         """Takes the seconds that each worker spent on a step's passes. Returns the largest change of belief."""
         for stage, pool in enumerate(layout.pools):
