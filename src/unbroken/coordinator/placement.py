@@ -125,7 +125,7 @@ class Placement:
         assert self.layout is not None
         change = self.speeds.observe(self.layout, busy, self._roster.now)
         self._stale, self._step_seconds = self._stale or change > 0, max(busy.values())
-        return change > _URGENT_CHANGE or change * self._step_seconds > 2 * _HALT_SECONDS
+        return change > _URGENT_CHANGE or change * self._step_seconds > 2 * _HALT_SECONDS * m.slack(len(busy))
 
     def deal_again(self) -> Quotas:
         """Those for the next step, or none if they stay as they are."""
@@ -170,7 +170,8 @@ class Placement:
         seconds, newcomers = self.planner.predict(self.layout, everyone), set(plan.layout.workers) - held.keys()
         self._rebalanced = [then for then in self._rebalanced if 0 <= step - then < _RESTLESS_STEPS]
         gain = min(_GAIN * max(len(self._rebalanced), 1) ** 1.5, _MOST_GAIN)
-        better = seconds - plan.seconds > max(min(gain * seconds, _HALT_SECONDS), _GAIN * seconds, _GAIN_SECONDS)
+        halt = _HALT_SECONDS * m.slack(len(workers))
+        better = seconds - plan.seconds > max(min(gain * seconds, halt), _GAIN * seconds, _GAIN_SECONDS)
         self._proposal = plan.layout if better or newcomers or courses else None
         if len(workers) > 2 * len(team):  # Then waiting for them costs less than going on without them.
             self._awaited |= newcomers
@@ -218,4 +219,4 @@ class Placement:
 
     def _candidate(self, worker: str, parts: frozenset[str] = frozenset()) -> Candidate:
         peer = self._roster.live[worker].peer
-        return Candidate(worker, peer.memory, parts, self.speeds.of(worker), peer.host)
+        return Candidate(worker, peer.memory, parts, self.speeds.of(worker), peer.machine or peer.host)

@@ -6,7 +6,7 @@ computed once more by exactly one survivor, and the order makes no difference.
 
 import heapq
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from dataclasses import dataclass
 
 import msgspec
@@ -30,7 +30,7 @@ def mend(
     facts: Facts, layout: Layout, step: int, offers: Mapping[str, Progress | None], speeds: Mapping[str, float]
 ) -> Mended | None:
     """`offers` has every worker that still holds its place in `layout`. None if starting afresh is as quick."""
-    pools = tuple(tuple(worker for worker in pool if worker in offers) for pool in layout.pools)
+    pools = tuple(_closed_up(pool, offers) for pool in layout.pools)
     keepers = _keepers(layout, step, offers)
     # A stage that is down to one holder gets another first, since its loss would cost far more than a step.
     if not keepers or min(map(len, pools)) < smallest_pool(len(offers), len(pools)):
@@ -63,6 +63,13 @@ def mend(
     quotas = tuple(share_out(batches, [speeds[worker] for worker in pool]) for pool in pools)
     repair = Repair(frozenset(keepers), tuple(tuple(places[w] for w in owners) for owners in seats), tuple(done))
     return Mended(msgspec.structs.replace(layout, pools=pools, quotas=quotas), repair)
+
+
+def _closed_up(pool: tuple[str, ...], present: Container[str]) -> tuple[str, ...]:
+    """The last fill the gaps. If all moved up instead, most would get new peers in the exchange."""
+    count = sum(worker in present for worker in pool)
+    last = (worker for worker in pool[count:] if worker in present)
+    return tuple(worker if worker in present else next(last) for worker in pool[:count])
 
 
 def _keepers(layout: Layout, step: int, offers: Mapping[str, Progress | None]) -> dict[str, Progress]:

@@ -87,7 +87,8 @@ class Planner:
         # Even with no micro-batch, a worker has to exchange and update, so a very slow one holds up the rest.
         rest = [worker for worker in workers if worker.speed > _VERY_SLOW]
         if len(rest) < len(workers) and len(self.usable(rest)) == len(rest) > 0:
-            return min(best, self._best(rest, previous, hurry), key=lambda plan: plan.seconds)
+            options = best, self._best(rest, previous, hurry)
+            return min(options, key=lambda p: p.seconds * (1 + _LONE_HOLDER * (min(map(len, p.layout.pools)) == 1)))
         return best
 
     def _best(self, workers: Sequence[Candidate], previous: Layout | None, hurry: bool) -> Plan:
@@ -182,7 +183,7 @@ class Planner:
         return Draft(cuts, tuple(self._pool(pool, previous) for pool in pools))
 
     def _pool(self, workers: Sequence[Candidate], previous: Layout | None) -> Pool:
-        """Keeps workers at their earlier places in a pool, and so in their home pipelines."""
+        """Keeps workers at their earlier places in a pool, and so with their neighbours."""
         seats = {w: seat for pool in (previous.pools if previous else ()) for seat, w in enumerate(pool)}
         taken: dict[int, Candidate] = {}
         count = len(workers)

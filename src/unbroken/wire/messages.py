@@ -229,6 +229,8 @@ class Peer(msgspec.Struct, frozen=True):
     pid: int
     address: str
     memory: int
+    machine: str = ""
+    """The same for hosts that share a kernel, as containers do. Letters between them are cheap."""
 
 
 class Progress(msgspec.Struct, frozen=True):

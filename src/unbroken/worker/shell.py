@@ -7,7 +7,9 @@ import signal
 import socket
 import threading
 import time
+from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from typing import NoReturn
 
 import msgspec
@@ -44,13 +46,19 @@ def work(
     """`host` sends the coordinator's address whenever it changes."""
     network = Network(Keys(membership.token, membership.run), settings)
     mail = Mail(network, name, settings.deadline)
-    peer = m.Peer(name, socket.gethostname(), os.getpid(), mail.address, settings.memory)
+    peer = m.Peer(name, socket.gethostname(), os.getpid(), mail.address, settings.memory, _machine())
     shell = _Shell(settings, peer, network, mail, host, Board(board))
     trainer = Trainer(job, facts, settings, mail, Board(board), shell.store, shell.writer)
     signal.signal(signal.SIGTERM, lambda *_: None)
     signal.set_wakeup_fd(shell.signals)  # Handlers run on this thread, which may be busy for long.
     threading.Thread(target=vital, args=(shell.serve,), name="network", daemon=True).start()
     vital(partial(_train, trainer, shell))
+
+
+def _machine() -> str:
+    with suppress(OSError):
+        return Path("/proc/sys/kernel/random/boot_id").read_text()[:8]
+    return ""
 
 
 def _train(trainer: Trainer, shell: "_Shell") -> NoReturn:
