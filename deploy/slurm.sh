@@ -19,16 +19,16 @@ export UNBROKEN_TOKEN=${UNBROKEN_TOKEN:-$(openssl rand -hex 32)}
 if [[ -z $ETCD ]]; then
     port=$((20000 + SLURM_JOB_ID % 5000 * 2)) data=$(mktemp -d)
     ETCD=$(hostname):$port
-    trap 'rm -rf "$data"' EXIT
     etcd --data-dir "$data" --log-level error --listen-peer-urls "http://127.0.0.1:$((port + 1))" \
         --listen-client-urls "http://0.0.0.0:$port" --advertise-client-urls "http://$ETCD" &
+    etcd=$!
+    trap 'pkill -KILL --parent $etcd; kill -KILL $etcd; rm -rf "$data"' EXIT  # The etcd that pip installs is a wrapper.
 fi
 
 # A step of its own for each node, since Slurm cannot start one task of a step again.
 keep_host() {
     while true; do
-        srun --nodes 1 --ntasks 1 --nodelist "$1" --cpus-per-task "${SLURM_CPUS_PER_TASK:-$SLURM_CPUS_ON_NODE}" \
-            unbroken join "${@:2}" --etcd "$ETCD"
+        srun --nodes 1 --ntasks 1 --nodelist "$1" --whole unbroken join "${@:2}" --etcd "$ETCD"
         status=$?
         case $status in 0 | 1 | 2 | 143) return $status ;; esac
         sleep 1

@@ -20,6 +20,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [evaluation.md](evaluation.md) | A held-out loss that outlives faults by riding on the next step. |
 | [oversize.md](oversize.md) | Training, moving and saving a model that no host can hold. |
 | [security.md](security.md) | Keeping strangers out with one token. |
+| [launching.md](launching.md) | Slurm, Kubernetes, and an etcd with TLS and logins. |
 
 | speed | |
 |---|---|

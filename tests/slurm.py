@@ -20,7 +20,8 @@ CONFIGURATION = """
 ClusterName=test
 SlurmctldHost=localhost
 SlurmUser=root
-AuthInfo=socket={folder}/munge
+# A job that is put back in the queue waits until its old credentials have expired, by default for two minutes.
+AuthInfo=socket={folder}/munge,cred_expire=10
 StateSaveLocation={folder}
 SlurmdSpoolDir={folder}/%n
 SlurmctldPidFile={folder}/slurmctld.pid
@@ -108,7 +109,6 @@ def test_a_killed_task_and_a_preemption_change_no_bit(tmp_path: Path) -> None:
     stopped_at = batch.last("step")
     assert batch.last("saved") == stopped_at < 600
     eventually((tmp_path / "urgent").exists, "the urgent job")
-    ask("scontrol", "update", f"JobId={batch.id}", "StartTime=now")  # Else Slurm holds it for two minutes.
     eventually(lambda: batch.all("finished"), "the end", seconds=400)
     batch.await_state("COMPLETED")
 
