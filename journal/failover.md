@@ -49,7 +49,7 @@ Seconds to the next layout, three runs each:
 | the coordinator is killed | 0.14-1.02 | 0.14-0.43 |
 | its whole host is killed | 0.81-0.98 | 0.82-0.97 |
 
-Above 250 hosts both waits grow, to twice as long at 1,000. That is a precaution, and was not measured.
+Above 250 hosts both waits grow, but only to 0.2 deadlines: [longer ones broke promise 4](scale.md#the-deadline-at-every-size).
 
 ## What went wrong on the way
 

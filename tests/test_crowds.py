@@ -15,7 +15,7 @@ from unbroken.coordinator.machine import Charter, Coordinator
 from unbroken.coordinator.muster import Muster
 from unbroken.coordinator.roster import Roster
 from unbroken.coordinator.speeds import Speeds
-from unbroken.events import Process, Stepped
+from unbroken.events import Evicted, Process, Stepped
 from unbroken.exact.digests import Digests
 from unbroken.exact.facts import Cost, Facts, LayerFacts
 from unbroken.exact.order import DataOrder
@@ -136,9 +136,9 @@ def test_in_a_crowd_a_new_peer_has_longer_to_answer_than_one_that_has_answered()
         eventually(lambda: mail.ping() or peer.receive(0) or mail.receive(0) or mail._heard["b"] == 0, "an answer")
         mail.inbox.close()
         mail._inboxes = []
-        for now, unheard in ((4, ("b",)), (11, ("b", "c"))):
+        for now, unheard in ((2.9, ()), (3.1, ("b",)), (3.6, ("b", "c"))):
             mail.receive(now)
-            assert mail.unheard() == unheard
+            assert (mail.unheard(), mail.hears()) == (unheard, () if unheard else ("b",))
 
 
 def test_few_of_a_crowd_stand_for_election_and_the_rest_ask_etcd_in_turns() -> None:
@@ -149,10 +149,66 @@ def test_few_of_a_crowd_stand_for_election_and_the_rest_ask_etcd_in_turns() -> N
 
 
 @pytest.mark.parametrize(("here", "seconds"), [(300, 5), (990, 1.25)])
-def test_a_successor_waits_out_gaps_in_a_crowd_and_evicts_no_latecomer(here: int, seconds: float) -> None:
+def test_a_successor_waits_out_gaps_in_a_crowd(here: int, seconds: float) -> None:
     roster, workers = Roster(5), tuple(map(str, range(1000)))
     muster = Muster(Charter(_FACTS, Wishes(), Cadence(50), 5, 1 << 30, 0, Process("host", 1), vacancy=2), roster)
     roster.crowd, layout = 1000, Layout((Span(0, 1, 0, 1),), (workers,), ((1,) * 1000,), "1f1b")
     for roster.now in (seconds - 0.05, seconds + 0.05):
         assert muster.should_wait(set(workers[:here]), layout, whole=True) == (roster.now < seconds)
-    assert not muster.overdue()
+
+
+def _report(worker: str, serial: int, **fields: object) -> m.Report:
+    peer = m.Peer(worker, worker, 1, worker, 1 << 30)
+    report = m.Report(peer, serial, m.Turn(1, 1), None, _STATE, None, None, (), (), "", False)
+    return msgspec.structs.replace(report, **fields)
+
+
+@pytest.mark.parametrize("vacancy", [0.1, 2.6])
+def test_a_successor_evicts_on_time_while_a_crowd_still_gathers(vacancy: float) -> None:
+    """0 reports, and hears all but 1. It stops hearing 2, which stalls later. 3 never finds us. The rest trickle in."""
+    generation, workers = m.first_generation(2, 0), tuple(map(str, range(1000)))
+    machine = Coordinator(
+        Charter(_FACTS, Wishes(), Cadence(50), 5, 1 << 30, generation, Process("", 1), vacancy=vacancy)
+    )
+    inventory = m.Inventory(None, None, m.News(), Layout((Span(0, 1, 0, 1),), (workers,), ((1,) * 1000,), "1f1b"))
+    evicted = {}
+    for tick in range(100):
+        machine.tick(now := tick / 20, now)
+        hears = workers[2 if now < 4.1 else 3 :]
+        machine.hear(_report("0", tick + 1, turn=machine.order.turn, answer=inventory, hears=hears))
+        for worker in workers[4 : 4 + 12 * tick]:
+            machine.hear(_report(worker, tick + 1, turn=machine.order.turn))
+        emitted = [effect.event for effect in machine.effects() if isinstance(effect, Emit)]
+        evicted |= {event.worker: now for event in emitted if isinstance(event, Evicted)}
+    assert list(evicted) == ["1", "2", "3"] and vacancy + evicted["1"] < 4.3 and evicted["2"] < 4.3 < evicted["3"]
+
+
+@pytest.mark.parametrize("crowd", [2, 256, 512, 1000])
+def test_cuts_are_found_within_the_deadline_at_any_size(crowd: int) -> None:
+    """At 0, `a` stops hearing us, though its reports get through. A new link from `b` to `c` never comes up."""
+    roster, beat, found = Roster(5), m.heartbeat(5, crowd), {}
+    roster.crowd = crowd
+    for tick in range(96):
+        roster.now = tick / 20
+        if tick % math.ceil(20 * beat) == 0:
+            roster.hear(_report("a", tick + 1, deaf=roster.now), needed=False)
+        roster.hear(_report("b", tick + 1, unheard=("c",) if roster.now >= 3.5 else ()), needed=False)
+        roster.hear(_report("c", tick + 1), needed=False)
+        found = roster.stalled() | roster.cut_off("bc", lambda _: 0)
+    assert found.keys() == {"a", "c"}
+
+
+@pytest.mark.parametrize("hosts", [101, 512, 1000])
+def test_a_crowd_can_elect_and_gather_before_the_silent_are_due(hosts: int) -> None:
+    deputy, other = manners(hosts, 0, True, 5), manners(hosts, 0.3, True, 5)
+    assert 2 * m.doubt_seconds(5, hosts) + deputy.rest + deputy.turn <= 2.5
+    assert m.doubt_seconds(5, hosts) + other.rest + other.first_look < 4
+
+
+@pytest.mark.parametrize(("busy", "evicted"), [(1.0, True), (0.0, False)])
+def test_a_coordinators_own_work_counts_as_time_and_its_pauses_do_not(busy: float, evicted: bool) -> None:
+    room = Room()
+    for reading in range(6):
+        room.machine.tick(reading, reading, busy)
+        room.say("a", None, _STATE)
+    assert room.machine.roster.live.keys() == ({"a"} if evicted else {"a", "b"})

@@ -26,6 +26,7 @@ class Mail:
         self.reached: tuple[str, ...] = ()
         self._worker, self._network = worker, worker.run.network
         self._heard: dict[str, float] = {}
+        self._answering: set[str] = set()
         self._held_up: list[tuple[str, Hashable, Any]] = []
 
     def begin(self, generation: int) -> None:
@@ -43,6 +44,7 @@ class Mail:
             self._heard[peer] = max(self._heard[peer] if peer in known else now, now - _UNHEARD / 2)
         self.peers, self.probed = [self._worker.run.workers[peer] for peer in sorted(peers)], []
         self.unheard = self.reached = ()
+        self._answering = set()
 
     def watch(self, generation: int, peers: Iterable[str]) -> None:
         self.check(generation)
@@ -83,8 +85,13 @@ class Mail:
         for peer in self.peers + self.probed:
             if peer.running and (not self._network.cuts or self._is_pinged_by(peer)):
                 heard[peer.name] = now
+                self._answering.add(peer.name)
         self.unheard = tuple([peer.name for peer in self.peers if now - heard[peer.name] >= _UNHEARD])
+        self._answering.difference_update(self.unheard)
         self.reached = tuple([p.name for p in self.probed if now - heard.get(p.name, -DEADLINE) < _UNHEARD / 2])
+
+    def hears(self) -> tuple[str, ...]:
+        return tuple(peer.name for peer in self.peers if peer.name in self._answering)
 
     def _is_pinged_by(self, peer: "Worker") -> bool:
         reaches, me = self._network.reaches, self._worker

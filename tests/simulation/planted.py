@@ -97,7 +97,7 @@ def _trust_first(real: Any, parts: Any, holdings: Any, known: Any = None) -> rec
     return real(parts, holdings, known)
 
 
-def _wall_clock(real: Any, clock: Stopwatch, reading: float) -> float:
+def _wall_clock(real: Any, clock: Stopwatch, reading: float, busy: float = 0.0) -> float:
     clock._longest_stride = float("inf")
     return real(clock, reading)
 

@@ -53,6 +53,10 @@ AIMED = {
     10**9: ("deafen", "slow_worker", "kill_coordinator"),
     2 * 10**9: ("lose_store", "lose_store", "slow_worker", "hiccup"),
     3 * 10**9: ("kill_coordinator", "freeze_coordinator", "empty_etcd", "empty_etcd"),
+    4 * 10**9: (
+        *("freeze_host", "cut_host", "kill_host", "kill_coordinator"),
+        *("freeze_coordinator", "cut_coordinator", "partition", "cut_pair"),
+    ),
 }
 """By their first seed, scenarios for what chance seldom reaches."""
 EVALUATING = 9 * 10**9

@@ -26,6 +26,11 @@ class Vigil:
         self._aside: set[str] = set()
         self._lagging: dict[tuple[str, m.Turn], float] = {}
         self._complaints: dict[tuple[str, str, int], float] = {}
+        self._inherited: set[str] | None = None
+        """The workers of the last coordinator's layout that are not accounted for."""
+        self._inherited_at = 0.0
+        self._evicted: set[str] = set()
+        self._elected = leader.awake
 
     def heard(self, report: m.Report) -> None:
         known = self._heard.get(report.peer.id)
@@ -43,6 +48,7 @@ class Vigil:
         if machine.ended:
             return
         self._check_deaf()
+        self._check_absent()
         complaints, live, generation = [], machine.roster.live, machine.order.turn.generation
         for worker, report in live.items():
             _, heard, lost_time = self._heard[worker]
@@ -68,6 +74,20 @@ class Vigil:
         run.world.paths["back within the halt"] += len((self._aside - roster.aside) & self._leader.machine.team.members)
         self._aside = set(roster.aside)
 
+    def _check_absent(self) -> None:
+        """In a crowd. A worker's deadline counts from our election, or from its stop if that fell in the vacancy."""
+        machine, now = self._leader.machine, self._leader.awake - self.lost_time
+        if self._inherited is None and (layout := machine.placement.layout):
+            self._inherited, self._inherited_at = set(layout.workers), now
+        if not self._inherited or not machine.muster.crowded or now - self._inherited_at < DEADLINE / 15:
+            return
+        self._inherited -= {*self._heard, *self._evicted, *machine.departed}
+        vacant = self._elected - (machine.charter.vacancy if machine.charter.vacancy < DEADLINE else 0)
+        for worker in map(self._leader.run.workers.__getitem__, sorted(self._inherited)):
+            since = self._elected if worker.running else min(max(worker.stopped_at, vacant), self._elected)
+            if now - since > DEADLINE:
+                raise Violation("deadline", f"{worker.name} has not found the new coordinator, and is not evicted")
+
     def _check_deaf(self) -> None:
         machine, now = self._leader.machine, self._leader.awake - self.lost_time
         turns = [(worker, machine.roster.live[worker].turn) for worker in sorted(machine.team.unanswered)]
@@ -78,6 +98,7 @@ class Vigil:
                 raise Violation("deadline", f"{worker} has long taken no order, and is still waited for")
 
     def evicted(self, event: Evicted) -> None:
+        self._evicted.add(event.worker)
         if "no order reaches" in event.reason and self._ordered[event.worker] < self._heard[event.worker][1]:
             raise Violation("healthy", f"{event.worker} was evicted as deaf, but its last report got no order")
         if event.reason.startswith("silent for") and self._leader.awake - self._in_touch[event.worker] < DEADLINE / 3:

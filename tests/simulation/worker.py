@@ -86,7 +86,8 @@ class Worker(Process):
 
     def report(self) -> None:
         if self.line is not None:
-            report = self.member.report(self.mail.unheard, self.mail.reached, self._stuck, self._now() - self._heard)
+            deaf, hears = self._now() - self._heard, self.mail.hears() if self.member.is_witness else ()
+            report = self.member.report(self.mail.unheard, self.mail.reached, self._stuck, deaf, hears)
             self.run.network.send(self, self.line, self.line.hear, report)
 
     # For the trainer.

@@ -64,6 +64,7 @@ class Process:
         self.held: list[tuple[Callable[..., None], tuple[Any, ...]]] = []
         self.skew = 0.0
         """How far its clock has jumped."""
+        self.stopped_at = 0.0
         self._frozen_at = self._slept = 0.0
 
     @property
@@ -74,6 +75,7 @@ class Process:
     def freeze(self) -> None:
         if self.running:
             self.running, self._frozen_at = False, self.world.now
+            self.stopped_at = self.world.now
 
     def thaw(self) -> None:
         if self.alive and not self.running:
@@ -84,6 +86,8 @@ class Process:
 
     def kill(self, quietly: bool = False) -> None:
         """`quietly` is without closing its connections, as when the power fails."""
+        if self.running:
+            self.stopped_at = self.world.now
         self.alive = self.running = False
 
 

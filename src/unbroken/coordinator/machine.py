@@ -25,6 +25,8 @@ _CHECKS = 0.01
 _PLANS = 0.15
 """Between two plans, for each unit of slack. Each of a rack of newcomers would call for one of its own."""
 _LATE_TICK = 0.06
+_LONGEST_TASK = 0.3
+"""Of our own work at a stretch, so much counts as time. With more, reports that we have yet to read would be late."""
 _SLOW_SAVE = 6
 _RIVAL_FINISHED = 4
 """How often a paused coordinator asks the store whether a rival has finished the run, and gone."""
@@ -51,23 +53,25 @@ class Coordinator(Phases):
     def effects(self) -> list[Effect]:
         return self.out.collect()
 
-    def tick(self, reading: float, wall: float) -> None:
-        """Call it before other inputs, and at least twenty times a deadline."""
-        before, now, deadline = self.roster.now, self._clock.advance(reading), self.charter.deadline
+    def tick(self, reading: float, wall: float, busy: float = 0.0) -> None:
+        """Call it before other inputs, and twenty times a deadline. `busy` is our processor time since the last."""
+        before, deadline = self.roster.now, self.charter.deadline
+        busy = min(busy, _LONGEST_TASK * deadline)
+        now = self._clock.advance(reading, busy)
         if now - before > _LATE_TICK * deadline:
-            self.muster.overslept(now - before)
+            self.muster.overslept(max(now - before - busy, 0))
             self.roster.woke = now
         self.roster.now, self.out.wall = now, wall
-        if self.ended or now - self._checked < _CHECKS * deadline * m.slack(self.roster.crowd):
+        if self.ended or now - self._checked < _CHECKS * deadline * min(m.slack(self.roster.crowd), 2):
             return
         self._checked = now
         self._evict(self.roster.stalled())
         self._evict(self._cut_off())
-        if self.muster.absent and self.muster.overdue():
-            self.evict_absent()
+        if overdue := self.muster.overdue():
+            self.evict_absent(overdue)
             self.placement.halt_wanted |= isinstance(self.order, m.Work)  # A layout event follows each eviction.
         self._go_round_the_quiet()
-        if isinstance(self.order, m.Work) and self.order.compute and now >= self._plan_at:
+        if isinstance(self.order, m.Work) and self.order.compute and now >= self._plan_at and self._may_plan():
             self._plan_at = now + _PLANS * deadline * (m.slack(self.roster.crowd) - 1)
             self.look_ahead()
             self.restart_for_a_crowd()
@@ -146,6 +150,10 @@ class Coordinator(Phases):
         resting = self._resting and self.ledger.progress <= self.ledger.saved
         return self.closing and bool(self.saving.save or (self.team.members and not self.paused and not resting))
 
+    def _may_plan(self) -> bool:
+        """A crowd's plan takes so long that an eviction must not have to wait for it."""
+        return not (self.muster.crowded and (self.muster.absent or self.roster.eviction_is_near()))
+
     def _tend_save(self) -> None:
         save, now, deadline = self.saving.save, self.roster.now, self.charter.deadline
         if save is None:
@@ -223,6 +231,9 @@ class Coordinator(Phases):
             self.placement.layout = inventory.layout
             self.roster.crowd = max(self.roster.crowd, m.size_of(inventory.layout))
             self.muster.gathering |= self.order.turn.generation == self.charter.generation + 1
+            if self.muster.crowded:  # Its halt may outlast the deadline, so evictions cannot wait for the end of that.
+                self.note_absent()
+        self.muster.absent -= self.departed
         if (save := self.saving.save) and not (report.writing and report.writing.turn == save.turn):
             self.saving.lose(report.peer.id)
 

@@ -9,6 +9,10 @@ from unbroken.wire.messages import Report, doubt_seconds, slack
 
 _STRAGGLERS = 0.25
 """The share of the deadline for which the last few are waited for, when the rest hold the whole state."""
+_VOUCHED = 0.9
+"""The share of the deadline for which a crowd waits for those whom their peers hear."""
+_WITNESSES = 0.5
+"""The share that a crowd gets to gather, if there was no coordinator for longer than the deadline."""
 _CROWD = 6
 _FEW = 0.25
 """Of a crowd. To go on without more would cost more than to wait."""
@@ -27,6 +31,7 @@ class Muster:
         """When the last came that had been in the run before. Only that is a sign that more of them are near."""
         self._charter, self._roster = charter, roster
         self._expected = 0
+        self._overslept = 0.0
         self.absent: set[str] = set()
         """Workers of an earlier coordinator that have not reported. The run goes on, but they are not evicted yet."""
         deadline, vacancy = charter.deadline, charter.vacancy
@@ -51,13 +56,28 @@ class Muster:
         self._arrival += seconds
         self._return += seconds
         self._due += seconds
+        self._overslept += seconds
 
     def allow_for_a_rival(self) -> None:
         """The absent may be following it, and have to find out first."""
         self._due = max(self._due, SILENCE * self._charter.deadline - self._charter.vacancy)
 
-    def overdue(self) -> bool:
-        return self._roster.now >= self._due + self._charter.deadline * (slack(self._roster.crowd) - 1)
+    @property
+    def crowded(self) -> bool:
+        return slack(self._roster.crowd) > 1
+
+    def overdue(self) -> set[str]:
+        """Those of the absent whose time is up.
+
+        A crowd takes seconds to find us. One that its peers hear has not stalled, and cannot have been cut off from
+        us for longer than we have been here, so its deadline counts from then. The others' counts from the vacancy.
+        """
+        if not self.crowded:
+            return set(self.absent) if self._roster.now >= self._due else set()
+        deadline, vacancy, served = self._charter.deadline, self._charter.vacancy, self._roster.now - self._overslept
+        if not self.absent or served < (SILENCE * deadline - vacancy if vacancy < deadline else _WITNESSES * deadline):
+            return set()
+        return self.absent - self._roster.vouched_for() if served < _VOUCHED * deadline else set(self.absent)
 
     def should_wait(self, team: Set[str], layout: Layout | None, whole: bool) -> bool:
         """`layout` is the run's last, and `whole` says that the team holds all of the state."""
@@ -65,7 +85,7 @@ class Muster:
         waited = self._roster.now - since
         if self.gathering and layout is not None and waited < self._for_a_crowd(team, layout):
             return True
-        if self._in_a_hurry and layout is not None and self.overdue() and waited > _FINDING_SECONDS:
+        if self._in_a_hurry and layout is not None and self._roster.now >= self._due and waited > _FINDING_SECONDS:
             self.gathering = False
         self.gathering = self.gathering and waited < self._patience(team, layout, whole)
         self._in_a_hurry &= self.gathering or layout is None
@@ -79,9 +99,10 @@ class Muster:
 
     def _for_a_crowd(self, team: Set[str], layout: Layout) -> float:
         """Its hosts find us in turns, and when all dial one machine, some get through only after seconds."""
-        if slack(self._roster.crowd) == 1 or not (absent := set(layout.workers) - team):
+        if not self.crowded or not (absent := set(layout.workers) - team):
             return 0
-        return self._charter.deadline * (_STRAGGLERS if len(absent) <= _FEW * len(layout.workers) else 1)
+        few = len(absent) <= _FEW * len(layout.workers) and self.absent.isdisjoint(self._roster.vouched_for())
+        return self._charter.deadline * (_STRAGGLERS if few else 1)
 
     def _patience(self, team: Set[str], layout: Layout | None, whole: bool) -> float:
         deadline, all_here = self._charter.deadline, len(team) >= self._expected

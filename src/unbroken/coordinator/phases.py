@@ -105,9 +105,8 @@ class Phases:
             return None
         if self.muster.should_wait(self.team.members, self.placement.layout, whole=state is not None):
             return None
-        self._note_absent()
-        if state is None or self.muster.overdue():
-            self.evict_absent()
+        self.note_absent()
+        self.evict_absent(self.muster.absent if state is None else self.muster.overdue())
         if agreement.dissenters:
             return self._expel(agreement.dissenters)
         if state:
@@ -117,15 +116,15 @@ class Phases:
         self.saving.abandon_if_unagreed()
         return self._lay_out(state)
 
-    def _note_absent(self) -> None:
+    def note_absent(self) -> None:
         placed = set(self.placement.layout.workers if self.placement.layout else ())
         self.muster.absent |= placed - self.roster.live.keys() - self.out.lost
         self.muster.absent -= self.departed
 
-    def evict_absent(self) -> None:
-        for worker in sorted(self.muster.absent):
+    def evict_absent(self, workers: Iterable[str]) -> None:
+        for worker in sorted(workers):
             self.out.announce_loss(worker, "it did not report to the new coordinator")
-        self.muster.absent.clear()
+            self.muster.absent.remove(worker)
 
     def _open_if_short(self, whole: bool) -> bool:
         """Calls in the outsiders if the team cannot go on alone, or should not. True if there are any to wait for."""
@@ -181,7 +180,7 @@ class Phases:
             return self._expel(agreement.dissenters)
         if self.restore.step == order.step and (order.step or previous):
             out.emit(events.Restored(out.wall, order.step))
-        self._note_absent()
+        self.note_absent()
         out.note_present(layout.workers, before=previous.workers if previous else ())
         self.state, self.placement.layout, self.team.members = agreement.state, layout, set(layout.workers)
         self.restore.finish()
@@ -366,7 +365,7 @@ class Phases:
 
     def end(self, event: events.Finished | events.Failed) -> None:
         if not self.out.ended:
-            self.evict_absent()
+            self.evict_absent(self.muster.absent)
             for worker in sorted(self.roster.aside):
                 self.out.announce_loss(worker, "silent when the run ended")
             self.out.emit(event)

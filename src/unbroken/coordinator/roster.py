@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Container, Iterable
 from dataclasses import dataclass, field
 
-from unbroken.wire.messages import Holding, Report, heartbeat, slack
+from unbroken.wire.messages import Holding, Report, heartbeat
 
 CLOSED = "its connection closed"
 
@@ -128,9 +128,10 @@ class Roster:
 
     def stalled(self) -> dict[str, str]:
         """Workers to evict for silence, a hung call or deafness, with the reasons."""
-        found = {}
+        found, echoes, usual = {}, self._between_echoes(), _BEAT * self._deadline
         for worker, entry in list(self._entries.items()):
-            silence = (self.now - entry.heard) / self._deadline
+            # A crowd's beats are further apart, so a cut may be older than it looks. That comes off our patience.
+            silence = (self.now - entry.heard + max(min(entry.report.deaf, echoes) - usual, 0)) / self._deadline
             if entry.reason:
                 if silence > _MEMORY:
                     del self._entries[worker]
@@ -138,9 +139,18 @@ class Roster:
                 found[worker] = f"silent for {self.now - entry.heard:.1f} s"
             elif entry.report.stuck:
                 found[worker] = f"stuck in {entry.report.stuck}"
-            elif entry.heard - entry.lagging_since > _DEAF * self._deadline:
+            elif entry.heard - entry.lagging_since > _DEAF * self._deadline - (echoes - usual):
                 found[worker] = "cut off from the coordinator: its reports arrive, but no order reaches it"
         return found
+
+    def vouched_for(self) -> set[str]:
+        """Those that are heard by a worker that we hear."""
+        entries = (self._entries[worker] for worker in self.live)
+        return {peer for e in entries if self.now - e.heard < _QUIET * self._deadline for peer in e.report.hears}
+
+    def eviction_is_near(self) -> bool:
+        long_ago = self.now - (SILENCE - _HEARING) * self._deadline
+        return bool(self._cuts) or any(self._entries[worker].heard < long_ago for worker in self.live)
 
     def quiet(self, workers: Iterable[str], heartbeat: float) -> set[str]:
         """Those that have missed a few heartbeats. If false alarms are common, it takes more."""
@@ -153,7 +163,7 @@ class Roster:
         talking = {w for w in team if self.now - self._entries[w].heard < _QUIET * self._deadline}
         pairs = {(min(w, p), max(w, p)) for w in talking for p in self.live[w].unheard if p in talking}
         self._cuts = {pair: self._cuts.get(pair, self.now) for pair in sorted(pairs)}
-        if all(self.now - since < _HEARING * self._deadline * slack(self.crowd) for since in self._cuts.values()):
+        if all(self.now - since < _HEARING * self._deadline for since in self._cuts.values()):
             return {}
         found = {}
         while pairs:

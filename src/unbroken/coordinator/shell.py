@@ -122,7 +122,7 @@ class _Shell:
         for source in (self._board.router, self._board.monitor, self._inbox.bell, self._host.fileno()):
             poller.register(source, zmq.POLLIN)
         self._tenure.keep(lambda term: self._inbox.post(partial(self._resign, term)))
-        last = time.monotonic()
+        last, worked = time.monotonic(), time.thread_time()
         status_due = last + (0 if self._candidacy.started else _STATUS_SECONDS / 2)  # A successor knows nothing yet.
         while not self._outranked and not self._may_leave(last):
             ready = dict(poller.poll(1 if self._board.calling else math.ceil(1000 * deadline / _TICKS)))
@@ -134,7 +134,8 @@ class _Shell:
                 self._tenure.lapsed = False
             if self._tenure.contested:
                 self._machine.muster.allow_for_a_rival()
-            self._machine.tick(now, time.time())
+            before, worked = worked, time.thread_time()
+            self._machine.tick(now, time.time(), busy=worked - before)
             if self._host.fileno() in ready:
                 poller.unregister(self._host.fileno())
                 self._leave_at = now + (0 if self._machine.ended else _LINGER)

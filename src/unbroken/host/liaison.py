@@ -4,6 +4,7 @@ import random
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -28,6 +29,8 @@ _OWN_FROZEN = 0.6
 _CALM = 12
 """When we have challenged no living coordinator for so long, the back-off starts anew."""
 
+_WARM_SECONDS = 20
+"""Between a crowd's idle looks at etcd. On some networks, a path that has been idle for 30 s takes seconds to open."""
 _STAND_SECONDS = 0.5
 """Between two candidates of one host, which gives the first time to win."""
 
@@ -70,12 +73,12 @@ class Liaison:
         return self._now - self._heard
 
     @property
-    def slack(self) -> float:
-        return m.slack(self._candidacy.hosts)
+    def rest(self) -> float:
+        return self._manners.rest
 
     @property
     def _patience(self) -> float:
-        return doubt_seconds(self._deadline, self._candidacy.hosts)
+        return doubt_seconds(self._deadline, self._candidacy.hosts) + self.rest
 
     @property
     def _manners(self) -> Manners:
@@ -139,7 +142,8 @@ class Liaison:
 
     def _look_while_lost(self) -> None:
         away_since, warned = None, False
-        while self._lost.wait():
+        while True:
+            self._wait_until_lost()
             if self._now - self._lost_at < self._manners.first_look:
                 time.sleep(0.02)
                 continue
@@ -157,6 +161,12 @@ class Liaison:
                     warned = True
                     self._warn(f"This host has no coordinator, and cannot elect one. {error}")
             time.sleep(random.uniform(0.02, 0.06) * (1 + min(self.silence / 2, 5)) + self._manners.between_looks)
+
+    def _wait_until_lost(self) -> None:
+        while not self._lost.wait(random.uniform(0.5, 1) * _WARM_SECONDS):
+            if m.slack(self._candidacy.hosts) > 1:
+                with suppress(EtcdAway):
+                    self._election.look()
 
     def _has_died(self, office: Office) -> bool:
         """A death would have closed our connection, and asking a machine that is cut off takes a timeout."""
@@ -187,7 +197,7 @@ class Liaison:
             if not dead and (self._line is None or claim.address != self._line.address):
                 return self._connect(claim.address)
         ours = self._own is not None and self._line is not None and self._own.address == self._line.address
-        frozen = ours and self.silence > _OWN_FROZEN * self._deadline * max(self.slack / 2, 1)
+        frozen = ours and self.silence > _OWN_FROZEN * self._deadline
         if claim is None or dead or frozen:
             self._stand(office.revision)
         elif claim.weak and self.silence > self._deadline and self._now >= self._challenge_at:

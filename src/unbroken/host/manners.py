@@ -6,6 +6,8 @@ the election, and the rest take turns to ask how it went.
 
 from dataclasses import dataclass
 
+from unbroken.wire.messages import slack
+
 _FEW = 100
 """So many hosts need no manners."""
 _DEPUTIES = 8
@@ -23,6 +25,8 @@ class Manners:
     between_looks: float = 0.0
     turn: float = 0.0
     """From the loss until it may doubt the coordinator, or stand."""
+    rest: float = 0.0
+    """Added to the time between its heartbeats, and so to the silence that it takes for a loss."""
 
 
 def manners(hosts: int, luck: float, works: bool, deadline: float) -> Manners:
@@ -32,4 +36,4 @@ def manners(hosts: int, luck: float, works: bool, deadline: float) -> Manners:
     if luck * hosts < _DEPUTIES:
         return Manners(_ELECTION_SECONDS, 0.1, _ELECTION_SECONDS)
     round_ = hosts / _LOOKS
-    return Manners(2 * _ELECTION_SECONDS + luck * round_, round_, deadline)
+    return Manners(2 * _ELECTION_SECONDS + luck * round_, round_, deadline, (min(slack(hosts), 2) - 1) * deadline / 10)

@@ -219,7 +219,7 @@ class _Host:
             self._ended, self._beat = event, 0.0
 
     def _send_watch(self, now: float, incidents: list[Incident]) -> None:
-        self._beat = now + self._deadline / _BEATS * self._liaison.slack
+        self._beat = now + self._deadline / _BEATS + self._liaison.rest
         crew, candidacy = self._crew, self._candidacy
         steps, seen = candidacy.facts.steps, self._liaison.seen
         self._liaison.send(Watch(crew.name, candidacy.job, steps, len(crew.children), seen, tuple(incidents)))

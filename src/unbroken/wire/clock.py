@@ -9,9 +9,9 @@ class Stopwatch:
         self._longest_stride = deadline / 10
         self._last: float | None = None
 
-    def advance(self, reading: float) -> float:
-        """Takes a clock's reading, which may have jumped either way."""
+    def advance(self, reading: float, busy: float = 0.0) -> float:
+        """Takes a clock's reading, which may have jumped either way. Seconds known to be `busy` were no pause."""
         if self._last is not None:
-            self.now += min(max(reading - self._last, 0.0), self._longest_stride)
+            self.now += min(max(reading - self._last, 0.0), self._longest_stride + busy)
         self._last = reading
         return self.now

@@ -34,7 +34,10 @@ def reign_of(generation: int) -> int:
 
 
 def slack(crowd: int) -> float:
-    """By how much a run of this many workers or hosts stretches its habits, so that they swamp no single process."""
+    """By how much a run of this many workers or hosts stretches its habits, so that they swamp no single process.
+
+    It never stretches the deadline.
+    """
     return min(max(crowd / 250, 1.0), 4.0)
 
 
@@ -46,10 +49,11 @@ def heartbeat(deadline: float, crowd: int) -> float:
 def doubt_seconds(deadline: float, hosts: int = 0) -> float:
     """Silence after which a host doubts the claim, and then again how long the coordinator has to clear the doubt.
 
-    Hosts hear from it ten times a deadline, and less often in a crowd.
-    A false alarm costs a layout, and evicts nobody.
+    Hosts hear from it ten times a deadline. A false alarm costs a layout, and evicts nobody.
+    A crowd is a little more patient, but its deadline too must hold both waits and the gathering of its workers.
     """
-    return min(max(0.15 * deadline, 0.75), 0.35 * deadline) * slack(hosts)
+    usual = min(max(0.15 * deadline, 0.75), 0.35 * deadline)
+    return max(usual, min(usual * slack(hosts), 0.2 * deadline))
 
 
 def size_of(layout: Layout | None) -> int:
@@ -316,6 +320,8 @@ class Report(_Message, frozen=True):
     leaving: bool
     deaf: float = 0.0
     """Seconds since it last heard from the coordinator."""
+    hears: tuple[str, ...] = ()
+    """Peers that answer. Only a crowd's new coordinator is told, which has to judge those that have not found it."""
 
 
 class Beat(_Message, frozen=True):

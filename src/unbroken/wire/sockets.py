@@ -59,8 +59,6 @@ class Network:
         socket = self._socket(kind)
         socket.curve_secretkey, socket.curve_server = self._keys.server_secret, True
         socket.backlog = 4096
-        # Until then a stranger holds a descriptor, and as much of one frame as it cares to send.
-        socket.handshake_ivl = int(max(2.0, self._deadline) * 1000)
         bind, ports = f"tcp://{self._settings.bind}", self._settings.ports
         try:
             port = (
@@ -115,6 +113,8 @@ class Network:
     def _socket(self, kind: int) -> Socket:
         socket = self.context.socket(kind)
         socket.linger, socket.maxmsgsize, socket.rcvhwm, socket.sndhwm = 0, LARGEST_FRAME, 0, 0
+        # Until then a stranger holds a descriptor and as much of one frame as it likes, or a dialler waits in vain.
+        socket.handshake_ivl = int(max(2.0, self._deadline) * 1000)
         socket.tcp_keepalive, socket.tcp_keepalive_idle, socket.tcp_keepalive_intvl = 1, 30, 10
         return socket
 

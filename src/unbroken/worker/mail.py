@@ -34,8 +34,8 @@ _COPIED_BYTES = 1 << 20
 _UNHEARD = 0.6
 _PINGS = 0.1
 _IDLE = 4
-_FIRST_CONTACT = 0.5
-"""More, for each unit of slack, for a peer that we dial. When a crowd all dial at once, that can take seconds."""
+_FIRST_CONTACT = 0.1
+"""More, in a crowd, for a peer that we dial. It is all that the deadline leaves, after the coordinator's hearing."""
 
 _OVERDUE = 1.5
 """Of the time between pings."""
@@ -95,6 +95,8 @@ class Mail:
         self._addresses: Mapping[str, str] = {}
         self._heard: dict[str, float] = {}
         self._watched: set[str] = set()
+        self._presumed: set[str] = set()
+        """Watched peers that count as heard only because we have just begun to depend on them."""
         self._probed: Mapping[str, str] = {}
         self._sockets: dict[str, Socket] = {}
         self._used: dict[str, float] = {}
@@ -115,6 +117,7 @@ class Mail:
                 self._heard[peer] = max(heard, self._now - _UNHEARD / 2 * self._deadline)
                 self._socket(peer, addresses[peer])
             self._addresses, self._watched, self._probed = addresses, watched, {}
+            self._presumed = set(watched)
 
     def watch(self, generation: int, peers: Iterable[str]) -> None:
         """Further peers that this generation depends on."""
@@ -123,6 +126,7 @@ class Mail:
             for peer in set(peers) - self._watched - {self.me}:
                 self._heard[peer] = self._now + self._grace(peer)
                 self._watched.add(peer)
+                self._presumed.add(peer)
 
     def introduce(self, peer: str, address: str) -> None:
         """A further peer, which we do not depend on."""
@@ -210,11 +214,15 @@ class Mail:
         with self._lock:
             return tuple(sorted(peer for peer in self._watched if not self._lately(peer, _UNHEARD)))
 
+    def hears(self) -> tuple[str, ...]:
+        with self._lock:
+            return tuple(sorted(peer for peer in self._watched - self._presumed if self._lately(peer, _UNHEARD)))
+
     def reached(self) -> tuple[str, ...]:
         return tuple(peer for peer in self._probed if self._lately(peer, _UNHEARD / 2))
 
     def _grace(self, peer: str) -> float:
-        return 0 if peer in self._sockets else _FIRST_CONTACT * (self.slack - 1) * self._deadline
+        return _FIRST_CONTACT * self._deadline if self.slack > 1 and peer not in self._sockets else 0
 
     def _lately(self, peer: str, share: float) -> bool:
         return peer in self._heard and self._now - self._heard[peer] < share * self._deadline
@@ -234,6 +242,7 @@ class Mail:
     def _take_in(self, head: _Ping | _Piece, data: list[Any]) -> None:
         sender = head.sender
         self._heard[sender] = self._now
+        self._presumed.discard(sender)
         if isinstance(head, _Ping) and head.answer_to and sender not in self._watched:
             self._ping(sender, head.answer_to, answer_to="")
         if head.generation != self.generation or self.lost_from:

@@ -133,8 +133,18 @@ class Member:
         if known is None or writing.turn > known.turn or (writing.turn == known.turn and known.shards is None):
             self._writing = writing
 
+    @property
+    def is_witness(self) -> bool:
+        """Whether a crowd's new coordinator needs to know whom we hear."""
+        return m.reign_of(self.turn.generation) != self._stood_under and m.slack(m.size_of(self.layout)) > 1
+
     def report(
-        self, unheard: tuple[str, ...] = (), reached: tuple[str, ...] = (), stuck: str = "", deaf: float = 0.0
+        self,
+        unheard: tuple[str, ...] = (),
+        reached: tuple[str, ...] = (),
+        stuck: str = "",
+        deaf: float = 0.0,
+        hears: tuple[str, ...] = (),
     ) -> m.Report:
         self._serial += 1
         return m.Report(
@@ -150,6 +160,7 @@ class Member:
             stuck,
             self.leaving,
             deaf,
+            hears,
         )
 
     def _tasks(self, order: m.Order) -> list[Task]:

@@ -114,7 +114,8 @@ class _Shell:
             if now >= beat:
                 beat, changed = now + m.heartbeat(self._deadline, self._crowd()), True
             if self._line and (changed or health != was):
-                self._line.send(self._abridged(self.member.report(*health[:3], deaf=now - self._heard)))
+                hears = self._mail.hears() if self.member.is_witness else ()
+                self._line.send(self._abridged(self.member.report(*health[:3], now - self._heard, hears)))
 
     def _crowd(self) -> int:
         return max(self._told_crowd, m.size_of(self.member.layout))
