@@ -10,7 +10,6 @@ import numpy
 
 from unbroken.errors import Refused
 from unbroken.exact.facts import Facts, layer_name
-from unbroken.plan.annealing import annealed
 from unbroken.plan.costs import Costs
 from unbroken.plan.cuts import balanced_cuts, pool_sizes, proportional_cuts, smallest_pool
 from unbroken.plan.drafts import Candidate, Draft, Forecast, Pool
@@ -30,8 +29,6 @@ _LONE_HOLDER = 0.25
 _VERY_SLOW = 0.3
 _FINALISTS = 3
 _ROUNDS = 8
-_FEW_LAYERS, _FEW_WORKERS, _TRIES = 8, 32, 400
-"""With so few layers a stage and workers in all, even shares are hard to find. A wider search then pays."""
 
 
 @dataclass(frozen=True)
@@ -51,7 +48,6 @@ class Planner:
         self._most = min(wishes.max_stages or len(facts.layers), len(facts.layers))
         self._forecasts = {local: Forecast(facts, self._costs, self._schedule, local) for local in (False, True)}
         self._cuts = cache(self._balanced_cuts)
-        self._searched = cache(self._search)
 
     def check(self, memory: int) -> None:
         """Refuses wishes that no number of workers with this much memory could meet."""
@@ -152,20 +148,6 @@ class Planner:
             yield from woven
             if 1 in laps or all(self._forecast(workers).seconds(draft) == math.inf for draft in woven):
                 yield self._seated(cuts, sizes, workers, previous)
-            if 1 < stages <= least + 1 and count <= _FEW_WORKERS and len(layers) <= _FEW_LAYERS * stages:
-                for n in (n for n in laps if n <= 2):
-                    found = self._searched(self._forecast(workers), tuple(sizes), n, memory)
-                    yield self._seated(*found, workers, previous)
-
-    def _search(
-        self, forecast: Forecast, sizes: tuple[int, ...], laps: int, memory: int
-    ) -> tuple[tuple[int, ...], list[int]]:
-        """Cuts and the sizes of pools, for workers that are all alike."""
-        cuts = proportional_cuts([layer.seconds for layer in self._facts.layers], sizes, laps)
-        draft = Draft(cuts, tuple(Pool((Candidate("", memory),) * size, self._batches) for size in sizes))
-        tries = min(_TRIES * laps, 3 * math.comb(cuts[-1] - 1, len(cuts) - 2))
-        best = annealed(draft, forecast.seconds, smallest_pool(sum(sizes), len(sizes)), tries)
-        return best.cuts, [len(pool.workers) for pool in best.pools]
 
     def _adapted(self, previous: Layout, workers: Sequence[Candidate]) -> Draft | None:
         """The previous layout without those who have gone, and with each newcomer where it helps most."""
