@@ -123,7 +123,8 @@ class Placement:
     def observe(self, busy: Mapping[str, float]) -> bool:
         """Takes a step's times. True if they call for a new layout at once."""
         assert self.layout is not None
-        change = self.speeds.observe(self.layout, busy, self._roster.now)
+        local = len({self._candidate(worker).host for worker in busy}) == 1
+        change = self.speeds.observe(self.layout, busy, self._roster.now, local)
         self._stale, self._step_seconds = self._stale or change > 0, max(busy.values())
         return change > _URGENT_CHANGE or change * self._step_seconds > 2 * _HALT_SECONDS * m.slack(len(busy))
 

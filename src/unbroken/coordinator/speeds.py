@@ -60,7 +60,7 @@ class Speeds:
     def slow(self) -> dict[str, float]:
         return {worker: round(self.of(worker), 2) for worker in self._records if self.of(worker) < _SLOW}
 
-    def observe(self, layout: Layout, busy: Mapping[str, float], now: float) -> float:
+    def observe(self, layout: Layout, busy: Mapping[str, float], now: float, local: bool = False) -> float:
         """Takes the seconds that each worker spent on a step's passes. Returns the largest change of belief."""
         for stage, pool in enumerate(layout.pools):
             work = sum(self._seconds[index] for index in layout.layers_of(stage))
@@ -74,8 +74,15 @@ class Speeds:
         self._work, self._busy = {}, {}
         # Measured against what we believe, so that the scale stays put when some workers slow down.
         usual = statistics.median_high(speed - math.log(self.of(worker)) for worker, speed in speeds.items())
-        self._weigh_errors({worker: speed - usual for worker, speed in speeds.items()})
-        changes = [self._sample(worker, speed - usual, now) for worker, speed in speeds.items()]
+        speeds = {worker: speed - usual for worker, speed in speeds.items()}
+        for pool in layout.pools if local else ():
+            # On one machine, a whole pool that is a little off shows an error in its layers' times. Trading its
+            # workers for others would not help.
+            ours = {worker: speeds[worker] for worker in pool if worker in speeds}
+            if ours and abs(common := statistics.median_high(ours.values())) < _JUMP:
+                speeds |= {worker: speed - common for worker, speed in ours.items()}
+        self._weigh_errors(speeds)
+        changes = [self._sample(worker, speed, now) for worker, speed in speeds.items()]
         for worker in self._records.keys() - speeds.keys():
             if now - self._records[worker].sampled > _FORGET * self._deadline:
                 changes.append(abs(self._records.pop(worker).believed))
