@@ -221,7 +221,7 @@ class Phases:
         assert votes.keys() == self.team.members
         if sum(vote.balance for vote in votes.values()) % 2**64:
             return self._distrust("tensors between stages were not what their sender computed")
-        if not self._repairing and self.placement.observe({worker: vote.busy for worker, vote in votes.items()}):
+        if not self._repairing and self.placement.observe(votes):
             self.look_ahead()
         step, tallies, self._repairing = self.state.step + 1, [vote.tally for vote in votes.values()], False
         if (verdict := judge(step, tallies, self.charter.facts.clip_norm)) is None:

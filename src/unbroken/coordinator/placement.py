@@ -6,6 +6,7 @@ import msgspec
 
 from unbroken import events
 from unbroken.coordinator.absences import Absences
+from unbroken.coordinator.calibration import Calibration
 from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.recovery import current_parts
 from unbroken.coordinator.repair import Mended, mend
@@ -41,7 +42,7 @@ class Placement:
         self.absences = Absences()
         self.halt_wanted = False
         self._charter, self._facts, self._roster = charter, charter.facts, roster
-        self._costs = Costs(charter.facts)
+        self._costs, self._calibration = Costs(charter.facts), Calibration(charter.facts)
         self._awaited: set[str] = set()
         """Newcomers that cannot catch up in the background, or need not. The next halt takes them in."""
         self._proposal: Layout | None = None
@@ -120,10 +121,14 @@ class Placement:
 
     # While the workers compute.
 
-    def observe(self, busy: Mapping[str, float]) -> bool:
+    def observe(self, votes: Mapping[str, m.Vote]) -> bool:
         """Takes a step's times. True if they call for a new layout at once."""
         assert self.layout is not None
-        local = len({self._candidate(worker).host for worker in busy}) == 1
+        busy, times = {w: vote.busy for w, vote in votes.items()}, {w: vote.layer_seconds for w, vote in votes.items()}
+        local = len({self._candidate(worker).host for worker in votes}) == 1
+        if facts := self._calibration.observe(times, max(busy.values()), local):
+            self.speeds = Speeds(facts, self._charter.deadline)
+            self._facts, self.planner, self._stale = facts, Planner(facts, self._charter.wishes), True
         change = self.speeds.observe(self.layout, busy, self._roster.now, local)
         self._stale, self._step_seconds = self._stale or change > 0, max(busy.values())
         return change > _URGENT_CHANGE or change * self._step_seconds > 2 * _HALT_SECONDS * m.slack(len(busy))

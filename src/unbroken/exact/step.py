@@ -5,7 +5,9 @@ next to it.
 """
 
 import math
+import statistics
 import time
+from collections import defaultdict
 from collections.abc import Container, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
@@ -49,6 +51,8 @@ class Step:
         self._postponed: dict[tuple[int, int], list[Postponed]] = {}
         self.summing = 0.0
         """Seconds spent on adding gradients to their sums."""
+        self._times: dict[tuple[int, bool], list[float]] = defaultdict(list)
+        """Of each layer's forward passes, and of its whole backward passes."""
         self.losses: dict[int, tuple[float, float]] = {}
         self.examples: dict[int, tuple[int, ...]] = {}
         self._checksums: dict[tuple[int, int], Tensor] = {}
@@ -60,10 +64,12 @@ class Step:
     def forward(self, layers: range, micro_batch: int, inputs: Tensors = ()) -> Tensors:
         """The first layer loads its own inputs. The last ends in the loss, and passes nothing on."""
         batch = None
-        if layers[0] == 0 or layers[-1] == self._last:
-            batch = load_batch(self._model, self._order, self.number, micro_batch)
         for index in layers:
+            start = time.perf_counter()
+            if batch is None and index in (0, self._last):
+                batch = load_batch(self._model, self._order, self.number, micro_batch)
             inputs = self._forward(index, micro_batch, inputs, batch)
+            self._times[index, False].append(time.perf_counter() - start)
         return () if layers[-1] == self._last else inputs
 
     def backward(self, layers: range, micro_batch: int, gradients: Tensors = (), split: Container[int] = ()) -> Tensors:
@@ -72,7 +78,10 @@ class Step:
         The layers in `split` leave some of their work for `second_half`.
         """
         for index in reversed(layers):
+            start = time.perf_counter()
             gradients = self._backward(index, micro_batch, gradients, index in split)
+            if index not in split:
+                self._times[index, True].append(time.perf_counter() - start)
         return gradients
 
     def second_half(self, layers: range, micro_batch: int) -> None:
@@ -89,6 +98,11 @@ class Step:
             del self._graphs[index, micro_batch]
         if layers[0] == 0:
             del self.examples[micro_batch]
+
+    def layer_seconds(self) -> dict[int, float]:
+        """What a micro-batch has typically taken in each layer."""
+        times = {key: statistics.median(own) for key, own in self._times.items()}
+        return {index: times[index, False] + seconds for (index, backward), seconds in times.items() if backward}
 
     def slots_of(self, part: str) -> list[Slot]:
         return [self._slots[trainable.parameter] for trainable in self._model.parts[part].trainables]

@@ -271,6 +271,7 @@ class Vote(_Message, frozen=True):
     balance: int = 0
     """See `Attempt.balance`. Modulo 2**64."""
     held_out: Losses = {}
+    layer_seconds: dict[int, float] = {}
 
 
 class Done(_Message, frozen=True):

@@ -136,7 +136,7 @@ class Trainer:
             tally = self._attempt.step.tally()
             self._check()  # Last, so that no gradient computed from a corrupt state gets a vote.
         self._voted = time.time()
-        return m.Vote(tally, busy, self._attempt.balance % 2**64, held_out)
+        return m.Vote(tally, busy, self._attempt.balance % 2**64, held_out, self._attempt.step.layer_seconds())
 
     def _evaluate(self, seat: Seat, task: Compute) -> Losses:
         assert self._facts.held_out is not None

@@ -1,0 +1,77 @@
+"""Corrects the layers' times from the first real steps. The survey times each for a moment, alone, on one host."""
+
+import math
+import statistics
+from collections import defaultdict
+from collections.abc import Mapping
+
+import msgspec
+
+from unbroken.exact.facts import Facts, LayerFacts
+
+_STEPS, _SECONDS = 2, 0.6
+"""Both must have been seen. Any later, and a wrong time would already have been taken for a pool's speed."""
+_TRUST_IN_ALIKE_HOSTS = 0.5
+"""When a whole pool is slower than the survey says, how much of that is put down to its layers and not its hosts."""
+
+
+class Calibration:
+    def __init__(self, facts: Facts) -> None:
+        self._facts = facts
+        self._errors: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
+        """By worker and layer, the logarithms of measured over surveyed times."""
+        self._steps, self._seconds, self._over = 0, 0.0, False
+
+    def observe(self, times: Mapping[str, Mapping[int, float]], seconds: float, local: bool) -> Facts | None:
+        """Takes each worker's seconds for a micro-batch in each of its layers. Returns better facts, once."""
+        if self._over:
+            return None
+        for worker, own in times.items():
+            for index, taken in own.items():
+                if taken > 0 and (surveyed := self._facts.layers[index].seconds) > 0:
+                    self._errors[worker][index].append(math.log(taken / surveyed))
+        self._steps, self._seconds = self._steps + 1, self._seconds + seconds
+        self._over = self._steps >= _STEPS and self._seconds >= _SECONDS
+        if not (self._over and self._errors):
+            return None
+        factors = self._factors(1.0 if local else _TRUST_IN_ALIKE_HOSTS)
+        layers = (_scaled(layer, math.exp(factors.get(layer, 0.0))) for layer in self._facts.layers)
+        self._errors.clear()
+        return msgspec.structs.replace(self._facts, layers=tuple(layers))
+
+    def _factors(self, trust: float) -> dict[LayerFacts, float]:
+        """Layers that the survey found equal stay so. If several pools hold one, it shows how fast their hosts are."""
+        seen = {
+            worker: [(self._facts.layers[index], statistics.median(errors)) for index, errors in own.items()]
+            for worker, own in self._errors.items()
+        }
+        holders = defaultdict(set)
+        for worker, own in seen.items():
+            for layer, _ in own:
+                holders[layer].add(frozenset(self._errors[worker]))
+        raw = _medians([pair for own in seen.values() for pair in own])
+        usual = _weighted_mean([(layer, raw[layer]) for layer in self._facts.layers if layer in raw])
+        corrected = []
+        for own in seen.values():
+            if shared := [(layer, error - raw[layer]) for layer, error in own if len(holders[layer]) > 1]:
+                slowness = _weighted_mean(shared)
+            else:
+                slowness = (1 - trust) * (_weighted_mean(own) - usual)
+            corrected += [(layer, error - slowness) for layer, error in own]
+        return _medians(corrected)
+
+
+def _medians(pairs: list[tuple[LayerFacts, float]]) -> dict[LayerFacts, float]:
+    errors = defaultdict(list)
+    for layer, error in pairs:
+        errors[layer].append(error)
+    return {layer: statistics.median(own) for layer, own in errors.items()}
+
+
+def _weighted_mean(pairs: list[tuple[LayerFacts, float]]) -> float:
+    return statistics.fmean([error for _, error in pairs], [layer.seconds for layer, _ in pairs])
+
+
+def _scaled(layer: LayerFacts, factor: float) -> LayerFacts:
+    times = {name: getattr(layer, name) * factor for name in ("forward", "backward", "deferrable")}
+    return msgspec.structs.replace(layer, **times)
