@@ -30,9 +30,35 @@ it once proposed a pool of 32 beside pools of four.
 
 Since then every run of desk and gru began with even cuts, also in surveys at a load average above 100 on 32 cores.
 
-**Still noisy:** layers that all differ have nothing to be compared with. Three surveys of convnet gave three sets of
-cuts, with shares of 0.699, 0.694 and 0.639. Nothing corrects a layer's time from real steps. And one survey of desk
-found nothing worth putting off, and so chose `interleaved`, which costs little.
+## Real steps correct the survey
+
+Layers that all differ have nothing to be compared with, and three surveys of convnet once gave three sets of cuts. So
+votes now carry each layer's median time, and after two steps the coordinator plans from those
+(`coordinator/calibration.py`). Equal layers that several pools hold tell a slow pool from a dear layer. Without such
+layers, one machine's workers are taken to be alike, and separate hosts half so.
+
+We built this, found that six surveys had all been close, and took it out again. Then a run of convnet, whose survey must have
+timed the first layer far too high, swung between steps of 1.4 s and 2.7 s: the error was taken for that pool's speed, and
+moved with its workers. With 30 ms added to that layer during the survey alone, on 12 cores, in two runs each:
+
+| | layouts in 14 steps | the last steps, s |
+|---|---|---|
+| without the correction | 4 and 6 | 1.38-1.48, and still swinging |
+| with it | 2 and 2 | 1.17-1.30 |
+
+For the same reason, on one machine a whole pool that is less than 1.35 times off is not believed to be slow.
+
+## A wider search lost
+
+Annealing over cuts and pools (commit `74936ae`) found layouts that the formula rated up to 17% better on uneven models. On
+convnet they were no faster: 1.30 to 1.43 s a step until the first change of layout, against 1.31 to 1.47 in two runs and about 1.65 in a third without it, on a
+noisy machine. Their first step was 0.8 s longer, and the search held the coordinator for 0.1 s. It had found the formula's errors.
+
+## Hosts that share a kernel
+
+Under `chaos`, desk's twelve hosts have twelve names, so it got the layout for separate machines: `zb-h1` at 0.75 to 0.85 s a
+step, where `zb-v` took 0.70 to 0.73 under `run`. Letters now count as cheap wherever the kernel's boot id is the same. Measuring
+their cost would be better than either constant, which on separate hosts comes from a network that runs on the hosts' own cores.
 
 ## The time to plan
 
