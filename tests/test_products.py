@@ -5,6 +5,8 @@ import math
 import os
 import subprocess
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -56,9 +58,17 @@ def check(rows: int, inner: int, columns: int) -> None:
     print(tensor_digest(plain) if rows >= 32 and columns >= 16 else "left to MKL")
 
 
+def check_threads_with_small_stacks() -> None:
+    threading.stack_size(128 << 10)
+    matrices = list(torch.rand(16, 300, 300))
+    with ThreadPoolExecutor(4) as threads:
+        assert all(map(torch.equal, threads.map(torch.mm, matrices, matrices), map(torch.mm, matrices, matrices)))
+
+
 if __name__ == "__main__":
     torch.set_num_threads(1)
     torch.manual_seed(0)
     products.install()
     for shape in itertools.product((3, 32, 37, 47), (0, 1, 15, 17, 256, 600), (2, 16, 20, 31, 33, 49, 65, 300, 1100)):
         check(*shape)
+    check_threads_with_small_stacks()

@@ -100,7 +100,7 @@ INLINE void strips(int rows, Product *p) {
 }
 
 void MULTIPLY(Product whole) {
-    _Alignas(64) float panels[ROOM];
+    static _Thread_local _Alignas(64) float panels[ROOM]; /* A job's thread may have a smaller stack than this. */
     Size wide = ROOM / least(whole.depth, DEPTH) / PANEL * PANEL;
     for (Size j = 0; j < whole.columns; j += wide)
         for (Size k = 0; k < whole.depth; k += DEPTH) {
