@@ -1,8 +1,9 @@
 """`replay` agrees with a sound run, names a worker that miscalculated, and says when its save is gone."""
 
+import json
 from pathlib import Path
 
-from tests.harness import sets, unbroken
+from tests.harness import ROOT, sets, unbroken
 from tests.keepsakes import JOB
 from unbroken.saves.catalogue import saved_steps
 from unbroken.saves.store import open_store
@@ -46,3 +47,16 @@ def test_it_shows_the_examples_behind_a_spike_and_finds_a_silent_miscalculation(
     found = unbroken("replay", tmp_path / "run", "--step", 5, "--job", job, status=1).output
     worker = run.all("layout")[0]["workers"][0]["id"]
     assert "examples of step 3" in found and f"{worker} got the loss" in found and "for micro-batch 2," in found
+
+
+def test_a_resume_does_not_vouch_for_a_path_that_someone_put_in_the_record(tmp_path: Path) -> None:
+    run, record = tmp_path / "run", tmp_path / "run" / "run.json"
+    words = ("run", ROOT / "examples/gpt.py", "--dir", run, "--deadline", 60, *sets(blocks=1, width=16, batch=4))
+    unbroken(*words, *sets(steps=2))
+    (planted := tmp_path / "planted.py").write_text("raise SystemExit('it ran')")
+    forged = json.loads(record.read_text())
+    forged["file"]["path"], forged["job"]["rates"] = str(planted), {}  # Missing rates make a host write it again.
+    record.write_text(json.dumps(forged))
+    record.chmod(0o666)
+    unbroken(*words, *sets(steps=3))
+    assert "as recorded" in unbroken("replay", run, "--step", 3).output

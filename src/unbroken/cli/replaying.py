@@ -4,11 +4,16 @@ import os
 import stat
 from argparse import ArgumentParser, Namespace
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
+
+import msgspec
 
 from unbroken.cli import flags as shared
 from unbroken.errors import Refused
 from unbroken.exact.arithmetic import JobFile
+
+_NO_TRICKS = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
 
 
 def register(add: Callable[[str, str], ArgumentParser]) -> None:
@@ -17,9 +22,7 @@ def register(add: Callable[[str, str], ArgumentParser]) -> None:
     flag = parser.add_argument
     flag("dir", metavar="DIR", help="the run's directory, or s3://bucket/prefix")
     flag("--step", type=shared.at_least(1), required=True, metavar="N", help="whose micro-batches are shown")
-    flag(
-        "--job", metavar="JOB.py", help="the job file (default: the one that the run first started with, and its --set)"
-    )
+    flag("--job", metavar="JOB.py", help="the job file (default: the one in the run's record, and its --set)")
     flag("--set", action="append", default=[], metavar="NAME=VALUE", help="an argument of job() (default: none)")
     flag("--from-save", type=shared.at_least(0), metavar="STEP", help="0 is the start (default: the last before N)")
 
@@ -31,8 +34,8 @@ def _replay(flags: Namespace) -> int:
     run = open_run(directory)[1]
     if flags.job:
         file = JobFile(str(Path(flags.job).absolute()), tuple(flags.set), run.job.arithmetic)
-    elif run.file and _is_ours(Path(directory, "run.json")):
-        file = JobFile(run.file.path, (*run.file.arguments, *flags.set), run.job.arithmetic)
+    elif recorded := _trusted_file(Path(directory, "run.json")):
+        file = JobFile(recorded.path, (*recorded.arguments, *flags.set), run.job.arithmetic)
     else:
         raise Refused("Give the run's --job and --set. They are taken from a record only if nobody else can write it.")
     shared.enter_environment(file.arithmetic)
@@ -41,9 +44,15 @@ def _replay(flags: Namespace) -> int:
     return 0 if replay(directory, file, flags.step, flags.from_save, lambda line: print(line, flush=True)) else 1
 
 
-def _is_ours(record: Path) -> bool:
-    """Otherwise whoever can write to the store could choose the code that we run."""
-    if not record.is_file():
-        return False
-    about = record.stat()
-    return about.st_uid == os.getuid() and not about.st_mode & (stat.S_IWGRP | stat.S_IWOTH)
+def _trusted_file(record: Path) -> JobFile | None:
+    """Otherwise whoever can write to the store could choose the code that we run.
+
+    What is checked is the very file that is read, since its name may pass to another in between.
+    """
+    from unbroken.saves.record import RunRecord
+
+    with suppress(OSError, msgspec.DecodeError), open(os.open(record, _NO_TRICKS), "rb") as file:
+        about = os.fstat(file.fileno())
+        if about.st_uid == os.getuid() and not about.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
+            return msgspec.json.decode(file.read(), type=RunRecord).file
+    return None

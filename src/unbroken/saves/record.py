@@ -25,7 +25,7 @@ class RunRecord(msgspec.Struct, frozen=True):
     job: JobIdentity
     parts: tuple[str, ...]
     file: JobFile | None = None
-    """As the first host was given it. Only `replay` reads it."""
+    """As the host that wrote this was given it. Only `replay` reads it."""
 
 
 class Status(msgspec.Struct, frozen=True):
@@ -69,7 +69,8 @@ def enrol(store: Store, survey: Survey, computes: bool) -> RunRecord:
         _refuse(list(bits_differences(_first(store, _BITS, survey.bits), survey.bits)))
     if not survey.job.rates.keys() <= run.job.rates.keys():  # `steps` was raised.
         job = msgspec.structs.replace(run.job, rates=run.job.rates | survey.job.rates)
-        store.put(_RUN, _encode(msgspec.structs.replace(run, job=job)))
+        # `replay` trusts a record that we wrote, so it must not get a path that someone else put there.
+        store.put(_RUN, _encode(msgspec.structs.replace(run, job=job, file=survey.file)))
     return run
 
 
