@@ -10,6 +10,7 @@ from contextlib import suppress
 from functools import partial
 
 import zmq
+from msgspec.structs import replace
 
 from unbroken import events
 from unbroken.coordinator.audience import Audience
@@ -47,7 +48,7 @@ _LINGER = 0.3
 
 def stand(candidacy: Candidacy, host: socket.socket) -> None:
     """Coordinates if it wins the election. `host` hears the term of whoever replaces it, and may ask it to stop."""
-    settings, membership = candidacy.settings, candidacy.membership
+    settings, membership, began = candidacy.settings, candidacy.membership, time.monotonic()
     keys = Keys(membership.token, membership.run)
     router, address = Network(keys, settings).listen(zmq.ROUTER)
     store = open_store(settings.directory)
@@ -57,6 +58,8 @@ def stand(candidacy: Candidacy, host: socket.socket) -> None:
     tenure = Tenure(election, Claim(generation, address), settings.deadline)
     if tenure.win(candidacy.revision):
         host.send(encode(Claim(generation, address)))
+        if m.slack(candidacy.hosts) > 1:  # A crowd slows etcd and the store, and the deadline has run meanwhile.
+            candidacy = replace(candidacy, vacancy=candidacy.vacancy + time.monotonic() - began)
         _Shell(candidacy, generation, router, address, store, tenure, host).run()
         tenure.give_up()
 
