@@ -136,7 +136,7 @@ def test_only_offers_of_this_step_and_of_one_generation_stand() -> None:
 
     offers = {"a": offer(0), "b": offer(1), "c": offer(1, generation=1), "d": offer(3, step=2), "e": None}
     mended = mend(any_facts(random.Random(0), 1, 5), layout, 1, offers, dict.fromkeys(offers, 1.0))
-    assert mended and mended.repair.keepers == {"a", "b"}
+    assert mended and mended.repair.keepers == ("a", "b")
 
 
 @settings(deadline=None, max_examples=150)

@@ -61,7 +61,7 @@ def mend(
         return None
     places = {worker: place for pool in pools for place, worker in enumerate(pool)}
     quotas = tuple(share_out(batches, [speeds[worker] for worker in pool]) for pool in pools)
-    repair = Repair(frozenset(keepers), tuple(tuple(places[w] for w in owners) for owners in seats), tuple(done))
+    repair = Repair(tuple(keepers), tuple(tuple(places[w] for w in owners) for owners in seats), tuple(done))
     return Mended(msgspec.structs.replace(layout, pools=pools, quotas=quotas), repair)
 
 

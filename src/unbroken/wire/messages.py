@@ -121,7 +121,7 @@ class Transfer(msgspec.Struct, frozen=True, array_like=True):
 class Repair(msgspec.Struct, frozen=True):
     """The first step of a layout takes up one that a fault interrupted."""
 
-    keepers: frozenset[str]
+    keepers: tuple[str, ...]
     """Their passes stand, and their sums. The work of all others is done again."""
     seats: tuple[tuple[int, ...], ...]
     """For each span and micro-batch, the place in its pool of the worker that takes it in this one step."""
