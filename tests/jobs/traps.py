@@ -87,7 +87,7 @@ PHASES = {
     "halting": Point("unbroken.worker.trainer:Trainer", "_stand_up"),
     "loading": Point("unbroken.worker.trainer:Trainer", "_load"),
     "giving": Point("unbroken.worker.transfer:Courier", "give_state"),
-    "giving-in-a-halt": Point("unbroken.worker.trainer:Trainer", "_give", lambda _, __, moves: moves),
+    "giving-in-a-halt": Point("unbroken.worker.loading:Loading", "_give", lambda _, moves: moves),
     "joining": Point("unbroken.exact.parts:Part", "load", after=True),
     "building": Point("unbroken.exact.model:Model", "build"),
     "teaching": Point("unbroken.worker.transfer:Courier", "give_update"),

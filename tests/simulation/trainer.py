@@ -1,4 +1,4 @@
-"""worker/trainer.py and worker/transfer.py, task for task, on symbolic state."""
+"""worker/trainer.py, with replica.py, loading.py and transfer.py, task for task, on symbolic state."""
 
 from collections.abc import Mapping
 from functools import partial
