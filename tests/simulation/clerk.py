@@ -29,7 +29,7 @@ class Clerk:
         self._leader, self._machine, self._storage = leader, leader.machine, leader.run.storage
         self._log = history_log(Client(self._storage, leader), leader.machine.charter.generation)
         self._events: list[Event] = []
-        self._errands: list[FindSave | Seal] = []
+        self._chores: list[FindSave | Seal] = []
         self._logged = 0
         self._urgent = self._untidy = False
         self._thread = Thread(leader, self._run())
@@ -42,8 +42,8 @@ class Clerk:
         elif len(self._events) == 1:
             self._leader.world.after(_FLUSH_SECONDS, self._leader, self._hurry)
 
-    def run_errand(self, errand: FindSave | Seal) -> None:
-        self._errands.append(errand)
+    def take_on(self, chore: FindSave | Seal) -> None:
+        self._chores.append(chore)
         self._hurry()
 
     def close(self) -> None:
@@ -65,7 +65,7 @@ class Clerk:
                 yield None
             closing, self._urgent = self.closing, False
             try:
-                yield from self._work(list(self._errands))
+                yield from self._work(list(self._chores))
                 if closing:
                     return self._exit()
             except StoreError as error:
@@ -73,16 +73,16 @@ class Clerk:
                 self._urgent = True
                 yield _RETRY_SECONDS
             except UnbrokenError as error:
-                self._errands.clear()
+                self._chores.clear()
                 self._leader.post(self._machine.fail, error)
 
-    def _work(self, errands: list[FindSave | Seal]) -> Activity[None]:
+    def _work(self, chores: list[FindSave | Seal]) -> Activity[None]:
         leader, machine, storage = self._leader, self._machine, self._storage
-        for errand in (errand for errand in errands if isinstance(errand, FindSave)):
+        for chore in (chore for chore in chores if isinstance(chore, FindSave)):
             floor = leader.run.checks.saved
             save = yield from storage.run(leader, self._find)
             self.floor = floor
-            self._errands.remove(errand)
+            self._chores.remove(chore)
             leader.post(machine.found, save)
         events, self._events = self._events, []
         for event in events:
@@ -91,11 +91,11 @@ class Clerk:
         yield storage.delay()
         self._log.flush()
         leader.post(machine.recorded, self._logged)
-        for seal in (errand for errand in errands if isinstance(errand, Seal)):
+        for seal in (chore for chore in chores if isinstance(chore, Seal)):
             newest = yield from storage.run(leader, partial(catalogue.seal, manifest=seal.manifest))
             self._untidy = True
             self._sweeper.wake()
-            self._errands.remove(seal)
+            self._chores.remove(seal)
             leader.world.paths["seal overtaken by a rival's save"] += newest != seal.manifest.step
             leader.post(machine.sealed, seal.manifest, newest)
 

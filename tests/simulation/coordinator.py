@@ -160,7 +160,7 @@ class Leader(Process):
             case Emit():
                 self.clerk.record(effect.event)
             case FindSave() | Seal():
-                self.clerk.run_errand(effect)
+                self.clerk.take_on(effect)
             case Resign(unfit=True):
                 self.home.abstain()
                 self._resign(effect.term, "resigned for want of the store")

@@ -31,7 +31,7 @@ class Clerk:
         self._log = history_log(store, machine.charter.generation)
         self._changed = threading.Condition()
         self._events: list[Event] = []
-        self._errands: list[FindSave | Seal] = []
+        self._chores: list[FindSave | Seal] = []
         self._logged = 0
         self._urgent = self._closing = False
         self._untidy = threading.Event()
@@ -47,9 +47,9 @@ class Clerk:
                 self._urgent = True
                 self._changed.notify()
 
-    def run_errand(self, errand: FindSave | Seal) -> None:
+    def take_on(self, chore: FindSave | Seal) -> None:
         with self._changed:
-            self._errands.append(errand)
+            self._chores.append(chore)
             self._changed.notify()
 
     def close(self, patience: float) -> None:
@@ -62,14 +62,14 @@ class Clerk:
     def _run(self) -> None:
         while True:
             with self._changed:
-                self._changed.wait_for(lambda: self._errands or self._urgent or self._closing, _FLUSH_SECONDS)
-                closing, errands, self._urgent = self._closing, list(self._errands), False
+                self._changed.wait_for(lambda: self._chores or self._urgent or self._closing, _FLUSH_SECONDS)
+                closing, chores, self._urgent = self._closing, list(self._chores), False
             try:
                 # A full store can still be read, so a restore does not wait for the history.
-                for errand in (errand for errand in errands if isinstance(errand, FindSave)):
-                    self._finish(errand, partial(self._machine.found, self._find(errand)))
+                for chore in (chore for chore in chores if isinstance(chore, FindSave)):
+                    self._finish(chore, partial(self._machine.found, self._find(chore)))
                 self._flush()
-                for seal in (errand for errand in errands if isinstance(errand, Seal)):
+                for seal in (chore for chore in chores if isinstance(chore, Seal)):
                     newest = catalogue.seal(self._store, seal.manifest)
                     self._untidy.set()
                     self._finish(seal, partial(self._machine.sealed, seal.manifest, newest))
@@ -82,19 +82,19 @@ class Clerk:
                 self._post(partial(self._machine.store_failed, error))
                 time.sleep(_RETRY_SECONDS)
             except UnbrokenError as error:
-                self._errands.clear()
+                self._chores.clear()
                 self._post(partial(self._machine.fail, error))
                 time.sleep(_RETRY_SECONDS)
 
-    def _finish(self, errand: FindSave | Seal, answer: Callable[[], None]) -> None:
+    def _finish(self, chore: FindSave | Seal, answer: Callable[[], None]) -> None:
         with self._changed:
-            self._errands.remove(errand)
+            self._chores.remove(chore)
         self._post(answer)
 
-    def _find(self, errand: FindSave) -> Manifest | UnbrokenError | None:
+    def _find(self, chore: FindSave) -> Manifest | UnbrokenError | None:
         try:
-            if errand.go_back_to is not None:
-                return catalogue.go_back(self._store, errand.go_back_to)
+            if chore.go_back_to is not None:
+                return catalogue.go_back(self._store, chore.go_back_to)
             save = catalogue.newest_save(self._store)
             # No worker will read the save of a finished run, so we make sure that it deserves the name.
             for shard in save.shards if save and save.step >= self._machine.charter.facts.steps else ():

@@ -108,8 +108,8 @@ class _Shell:
         self._machine = Coordinator(charter)
         self._inbox = Inbox()
         self._clerk = Clerk(store, self._machine, self._inbox.post, s.keep_saves)
-        self._board = Switchboard(router)
-        self._audience = Audience(generation, s.deadline, self._board.send, candidacy.hosts)
+        self._switchboard = Switchboard(router)
+        self._audience = Audience(generation, s.deadline, self._switchboard.send, candidacy.hosts)
         self._routes: dict[str, Route] = {}
         self._ordered: dict[Route, tuple[m.ToWorker, float]] = {}
         self._heard: dict[Route, float] = {}
@@ -122,13 +122,13 @@ class _Shell:
 
     def run(self) -> None:
         deadline, poller = self._machine.charter.deadline, zmq.Poller()
-        for source in (self._board.router, self._board.monitor, self._inbox.bell, self._host.fileno()):
+        for source in (self._switchboard.router, self._switchboard.monitor, self._inbox.bell, self._host.fileno()):
             poller.register(source, zmq.POLLIN)
         self._tenure.keep(lambda term: self._inbox.post(partial(self._resign, term)))
         last, worked = time.monotonic(), time.thread_time()
         status_due = last + (0 if self._candidacy.started else _STATUS_SECONDS / 2)  # A successor knows nothing yet.
         while not self._outranked and not self._may_leave(last):
-            ready = dict(poller.poll(1 if self._board.calling else math.ceil(1000 * deadline / _TICKS)))
+            ready = dict(poller.poll(1 if self._switchboard.calling else math.ceil(1000 * deadline / _TICKS)))
             now = time.monotonic()
             if now - last > deadline / 2 and (term := self._tenure.rival()):
                 return self._resign(term)  # We were frozen, and the closed connections are not deaths.
@@ -162,9 +162,9 @@ class _Shell:
     def _take_input(self, ready: dict[object, int], now: float) -> int:
         if self._inbox.bell in ready:
             self._inbox.run()
-        if self._board.monitor in ready:
-            self._board.note_hang_ups(now)
-        messages, ping = list(self._board.receive(_BATCH)), self._ping()
+        if self._switchboard.monitor in ready:
+            self._switchboard.note_hang_ups(now)
+        messages, ping = list(self._switchboard.receive(_BATCH)), self._ping()
         for route, message in messages:
             if isinstance(message, m.Watch):
                 self._take_watch(route, message)
@@ -172,16 +172,18 @@ class _Shell:
             self._routes[message.peer.id], self._heard[route] = route, now
             self._machine.hear(message)
             if message.deaf > _ECHO * self._machine.charter.deadline:
-                self._board.send(route, ping)
+                self._switchboard.send(route, ping)
         return len(messages)
 
     def _take_watch(self, route: bytes, watch: m.Watch) -> None:
         machine, steps = self._machine, self._candidacy.facts.steps
         if watch.steps != steps:
             refusal = m.Refusal(f"steps is {steps} in the live run and {watch.steps} here. Stop it first.")
-            self._board.send(route, refusal)
+            self._switchboard.send(route, refusal)
         elif watch.job != self._candidacy.job:
-            self._board.send(route, m.Refusal("--deadline or --exchange is not that of the live run. Use the same."))
+            self._switchboard.send(
+                route, m.Refusal("--deadline or --exchange is not that of the live run. Use the same.")
+            )
         else:
             present = tuple(filter(None, (machine.paused or machine.laid_out, machine.ended)))
             self._audience.hear(route, watch, machine.roster.now, present)
@@ -192,12 +194,12 @@ class _Shell:
     def _call_roll(self, now: float) -> None:
         """Finds a closed connection whose end we missed, or could not place."""
         for route in [route for route, heard in self._heard.items() if now - heard > _STATUS_SECONDS]:
-            self._board.send(route, self._ping())
+            self._switchboard.send(route, self._ping())
         self._audience.forget((), self._machine.roster.now)
         self._machine.expect(self._audience.workers)
 
     def _take_hang_ups(self, now: float) -> None:
-        if not (closed := set(self._board.closed(now, self._ping()))):
+        if not (closed := set(self._switchboard.closed(now, self._ping()))):
             return
         gone = [worker for worker, route in self._routes.items() if route in closed]
         for worker in gone:
@@ -229,7 +231,7 @@ class _Shell:
                     if self._machine.ended:  # Before the workers are dismissed, or their hosts would restart them.
                         self._audience.flush(now, at_once=True)
                 case FindSave() | Seal():
-                    self._clerk.run_errand(effect)
+                    self._clerk.take_on(effect)
                 case Resign():
                     self._resign(effect.term, effect.unfit)
                     break
@@ -241,7 +243,7 @@ class _Shell:
             last, then = self._ordered.get(route, (None, now))
             if last is not message or now - then > _REPEAT * self._machine.charter.deadline:
                 self._ordered[route] = message, now
-                self._board.send(route, message)
+                self._switchboard.send(route, message)
 
     def _ping(self) -> m.Ping:
         return m.Ping(self._machine.roster.crowd)

@@ -149,7 +149,7 @@ class Errands:
         self._mates[name].given += 1
         self._mates[name].untold += ((one.span, one.micro_batch),)
 
-    def bulletins(self) -> dict[str, Standing]:
+    def standings(self) -> dict[str, Standing]:
         """What to tell whom now."""
         factor, left = self._pace.factor, self._pace.left(self._agenda)
         still = frozenset(span for span in self._open if self._agenda.own_left(span) > 1)

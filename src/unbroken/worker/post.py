@@ -18,7 +18,7 @@ _STANDING = msgspec.msgpack.Decoder(Standing)
 
 
 class Mates:
-    """The bulletins between a worker and its mates. They are numbered throughout a generation."""
+    """The standings that a worker and its mates tell each other. They are numbered throughout a generation."""
 
     def __init__(self, mail: Mail, generation: int, names: Sequence[str]) -> None:
         self.names = names
@@ -89,7 +89,7 @@ class Post:
         self.tell()
 
     def tell(self) -> None:
-        for name, standing in self.errands.bulletins().items():
+        for name, standing in self.errands.standings().items():
             self._mates.tell(name, standing)
 
     def _hand_over(self, mate: str, one: Pass, attempt: Attempt) -> None:
