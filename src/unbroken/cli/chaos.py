@@ -10,6 +10,7 @@ import msgspec
 
 from unbroken.cli import flags as shared
 from unbroken.cli.display import describe, display
+from unbroken.cli.values import at_least, duration
 from unbroken.errors import Refused
 
 if TYPE_CHECKING:
@@ -28,12 +29,16 @@ def register(add: Callable[[str, str], ArgumentParser]) -> None:
     shared.add_job_flags(parser)
     shared.add_output_flags(parser)
     shared.add_host_flags(parser)
+    _add_fault_flags(parser)
+
+
+def _add_fault_flags(parser: ArgumentParser) -> None:
     flag = parser.add_argument_group("faults").add_argument
     flag("--seed", type=int, default=0, help="the storm's seed (default: 0)")
-    flag("--gap", type=shared.duration, metavar="SECONDS", help="the mean time between faults (default: 3 deadlines)")
+    flag("--gap", type=duration, metavar="SECONDS", help="the mean time between faults (default: 3 deadlines)")
     flag(
         "--hold-after",
-        type=shared.duration,
+        type=duration,
         metavar="SECONDS",
         help="after so long a stall, faults wait for the next step, lest they hide a hang (default: 8 deadlines)",
     )
@@ -45,12 +50,12 @@ def register(add: Callable[[str, str], ArgumentParser]) -> None:
     flag("--faults", metavar="FILE", help=_FAULTS)
     flag(
         "--max-faults",
-        type=shared.at_least(0),
+        type=at_least(0),
         metavar="N",
         help="after so many faults, let the run finish (default: no limit)",
     )
-    flag("--per-host", type=shared.at_least(1), default=1, metavar="N", help="workers on each host (default: 1)")
-    flag("--spare", type=shared.at_least(0), default=0, metavar="N", help="hosts that are never ended (default: 0)")
+    flag("--per-host", type=at_least(1), default=1, metavar="N", help="workers on each host (default: 1)")
+    flag("--spare", type=at_least(0), default=0, metavar="N", help="hosts that are never ended (default: 0)")
     flag(
         "--cold",
         action="store_true",

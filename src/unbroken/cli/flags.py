@@ -1,30 +1,16 @@
-"""The flags that several commands share, and the values that they take."""
+"""The flags that several commands share, and the settings that they make."""
 
-import math
 import os
-import re
 import sys
-from argparse import ArgumentParser, ArgumentTypeError, Namespace
-from collections.abc import Callable
+from argparse import ArgumentParser, Namespace
 from pathlib import Path
 from typing import get_args
 
+from unbroken.cli.values import at_least, cadence, duration, ports, size, steps
 from unbroken.exact.arithmetic import Arithmetic, JobFile, environment
 from unbroken.plan.layout import Schedule
 from unbroken.plan.wishes import Wishes
-from unbroken.wire.settings import KEPT, Cadence, Settings, Transport
-
-_UNITS = {
-    "": 1,
-    "k": 10**3,
-    "m": 10**6,
-    "g": 10**9,
-    "t": 10**12,
-    "ki": 2**10,
-    "mi": 2**20,
-    "gi": 2**30,
-    "ti": 2**40,
-}
+from unbroken.wire.settings import KEPT, Settings, Transport
 
 
 def add_job_flags(parser: ArgumentParser) -> None:
@@ -69,7 +55,7 @@ def add_layout_flags(parser: ArgumentParser) -> None:
     )
     add(
         "--memory",
-        type=_size,
+        type=size,
         metavar="SIZE",
         help="what one worker may use, such as 2GiB (default: its share of the host)",
     )
@@ -82,7 +68,7 @@ def add_layout_flags(parser: ArgumentParser) -> None:
     )
     add(
         "--save-every",
-        type=_cadence,
+        type=cadence,
         default="60s",
         metavar="N|Ns",
         help="steps between saves, or a time such as 90s (default: 60s)",
@@ -99,14 +85,7 @@ def add_host_flags(parser: ArgumentParser) -> None:
         help="workers on this host; with 0 it only coordinates (default: 1)",
     )
     add_layout_flags(parser)
-    add("--from-save", type=at_least(0), metavar="STEP", help="go back to an older save (default: the newest)")
-    add(
-        "--keep-saves",
-        type=at_least(KEPT),
-        default=KEPT,
-        metavar="N",
-        help=f"how many of the newest saves stay, for replay (default: {KEPT})",
-    )
+    _add_save_flags(parser)
     add(
         "--max-restarts",
         type=at_least(0),
@@ -126,7 +105,7 @@ def add_host_flags(parser: ArgumentParser) -> None:
         metavar="SECONDS",
         help="the most time taken to hand over or save when told to stop (default: 60)",
     )
-    add("--trace", type=_steps, default=(), metavar="N,N", help="steps to record for `unbroken trace` (default: none)")
+    add("--trace", type=steps, default=(), metavar="N,N", help="steps to record for `unbroken trace` (default: none)")
     add(
         "--no-repair",
         action="store_true",
@@ -134,9 +113,21 @@ def add_host_flags(parser: ArgumentParser) -> None:
     )
     add(
         "--ports",
-        type=_ports,
+        type=ports,
         metavar="LOW-HIGH",
         help="the ports that the coordinator and workers listen on (default: any free ones)",
+    )
+
+
+def _add_save_flags(parser: ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--from-save", type=at_least(0), metavar="STEP", help="go back to an older save (default: the newest)")
+    add(
+        "--keep-saves",
+        type=at_least(KEPT),
+        default=KEPT,
+        metavar="N",
+        help=f"how many of the newest saves stay, for replay (default: {KEPT})",
     )
 
 
@@ -193,42 +184,3 @@ def host_settings(flags: Namespace, memory: int) -> Settings:
         repair=not flags.no_repair,
         keep_saves=flags.keep_saves,
     )
-
-
-def at_least(least: int) -> Callable[[str], int]:
-    def parse(text: str) -> int:
-        if not text.isdecimal() or int(text) < least:
-            raise ArgumentTypeError(f"{text!r} is not a whole number of {least} or more")
-        return int(text)
-
-    return parse
-
-
-def duration(text: str) -> float:
-    match = re.fullmatch(r"(\d+\.?\d*|\.\d+)([smh]?)", text)
-    seconds = float(match[1]) * {"m": 60, "h": 3600}.get(match[2], 1) if match else 0
-    if not 0 < seconds < math.inf:
-        raise ArgumentTypeError(f"{text!r} is not a time such as 5, 0.5s or 10m")
-    return seconds
-
-
-def _steps(text: str) -> tuple[int, ...]:
-    return tuple(map(at_least(1), text.split(",")))
-
-
-def _cadence(text: str) -> Cadence:
-    return Cadence(seconds=duration(text)) if text[-1:].isalpha() else Cadence(steps=at_least(1)(text))
-
-
-def _size(text: str) -> int:
-    match = re.fullmatch(r"(\d+\.?\d*) ?([kmgt]i?|)b?", text.lower())
-    if not match or not (size := int(float(match[1]) * _UNITS[match[2]])):
-        raise ArgumentTypeError(f"{text!r} is not a size such as 512MiB or 2GiB")
-    return size
-
-
-def _ports(text: str) -> tuple[int, int]:
-    match = re.fullmatch(r"(\d+)-(\d+)", text)
-    if not match or not 0 < int(match[1]) <= int(match[2]) < 65536:
-        raise ArgumentTypeError(f"{text!r} is not a range of ports such as 7000-7099")
-    return int(match[1]), int(match[2])

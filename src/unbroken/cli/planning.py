@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from unbroken.cli import flags as shared
+from unbroken.cli.values import at_least, duration
 from unbroken.errors import Refused
 from unbroken.exact.facts import Facts
 from unbroken.plan.wishes import Wishes
@@ -22,12 +23,10 @@ def register(add: Callable[[str, str], ArgumentParser]) -> None:
     parser = add("plan", "Predict the layout, memory, step time and goodput. JOB may be a described model (.toml).")
     shared.add_job_flags(parser)
     flag = parser.add_argument
-    flag(
-        "--workers", type=shared.at_least(1), default=1, metavar="N", help="workers on all hosts together (default: 1)"
-    )
+    flag("--workers", type=at_least(1), default=1, metavar="N", help="workers on all hosts together (default: 1)")
     flag(
         "--hosts",
-        type=shared.at_least(1),
+        type=at_least(1),
         metavar="N",
         help="hosts that share the workers (default: 1, or one a worker if the hardware is described)",
     )
@@ -39,7 +38,7 @@ def register(add: Callable[[str, str], ArgumentParser]) -> None:
     )
     flag(
         "--fault-every",
-        type=shared.duration,
+        type=duration,
         default=math.inf,
         metavar="TIME",
         help="the mean time between faults, such as 2h (default: never)",

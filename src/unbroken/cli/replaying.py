@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 
 from unbroken.cli import flags as shared
+from unbroken.cli.values import at_least
 from unbroken.errors import Refused
 from unbroken.exact.arithmetic import JobFile
 
@@ -21,10 +22,10 @@ def register(add: Callable[[str, str], ArgumentParser]) -> None:
     parser.set_defaults(command=_replay)
     flag = parser.add_argument
     flag("dir", metavar="DIR", help="the run's directory, or s3://bucket/prefix")
-    flag("--step", type=shared.at_least(1), required=True, metavar="N", help="whose micro-batches are shown")
+    flag("--step", type=at_least(1), required=True, metavar="N", help="whose micro-batches are shown")
     flag("--job", metavar="JOB.py", help="the job file (default: the one in the run's record, and its --set)")
     flag("--set", action="append", default=[], metavar="NAME=VALUE", help="an argument of job() (default: none)")
-    flag("--from-save", type=shared.at_least(0), metavar="STEP", help="0 is the start (default: the last before N)")
+    flag("--from-save", type=at_least(0), metavar="STEP", help="0 is the start (default: the last before N)")
 
 
 def _replay(flags: Namespace) -> int:

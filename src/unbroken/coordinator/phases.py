@@ -24,7 +24,7 @@ from unbroken.coordinator.saving import Saving, spare
 from unbroken.coordinator.strikes import Strikes
 from unbroken.coordinator.team import Team
 from unbroken.errors import JobFailed, UnbrokenError
-from unbroken.exact.verdict import judge, score, unrepeatable
+from unbroken.exact.verdict import Verdict, judge, score, unrepeatable
 from unbroken.saves.manifest import Manifest, is_whole
 from unbroken.wire import messages as m
 
@@ -227,19 +227,16 @@ class Phases:
         if (verdict := judge(step, tallies, self.charter.facts.clip_norm)) is None:
             if order.regrid:
                 raise unrepeatable(step)
-            return self.team.issue(
-                m.Work(
-                    self.team.next_turn(),
-                    self.ledger.news(whole=False),
-                    None,
-                    False,
-                    True,
-                    True,
-                    evaluate=order.evaluate,
-                )
-            )
+            turn, news = self.team.next_turn(), self.ledger.news(whole=False)
+            again = m.Work(turn, news, decision=None, save=False, compute=True, regrid=True, evaluate=order.evaluate)
+            return self.team.issue(again)
         if len({norm for tally in tallies for norm in tally.norms.items()}) != len(self.state.digests):
             return self._distrust("replicas got different sums of the gradient")
+        return self._decide(order, verdict)
+
+    def _decide(self, order: m.Work, verdict: Verdict) -> None:
+        """The commit."""
+        step = verdict.step
         keep = self.placement.parts_to_keep(self.team.members, step)
         seconds, evaluated = self.roster.now - self._step_began, self._evaluation() if order.evaluate else None
         decision = self.ledger.decide(m.Decision(order.turn, verdict, seconds, keep, evaluated))

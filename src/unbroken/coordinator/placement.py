@@ -169,15 +169,11 @@ class Placement:
         held = {worker: frozenset(self._roster.live[worker].holding.digests) for worker in team}
         held |= {worker: frozenset(self._facts.parts(course.order.layers)) for worker, course in courses.items()}
         back = {w: self.absences.nearly_current(self._roster.live[w].holding, step) for w in workers - held.keys()}
-        everyone = [
-            self._candidate(worker, held.get(worker) or back.get(worker, frozenset())) for worker in sorted(workers)
-        ]
+        everyone = [self._candidate(w, held.get(w) or back.get(w, frozenset())) for w in sorted(workers)]
         plan = self.planner.plan(self.planner.usable(everyone), self.layout)
         seconds, newcomers = self.planner.predict(self.layout, everyone), set(plan.layout.workers) - held.keys()
         self._rebalanced = [then for then in self._rebalanced if 0 <= step - then < _RESTLESS_STEPS]
-        gain = min(_GAIN * max(len(self._rebalanced), 1) ** 1.5, _MOST_GAIN)
-        halt = _HALT_SECONDS * m.slack(len(workers))
-        better = seconds - plan.seconds > max(min(gain * seconds, halt), _GAIN * seconds, _GAIN_SECONDS)
+        better = seconds - plan.seconds > self._least_gain(seconds, len(workers))
         self._proposal = plan.layout if better or newcomers or courses else None
         if len(workers) > 2 * len(team):  # Then waiting for them costs less than going on without them.
             self._awaited |= newcomers
@@ -185,6 +181,11 @@ class Placement:
             self._awaited |= {w for w in newcomers if back[w] and self._has_most(back[w], plan.layout, w)}
         self._head_start = seconds - plan.seconds if len(plan.layout.workers) > 2 * len(team) else 0.0
         return self._enrol(newcomers - self._awaited, plan.layout, step, generation)
+
+    def _least_gain(self, seconds: float, workers: int) -> float:
+        """What a new layout must take off a step of so many seconds."""
+        share = min(_GAIN * max(len(self._rebalanced), 1) ** 1.5, _MOST_GAIN)
+        return max(min(share * seconds, _HALT_SECONDS * m.slack(workers)), _GAIN * seconds, _GAIN_SECONDS)
 
     def parts_to_keep(self, team: Set[str], step: int) -> tuple[str, ...]:
         return self.absences.parts_to_keep(self._roster.away({*team, *self.school.courses}), step)

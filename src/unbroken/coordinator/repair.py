@@ -55,9 +55,8 @@ def mend(
     for span, owners in zip(layout.spans, seats, strict=True):
         _deal_lost(owners, pools[span.stage], sum(facts.layers[i].seconds for i in span.layers), left, speeds)
     batches = facts.order.micro_batches
-    if max(left.values()) > _REDO * batches * sum(x.seconds for x in facts.layers) / sum(
-        map(speeds.__getitem__, offers)
-    ):
+    pace = sum(speeds[worker] for worker in offers)
+    if max(left.values()) > _REDO * batches * sum(layer.seconds for layer in facts.layers) / pace:
         return None
     places = {worker: place for pool in pools for place, worker in enumerate(pool)}
     quotas = tuple(share_out(batches, [speeds[worker] for worker in pool]) for pool in pools)

@@ -78,6 +78,24 @@ def _stored_term(store: Store, patience: float) -> int:
     return max(found)
 
 
+def _charter(candidacy: Candidacy, generation: int) -> Charter:
+    s = candidacy.settings
+    process = events.Process(socket.gethostname(), os.getpid())
+    from_save = s.from_save if candidacy.started else None
+    return Charter(
+        candidacy.facts,
+        s.wishes,
+        s.cadence,
+        s.deadline,
+        s.memory,
+        generation,
+        process,
+        from_save,
+        candidacy.settle,
+        candidacy.vacancy,
+    )
+
+
 class _Shell:
     def __init__(
         self,
@@ -90,22 +108,8 @@ class _Shell:
         host: socket.socket,
     ) -> None:
         s = candidacy.settings
-        process = events.Process(socket.gethostname(), os.getpid())
-        from_save = s.from_save if candidacy.started else None
-        charter = Charter(
-            candidacy.facts,
-            s.wishes,
-            s.cadence,
-            s.deadline,
-            s.memory,
-            generation,
-            process,
-            from_save,
-            candidacy.settle,
-            candidacy.vacancy,
-        )
         self._candidacy, self._address, self._tenure, self._host = candidacy, address, tenure, host
-        self._machine = Coordinator(charter)
+        self._machine = Coordinator(_charter(candidacy, generation))
         self._inbox = Inbox()
         self._clerk = Clerk(store, self._machine, self._inbox.post, s.keep_saves)
         self._switchboard = Switchboard(router)

@@ -89,11 +89,7 @@ def probe_layer(model: Model, index: int, samples: Samples, earlier: Sequence[Pr
             passes.append(_one_pass(Step(model, [bucket], 1), model, bucket, index, inputs, skipped))
         # A running maximum, or a scale taken from the first input, shows only between different inputs.
         if other_digest != fresh_digest or len({one.digest for one in passes}) > 1:
-            raise Refused(
-                f"{model.name(index)} cannot be made exact: run twice on the same input, it gave different results. "
-                "It, or the data set or loss next to it, keeps state between calls or has random numbers of its own. "
-                "Draw from the global generators of torch, numpy or random, which are seeded for every call."
-            )
+            raise _unrepeatable(model, index)
     # A parameter that this micro-batch left out needs room for its optimizer state all the same.
     bucket.settle([max(peak, grid.ALL_ZERO) for peak in bucket.local_peaks()])
     passes[-1].step.apply(Verdict(1, 0.0, 1, 0.0, 1.0, ()))
@@ -117,6 +113,14 @@ def probe_layer(model: Model, index: int, samples: Samples, earlier: Sequence[Pr
         make=make,
     )
     return probe, (outputs, other_outputs)
+
+
+def _unrepeatable(model: Model, index: int) -> Refused:
+    return Refused(
+        f"{model.name(index)} cannot be made exact: run twice on the same input, it gave different results. "
+        "It, or the data set or loss next to it, keeps state between calls or has random numbers of its own. "
+        "Draw from the global generators of torch, numpy or random, which are seeded for every call."
+    )
 
 
 def _build(model: Model, index: int) -> None:

@@ -72,12 +72,7 @@ def host(
         allow_many_descriptors()
         forker = kind(settings.job.arithmetic)
         held.callback(forker.close)
-        server = EtcdServer() if local else None
-        if server is not None:
-            held.callback(server.stop)
-            settings = msgspec.structs.replace(settings, etcd=server.endpoint, bind="127.0.0.1", advertise="127.0.0.1")
-        folder = held.enter_context(tempfile.TemporaryDirectory(prefix="unbroken-"))
-        settings = msgspec.structs.replace(settings, folder=folder)
+        settings, server = _set_up(settings, held)
         etcd = Etcd(settings.etcd, timeout=max(0.5, settings.deadline / 5))
         store = open_store(settings.directory)
         relay = Relay(store, show)
@@ -105,6 +100,16 @@ def host(
         crew = Crew(settings, forker, partial(Worker, settings, membership, survey))
         signals.patient = True
         return _Host(candidacy, crew, liaison, relay, signals, server).run()
+
+
+def _set_up(settings: Settings, held: ExitStack) -> tuple[Settings, EtcdServer | None]:
+    """A scratch folder, and an etcd if none was named."""
+    server = None if settings.etcd else EtcdServer()
+    if server is not None:
+        held.callback(server.stop)
+        settings = msgspec.structs.replace(settings, etcd=server.endpoint, bind="127.0.0.1", advertise="127.0.0.1")
+    folder = held.enter_context(tempfile.TemporaryDirectory(prefix="unbroken-"))
+    return msgspec.structs.replace(settings, folder=folder), server
 
 
 def _started(settings: Settings, steps: int, saves: list[int], dashboard: str | None) -> events.Started:
