@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sysconfig
 import time
+from abc import ABC, abstractmethod
 from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
@@ -96,7 +97,29 @@ class _Program:
         os.kill(self.pid, signal.SIGCONT)
 
 
-class S3Server:
+class _Server(ABC):
+    """Started by `with`, and closed again even if it fails to start."""
+
+    _held: ExitStack
+
+    def __enter__(self) -> Self:
+        with ExitStack() as undo:
+            undo.callback(self.close)
+            self.start()
+            undo.pop_all()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    @abstractmethod
+    def start(self) -> None: ...
+
+    def close(self) -> None:
+        self._held.close()
+
+
+class S3Server(_Server):
     """SeaweedFS on loopback with one bucket. `env` holds the AWS_* variables that reach it."""
 
     bucket = "runs"
@@ -127,16 +150,6 @@ class S3Server:
         self._held.callback(self._remove_sockets, list(ports.values()))
         self._held.callback(self.stop)
 
-    def __enter__(self) -> Self:
-        with ExitStack() as undo:
-            undo.callback(self.close)
-            self.start()
-            undo.pop_all()
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.close()
-
     def location(self, prefix: str) -> str:
         return f"s3://{self.bucket}/{prefix}"
 
@@ -153,9 +166,6 @@ class S3Server:
 
     def thaw(self) -> None:
         self._program.thaw()
-
-    def close(self) -> None:
-        self._held.close()
 
     def _works(self) -> bool:
         from obstore.exceptions import BaseError
@@ -181,7 +191,7 @@ class S3Server:
                 path.unlink(missing_ok=True)
 
 
-class EtcdCluster:
+class EtcdCluster(_Server):
     """`size` members on `host`, numbered from 0. `endpoints` is what `--etcd` takes."""
 
     def __init__(self, folder: Path, size: int = 3, host: str = "127.0.0.1") -> None:
@@ -194,16 +204,6 @@ class EtcdCluster:
         self._programs = [_Program(folder / f"member{index}", self._command(index, peers), {}) for index in range(size)]
         self._held.callback(self._empty_disks)
         self._held.callback(self.stop)
-
-    def __enter__(self) -> Self:
-        with ExitStack() as undo:
-            undo.callback(self.close)
-            self.start()
-            undo.pop_all()
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.close()
 
     def start(self) -> None:
         """Start every member that is down, on its old disk, and wait until all but the frozen ones answer."""
@@ -239,9 +239,6 @@ class EtcdCluster:
     def thaw(self, member: int) -> None:
         self._programs[member].thaw()
         self._frozen.discard(member)
-
-    def close(self) -> None:
-        self._held.close()
 
     def _command(self, index: int, peers: list[str]) -> list[str]:
         return [

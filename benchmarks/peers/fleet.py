@@ -13,9 +13,7 @@ from machine import environment, family, signal_family
 from peers.commands import ENVIRONMENT, Commands
 from unbroken.chaos.faults import Direction
 from unbroken.chaos.network import Network
-
-_SLICE = 0.005
-"""Seconds for which a slowed host runs, and then does not, as in `unbroken chaos`."""
+from unbroken.chaos.slowdowns import SLICE, Slowdowns
 
 
 class PeerFleet:
@@ -24,7 +22,7 @@ class PeerFleet:
     def __init__(self, commands: Commands, network: Network, events: IO[str], errors: IO[str]) -> None:
         self._commands, self._network, self._events, self._errors = commands, network, events, errors
         self._count = len(commands.hosts)
-        self._slowed: dict[int, tuple[threading.Event, threading.Thread]] = {}
+        self._slowdowns = Slowdowns(self._throttle)
         for number in range(self._count + 1):  # The peers tell each other their host names, which must resolve.
             rename = f"echo {network.address(number)} >/proc/sys/kernel/hostname"
             subprocess.run([*network.prefix(number), "sh", "-c", rename], check=True)
@@ -60,15 +58,10 @@ class PeerFleet:
         self._services[0] = self._spawn(self._count, self._commands.services[0])
 
     def halve_speed(self, number: int) -> None:
-        over = threading.Event()
-        self._slowed[number] = over, threading.Thread(target=self._throttle, args=(number, over), daemon=True)
-        self._slowed[number][1].start()
+        self._slowdowns.begin(number)
 
     def restore_speed(self, number: int) -> None:
-        if number in self._slowed:
-            over, thread = self._slowed.pop(number)
-            over.set()
-            thread.join()
+        self._slowdowns.end(number)
 
     def set_cut(self, hosts: Sequence[int], peers: Sequence[int], direction: Direction, on: bool) -> None:
         others = peers or [other for other in range(self._count + 1) if other not in hosts]
@@ -84,7 +77,7 @@ class PeerFleet:
         while not over.is_set():
             members = family(self._hosts[number].pid)  # Too slow to find for each slice.
             for turn in [signal.SIGSTOP, signal.SIGCONT] * 50:
-                over.wait(_SLICE)
+                over.wait(SLICE)
                 for member in members:
                     with suppress(psutil.NoSuchProcess):
                         member.send_signal(turn)

@@ -14,13 +14,11 @@ import msgspec
 from unbroken.chaos.faults import Direction
 from unbroken.chaos.launcher import Launch, Launcher
 from unbroken.chaos.network import Network
+from unbroken.chaos.slowdowns import SLICE, Slowdowns
 from unbroken.events import Event
 from unbroken.host.etcd_server import EtcdServer
 from unbroken.host.linux import adopt_orphans
 from unbroken.wire.settings import Settings
-
-_SLICE = 0.005
-"""Seconds for which a slowed host runs, and then does not. Far shorter than a deadline, and than most passes."""
 
 
 @dataclass
@@ -46,7 +44,7 @@ class Fleet:
         self._most, self._cold, self._token = most, cold, secrets.token_urlsafe(32)
         self._hosts: dict[int, _Host] = {}
         self._selector = held.enter_context(selectors.DefaultSelector())
-        self._slowed: dict[int, tuple[threading.Event, threading.Thread]] = {}
+        self._slowdowns = Slowdowns(self._throttle)
         held.callback(lambda: self.kill(self.running))
 
     @property
@@ -110,23 +108,10 @@ class Fleet:
         os.kill(self._etcd.pid, signal.SIGKILL)
 
     def halve_speed(self, number: int) -> None:
-        """Stops the host for half of the time. Unlike a busy loop, that needs no core of its own."""
-        over = threading.Event()
-
-        def throttle() -> None:
-            while not over.wait(_SLICE):
-                self.signal([number], signal.SIGSTOP)
-                over.wait(_SLICE)
-                self.signal([number], signal.SIGCONT)
-
-        self._slowed[number] = over, threading.Thread(target=throttle, daemon=True)
-        self._slowed[number][1].start()
+        self._slowdowns.begin(number)
 
     def restore_speed(self, number: int) -> None:
-        if number in self._slowed:
-            over, thread = self._slowed.pop(number)
-            over.set()
-            thread.join()
+        self._slowdowns.end(number)
 
     def set_cut(self, hosts: Sequence[int], peers: Sequence[int], direction: Direction, on: bool) -> None:
         """With no `peers`, from all others and from etcd."""
@@ -134,3 +119,9 @@ class Fleet:
         others = peers or [other for other in range(self._most + 1) if other not in hosts]
         sources, targets = (others, hosts) if direction == "in" else (hosts, others)
         (self._network.cut if on else self._network.mend)(sources, targets, one_way=direction != "both")
+
+    def _throttle(self, number: int, over: threading.Event) -> None:
+        while not over.wait(SLICE):
+            self.signal([number], signal.SIGSTOP)
+            over.wait(SLICE)
+            self.signal([number], signal.SIGCONT)
