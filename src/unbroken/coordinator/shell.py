@@ -80,19 +80,17 @@ def _stored_term(store: Store, patience: float) -> int:
 
 def _charter(candidacy: Candidacy, generation: int) -> Charter:
     s = candidacy.settings
-    process = events.Process(socket.gethostname(), os.getpid())
-    from_save = s.from_save if candidacy.started else None
     return Charter(
-        candidacy.facts,
-        s.wishes,
-        s.cadence,
-        s.deadline,
-        s.memory,
-        generation,
-        process,
-        from_save,
-        candidacy.settle,
-        candidacy.vacancy,
+        facts=candidacy.facts,
+        wishes=s.wishes,
+        cadence=s.cadence,
+        deadline=s.deadline,
+        memory=s.memory,
+        generation=generation,
+        process=events.Process(socket.gethostname(), os.getpid()),
+        from_save=s.from_save if candidacy.started else None,
+        settle=candidacy.settle,
+        vacancy=candidacy.vacancy,
     )
 
 
@@ -185,9 +183,8 @@ class _Shell:
             refusal = m.Refusal(f"steps is {steps} in the live run and {watch.steps} here. Stop it first.")
             self._switchboard.send(route, refusal)
         elif watch.job != self._candidacy.job:
-            self._switchboard.send(
-                route, m.Refusal("--deadline or --exchange is not that of the live run. Use the same.")
-            )
+            refusal = m.Refusal("--deadline or --exchange is not that of the live run. Use the same.")
+            self._switchboard.send(route, refusal)
         else:
             present = tuple(filter(None, (machine.paused or machine.laid_out, machine.ended)))
             self._audience.hear(route, watch, machine.roster.now, present)
