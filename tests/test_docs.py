@@ -11,12 +11,14 @@ import subprocess
 import sysconfig
 import urllib.request
 from pathlib import Path
+from typing import get_args
 
 import numpy
 import pytest
 
 from tests.harness import PATIENCE, ROOT
 from unbroken.cli.main import command_line
+from unbroken.events import Event
 
 PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]
 ADDED = {
@@ -104,3 +106,11 @@ def test_the_links_lead_somewhere() -> None:
             if not target.exists() or anchor not in anchors:
                 broken.append(f"{page.name}: {path}#{anchor}")
     assert broken == []
+
+
+def test_every_flag_and_event_is_in_the_list_of_commands() -> None:
+    words = set(re.findall(r"[\w-]+", (ROOT / "docs/commands.md").read_text()))
+    [parsers] = [action.choices for action in command_line()._actions if action.choices]
+    flags = {flag for parser in parsers.values() for flag in re.findall(r"--[\w-]+", parser.format_usage())}
+    tags = {kind.__struct_config__.tag for kind in get_args(Event)}
+    assert {*parsers, *flags, *tags} - words == set()
