@@ -89,6 +89,15 @@ def test_the_coordinator_killed_in_each_phase(tmp_path: Path, exchange: str) -> 
         assert not run.all("restored")
 
 
+def test_a_new_coordinator_does_not_put_off_a_timed_save(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--max-stages", 1, "--save-every", "3600s") as trial:
+        run = trial.run(2)
+        os.kill(boss(settled(run, 2)), signal.SIGKILL)
+        run.wait_for("saved")
+        assert not run.all("finished")
+        trial.finish(run)
+
+
 def test_the_coordinator_and_a_worker_killed_between_a_decision_and_its_update(tmp_path: Path) -> None:
     with Trial(tmp_path, *TWO_STAGES) as trial:
         run = trial.run(4)

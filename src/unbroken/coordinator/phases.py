@@ -187,6 +187,8 @@ class Phases:
         self.dismiss(self.roster.leaving - self.team.members)
         out.lost.clear()
         self.departed.clear()
+        if self.laid_out is None and order.step > self.ledger.saved:
+            self.saving.inherit()
         places, repaired = self.placement.describe(layout), order.repair is not None
         self.laid_out = events.LaidOut(
             out.wall, order.turn.generation, self.charter.process, places, layout.schedule, repaired

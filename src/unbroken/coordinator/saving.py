@@ -53,6 +53,10 @@ class Saving:
             self.save, self._owed, self._last_start = Save(turn, step, now, set(writers), moved=now), False, now
         return self.save is not None
 
+    def inherit(self) -> None:
+        """Of unsaved steps, whose age we cannot know. If we waited anew, frequent failovers would stop all saves."""
+        self._owed |= not self._cadence.steps
+
     def hear(self, worker: str, writing: Writing | None, now: float) -> None:
         save = self.save
         if save and writing and writing.turn == save.turn and writing.shards is not None and worker in save.writers:
