@@ -51,4 +51,4 @@ step was 1.84 s. The run's last two steps fell to 0.55 and 0.58, and we do not k
 - A layer that the survey timed too low looks like a slow pool, and the belief follows the workers elsewhere.
 - Noise within a second cannot be planned for. Within a host, [the rota](step-overheads.md) evens it out. It is off in these
   runs, because they pin the workers.
-- A whole slow stage was run only once, on [rack](rack.md), which also changed how many workers are judged together.
+- A whole slow stage was run only on [rack](rack.md), where it costs two slow steps.

@@ -104,8 +104,8 @@ adds any micro-batch to the one sum that it has.
 
 **In a whole run.**
 
-On [rack](rack.md) only fused int64 was run. Adding to the sums took 32 to 33 ms of a step of 9 to 10 s, in three runs, which
-bounds what the tree could gain there.
+On [rack](rack.md) only fused int64 was run. At `cf5634e`, adding to the sums took 32 to 33 ms of a step of 5.3 to 5.6 s, in three
+runs. That 0.6% bounds what the tree could gain there in CPU time.
 
 **The sums have not been raced in whole runs,** so the choice rests on the figures above. To race them:
 

@@ -1,7 +1,8 @@
-# The first runs on 64 hosts
+# Runs on 64 hosts
 
-**The problem.** Rack should reach 78% of the ideal, and nothing had run at that size. We had 64 one-core virtual
-machines for 40 minutes. It reaches 56%. The figures are in [benchmarks/README.md](../benchmarks/README.md#results-on-rack).
+**The problem.** Rack should reach 78% of the ideal. The first runs, on 64 one-core virtual machines, reached 56%.
+It now reaches 99.7%, nearly all of the gain being [a faster matrix product](matrix-products.md) that the ideal lacks.
+With PyTorch's product it reaches 59%. The figures are in [benchmarks/README.md](../benchmarks/README.md#results-on-rack).
 
 ## What broke
 
@@ -11,6 +12,10 @@ machines for 40 minutes. It reaches 56%. The figures are in [benchmarks/README.m
 | Step 1 took 101 s. | Hosts come up over some 20 s. The first eight began, and the other 56 waited for the step's end. | The wait for more hosts grows with their number, and a long step is begun again when the crowd doubles. Step 1 now ends 53 to 63 s after the command. |
 | In a storm, the layout sank to 54 workers while about 60 hosts were up. None was taken in for 82 s. | A newcomer's lessons take two steps, and any fault ends them. With steps of 10 s, a fault nearly always came first. | Where sending the state takes under 8% of a step, a ready newcomer joins at the next one. The same faults then left 58 at least. Steps 4 to 18 took 165 s against 171, which is within the noise. |
 | A first step took 25 s, and steps with newcomers 15 to 17 s. | We think it is the first use of 1 GB of memory, which is slow on these machines. | A pupil touches its memory before anyone waits for it. Steps after a join then took 9 to 15 s. We did not test this change alone, and step 1 is as slow as before. |
+
+A later series found one more. In a storm, **no save came for 142 s** where one was due every 60. Each new coordinator began
+the wait anew, so frequent failovers would have stopped all saves. Now one that inherits unsaved steps saves at once.
+The figures were measured before that change.
 
 ## The bottleneck, as it moved
 
@@ -25,7 +30,7 @@ came. Now only the last two samples count, and a layout that gains 0.5 s is take
 **We cannot show that this raised goodput:** one run before both changes got 54.7%, one between them 50.2%, and three
 after them 52.4 to 56.0%.
 
-**3. What is left.** The mean over the workers, in six traced steps of the last three runs:
+**3. Waiting, and slower passes.** The mean over the workers, in six traced steps of the last three of those runs:
 
 | | seconds |
 |---|---|
@@ -42,7 +47,19 @@ after them 52.4 to 56.0%.
   worker, the network's threads, the kernel and the machine's own services took about a sixth of the busy time, and a
   pass is charged for them. 1F1B sends half as much, and its passes took 6.3 s against 6.7, but it waited longer.
 
-Even with no waiting, these passes would allow only 80%.
+Even with no waiting, these passes would have allowed only 80%. [Errands](errands.md) and the matrix product came next.
+
+**4. What is left.** At `cf5634e`, in one traced step of each of three runs:
+
+| | seconds |
+|---|---|
+| the ideal step, with our product | 2.66 to 2.93 |
+| our passes, errands included | 3.53 to 3.58 |
+| adding to the sums, and the update | 0.04 to 0.05 |
+| waiting for a pass's input | 1.03 to 1.10 |
+| the exchange and the commit, mostly waiting for the slowest | 0.77 to 0.79 |
+
+The product halved the ideal step, but not what letters cost. So against an ideal with the same product, the share fell from 59% to 51%.
 
 ## Wrong guesses
 
@@ -51,9 +68,9 @@ Even with no waiting, these passes would allow only 80%.
 
 ## Not done
 
-- **Dealing micro-batches again within a step.** It is the only cure for the slowest of the moment that we can see. A
-  repair already moves micro-batches that nobody has begun, so it could start from that.
-- **A quicker start.** After all hosts were killed, the first layout took 31 s. See [starting.md](starting.md) for what we did since.
-- **Healthy workers were gone round** a few times, when they fell quiet for a moment. None was evicted for it.
+- **A quick enough start.** After all hosts were killed, the first layout came 16 and 19 s after their return, and a step after
+  25 and 28 s. The target is 15 s. [starting.md](starting.md) says what a start costs.
+- **Healthy workers are still gone round** when they fall quiet for a moment, and are back a step later. None was evicted for
+  it. Once it was 14 at a time, and that step took 9 s for 5. We did not find why they were quiet.
 - With equal speeds and 62 or 56 workers, the planner can propose one stage of 32 workers beside pools of two to seven.
   We saw that only in plans, never in a run. A loss of an eighth of the hosts could take such a pool whole.

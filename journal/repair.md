@@ -84,5 +84,13 @@ The newcomer applies each gradient itself and checks its hashes against the agre
 link carries 4 bytes a parameter in a step. That is no real limit, since taking part in the exchange needs more.
 A halt ends the course, so voluntary changes of layout wait for it, and after two broken courses the others wait.
 
+## On rack
+
+At `cf5634e` with no faults, one run with `--no-repair` got 98.1% of the ideal, and three with repair 98.5 to 101.8%. The
+fullest worker peaked at 1,615 MiB without it, and at 1,580 to 1,832 with it. Under faults it reached 1,958, where the plan allows 2,993.
+Ten crashes cost a median of 0.3 s, and at worst 1.8 s.
+A redo would cost half a step on average, or 2.7 s, but **we did not measure that:** no faults
+were run there with `--no-repair`.
+
 The figures are in [benchmarks/README.md](../benchmarks/README.md), and the bugs that testing found in
 [repair-bugs.md](repair-bugs.md).
