@@ -1,6 +1,5 @@
 """A micro-batch that is handed to a mate counts once, whatever the layers are like and whoever dies meanwhile."""
 
-import itertools
 from pathlib import Path
 
 import pytest
@@ -19,7 +18,7 @@ def restless(folder: Path, stages: int, schedule: str, exchange: str, **given: o
 @pytest.mark.parametrize(
     ("given", "stages", "schedule", "exchange", "spans"),
     [
-        ({"name": "exact/text.py", "chance": True}, 3, "gpipe", "zeromq", 2),
+        ({"name": "exact/text.py", "chance": True}, 3, "gpipe", "zeromq", 3),
         ({"name": "exact/text.py", "chance": True}, 1, "1f1b", "torch", 1),
         ({"name": "exact/images.py", "types": "bfloat16 float64 complex64"}, 2, "interleaved", "torch", 3),
         ({"name": "exact/edges.py", "edge": "no gradient crosses"}, 2, "gpipe", "zeromq", 2),
@@ -41,15 +40,12 @@ def test_errands_change_no_bit(
 def test_the_giver_or_the_taker_dies_in_an_errand(tmp_path: Path, schedule: str) -> None:
     with restless(tmp_path, 2, schedule, "zeromq", name="varied.py", steps=80) as trial:
         run = trial.run(4)
-        repairs = 0
-        for deaths, phase in enumerate(itertools.cycle(["handed", "errand-backward", "errand-done"]), 1):
-            before = settled(run, 4)
-            dead = trial.arm(phase, "kill").fired().pid
-            step = [entry.step for entry in trial.diary("begin") if entry.pid == dead][-1]
-            # Early in a step, starting afresh may be as quick.
-            if layouts_within(run, step, before)[-1]["repaired"]:
-                assert set(passes(trial, run, step, [dead]).values()) == {1}
-                repairs += 1
-            if deaths >= 3 and repairs:
-                break
+        for phase in ("handed", "errand-backward", "errand-done"):
+            repaired = False
+            while not repaired:  # With so slow a survivor, starting afresh is sometimes as quick.
+                before = settled(run, 4)
+                dead = trial.arm(phase, "kill").fired().pid
+                step = [entry.step for entry in trial.diary("begin") if entry.pid == dead][-1]
+                repaired = layouts_within(run, step, before)[-1]["repaired"]
+            assert set(passes(trial, run, step, [dead]).values()) == {1}
         trial.finish(run)
