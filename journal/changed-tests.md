@@ -61,3 +61,18 @@ checker's own.
 | "A missing worker's share goes round the others" was deleted (1921844) | Only in its exact list. | No. Nothing checked that a worker's micro-batches are spread over the step. It is back: nobody is ever two ahead or behind. The worst of its cases is 1.9. |
 
 In the simulation, the passes of an errand had stopped springing the traps `pass` and `repair`. They spring them again.
+
+## The crowd, and three others
+
+The checker had written none of these changes.
+
+| change | as strict? |
+|---|---|
+| `crowd.py` keeps its store in memory (fb19210) | **No.** The checks are the same, and its count of healthy evictions became stricter. But the move followed a failed run, and took away the slow store under which nine healthy workers were evicted. That cause is not mended, and a crowd on a slow store is now untested. |
+| `crowd.py`'s faults last 1.5 deadlines, not 4 (5da26e0) | **Partly.** A lone late eviction is still caught, since a fault outlasts the 1.005 deadlines allowed. But the gap also went from 15 s to 25 s, so at most two faults overlap, where six could. A wait that runs into a later failover ends with its fault, before it can be late. Other commits took the deadline from 5 s to 20 s, and the steps from 50 to 28, so that on 20 cores only 6 of the 12 faults strike. |
+| The "backward" trap hooks `split._engine_run_backward` (5123b3f) | Yes. The old hook no longer fired. The new one is at the same moment, just before the engine, in both halves of a pass. Only tensor subclasses go round it. |
+| `cluster` in `test_cuts.py` gives each host its own link to `--dir` (005b9f5) | Yes. All links lead to one directory, and no assertion, fault or time changed. |
+| `passes` in `test_repair.py` needs a hand-over too (39fd57e) | Yes, stricter: it excuses a subset of what it did. |
+| `test_dealing.py` (39fd57e) | Yes. The old bound of 3 was false: speeds within its range gave us 4 and 5. The new one follows from the quotas, and the other changes only add cases and checks. |
+| `restless.py` slows a worker 2.5 times, where the others had no pause (b8a08b7) | Yes. The tests wait until errands have happened, so they cannot pass without. |
+| `test_errands.py` asked for errands in two spans of three, and for one repair in all, not one for each phase (dbe030e) | **No,** and with the milder slowdown it was not needed. The earlier assertions are back, and passed three runs of three. |

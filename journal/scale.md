@@ -37,14 +37,14 @@ relays that can fail. We expect to need one at some thousands of hosts.
 | All hosts asked etcd and stood for election at once. With 256 hosts that took two elections. | Eight deputies stand, after any hosts without workers. The rest ask in turns (`manners.py`). It then took one, but no less time: 5.1 s against 5.2. |
 | While 250 hosts started, a newcomer twice took the office of a living coordinator. We think that its lease had lapsed. | A crowd's coordinator has twice the lease, and a starting host backs off when etcd is slow. We also gave etcd a core, so this was not tested alone. |
 
-Three more changes are precautions, since on some networks a first packet takes seconds and one machine cannot show
-that. A newly dialled peer has 7.5 s more to answer at 1,000. A successor waits out gaps among those that report.
-It goes on without the last few, and evicts them only 15 s later.
+Three more changes were precautions, since on some networks a first packet takes seconds and one machine cannot show
+that. A newly dialled peer had 7.5 s more to answer at 1,000. A successor waits out gaps among those that report.
+It evicted the last few only 15 s later. The first and the last broke promise 4, and [are gone](#the-deadline-at-every-size).
 
-## The storms
+## The first storms
 
-Every step of each had the reference's bits. **Both runs with 1,000 workers failed promise 4,** and we have not mended
-that. They had eight cores, shared with other work, so a step took 14 s and the deadline was 20 s.
+Every step of each had the reference's bits. **Both runs with 1,000 workers failed promise 4.**
+They had eight cores, shared with other work, so a step took 14 s and the deadline was 20 s.
 
 | workers, hosts | deadline | faults | step 1 | longest wait, and with a new coordinator | healthy ones evicted | verdict |
 |---|---|---|---|---|---|---|
@@ -57,20 +57,56 @@ Each had crashes, freezes, cuts, slow hosts, and the loss of the coordinator and
 - **22.6 s.** The coordinator's clock had lost over 4 s, we think while it waited for a core. In the run with 256 it
   waited for one more than half of the time.
 - **The nine** took no order for 14 s. Our store was then on a disk, where 1,000 starved writers queued for the file
-  system's one lock on renames, and a save took 160 s. It is now in memory, and this did not recur.
+  system's one lock on renames, and a save took 160 s. It is now in memory, which
+  [avoids the stall and does not mend it](changed-tests.md#the-crowd-and-three-others).
 - **26.7 s.** A crowd's successor waits a quarter of a deadline after the last worker that reports, and the first layout
-  ended the wait only after that. We chose this over evicting the slow to connect.
+  ended the wait only after that. We had chosen this over evicting the slow to connect.
 - **The one** was "cut off" from a single peer, on a host that had been frozen over a minute before. The link seems to have been
-  dead for 25 s from a new layout on. We did not find out why. A dialler's handshake may take 30 s, which is a suspect.
+  dead for 25 s from a new layout on. We did not find out why. A dialler's handshake could take 30 s, which is a suspect.
+  It now has a deadline, as a listener's does.
+
+## The deadline at every size
+
+Waiting longer protects the healthy by breaking the promise. We now ask for evidence, and evict on time without it.
+
+| at 1,000 and the default deadline, by design | was | is |
+|---|---|---|
+| a silent coordinator is doubted, and then replaced, after | 3 s and 3 s | 1 s and 1 s. Hosts that may stand beat at the usual rate. |
+| a worker that misses the successor is evicted | at the end of a halt, or 15 s late | 4 s from the vacancy if no peer hears it, else 4.5 s from the election |
+| a cut between two workers is acted on after | 7 s, or 14.5 s for a new link | 4 s, or 4.5 s |
+| a worker that stops hearing the coordinator is evicted after | up to 5.2 s | 4.5 s |
+| a long plan | was taken for a pause, and not counted | counts, up to 1.5 s, and does not start when an eviction is near |
+
+A worker lists the peers that it hears only to a new coordinator, so ordinary reports have not grown. We did not use
+the list of the unheard: it says nothing of a worker whose peers have all yet to report. **The price:** the run waits
+for the lost coordinator's own workers until their peers give them up, which takes 0.6 deadlines.
+
+The simulation had not been loosened, but it never checked the absent. Now it does, in crowds. With the old wait put
+back, 5 of 20 runs with 1,000 workers fail. With the new rule none of 156 runs with 100 to 1,000 does: the seeds below
+100,000 that end in 999, and those from 4000000000 with over 250 workers. Its hosts have no manners, and its limits for cuts
+and lost orders are two and three deadlines at every size, so `tests/test_crowds.py` holds those to one.
+
+Real processes, on 20 cores. All had the reference's bits, passed, and evicted no healthy worker.
+
+| workers, hosts | deadline | faults | longest wait, and with a new coordinator |
+|---|---|---|---|
+| 1,000, 125: `make crowd` | 20 s | 6 of its 12 | 15.1 s, 13.4 s |
+| 512, 512 | 5 s | the same six kinds, 6 s apart | 2.2 s, 4.6 s |
+| 512, 512 | 5 s | `--flag=--faults=benchmarks/jobs/crowd-faults.jsonl`: 12 hosts frozen with the coordinator, and cuts | 3.2 s, 3.7 s |
+
+**These do not repeat the failed runs,** which had eight cores. A step now took 4.3 s, so `make crowd` ended before its
+last six faults. It ran twice: we stopped the first at 230 s, after its last step and before its verdict, and gave the second
+a reference that was computed beforehand. After the 4.6 s we also counted the election's own time as vacancy. The last run's
+cut between workers stopped no step, so it cannot have met a link in use.
 
 ## Not done
 
 - **A restore from a save** still has every worker read its whole stage from the store.
 - **Peers.** A layout gives a worker about 25, of which 21 are its pool's exchange. But one had 362 sockets open, two for
   each peer, since new quotas and layouts bring new neighbours and an idle connection stays for four deadlines.
-- **A plan stops the coordinator,** and its clock discounts any stop above a tenth of the deadline. So on a starved
-  coordinator, evictions come late.
-- More than 256 separate hosts. At 512, their idle threads alone took more cores than we had.
+- **A coordinator that gets no core** cannot tell that from a freeze, and discounts it. Its evictions then come late.
+- **Slow first packets** were never tested. Paths to etcd are kept warm, but those to likely successors are not.
+- A cut between two workers of a crowd was tested only in the simulation and in `tests/test_crowds.py`.
 
 ## Wrong guesses
 
