@@ -127,3 +127,10 @@ def test_two_halves_give_the_bits_of_the_whole(name: str) -> None:
     (whole, _), (halves, postponed) = gradients(LAYERS[name], False), gradients(LAYERS[name], True)
     assert halves == whole
     assert bool(postponed) == (name not in NEVER_SPLIT)
+
+
+@pytest.mark.parametrize("name", LAYERS)
+def test_the_way_for_other_versions_of_pytorch_gives_the_same_bits(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    usual = [gradients(LAYERS[name], split) for split in (False, True)]
+    monkeypatch.setattr("unbroken.exact.split._ENGINE_KNOWN", False)
+    assert [gradients(LAYERS[name], split) for split in (False, True)] == usual

@@ -13,8 +13,13 @@ from typing import Any
 import torch
 from torch import Tensor
 from torch.autograd.function import BackwardCFunction
-from torch.autograd.graph import GradientEdge, Node, _engine_run_backward
+from torch.autograd.graph import GradientEdge, Node
 from torch.overrides import has_torch_function
+
+_ENGINE_KNOWN = torch.__version__.startswith("2.13.")
+"""The way straight into autograd's engine is private, so other versions may lack it or read its arguments otherwise."""
+if _ENGINE_KNOWN:
+    from torch.autograd.graph import _engine_run_backward
 
 _PRODUCTS = {"AddmmBackward0", "MmBackward0", "ConvolutionBackward0"}
 
@@ -43,7 +48,7 @@ def backward(
     retain: bool = False,
 ) -> None:
     """`torch.autograd.backward`. For ordinary tensors it skips the checks in Python, which the engine repeats."""
-    if has_torch_function(roots):
+    if not _ENGINE_KNOWN or has_torch_function(roots):
         torch.autograd.backward(roots, gradients, retain, inputs=only or None)  # type: ignore[arg-type]
     else:
         _engine_run_backward(tuple(roots), tuple(gradients), retain, False, tuple(only), True, True)
