@@ -76,3 +76,12 @@ The checker had written none of these changes.
 | `test_dealing.py` (39fd57e) | Yes. The old bound of 3 was false: speeds within its range gave us 4 and 5. The new one follows from the quotas, and the other changes only add cases and checks. |
 | `restless.py` slows a worker 2.5 times, where the others had no pause (b8a08b7) | Yes. The tests wait until errands have happened, so they cannot pass without. |
 | `test_errands.py` asked for errands in two spans of three, and for one repair in all, not one for each phase (dbe030e) | **No,** and with the milder slowdown it was not needed. The earlier assertions are back, and passed three runs of three. |
+
+## The dashboard's port, and Slurm
+
+The checker had written neither the changes nor the code that they test. Both tests passed for them.
+
+| change | was the old test wrong? | as strict? |
+|---|---|---|
+| `test_junk_on_every_port_changes_nothing` starts the dashboard first, and takes the ports as a set (3b9b4ee) | Yes. A visitor now starts a process, so junk would change the family that it compares. | Stricter. The same junk must reach six distinct ports, not five. The dashboard's process must outlive it and still answer, and no traceback may be printed. |
+| `tests/slurm.py` shortens the hold on a requeued job, and no longer lifts it (3c96e4b) | Yes, by [its author's account](launching.md), which was not reproduced: Slurm itself kills a job that starts at once. | Yes. The faults, the steps, every assertion and every time limit are the same. That the script ends its etcd is not tested: a check for that also passed without the script's `kill`, and was dropped. |
