@@ -206,3 +206,19 @@ def test_a_repair_is_declined_if_its_quotas_do_not_fit_the_memory() -> None:
         return placement.choose(["a"], roster.live, state, may_repair=True)[1] is not None
 
     assert repaired(1 << 40) and not repaired(Costs(facts).stage_memory(layout, 0) + 1)
+
+
+def test_no_gain_in_speed_makes_a_last_holder_free_its_part() -> None:
+    """A halt during such a move once sent a model of 12 GiB back to step 0, though no worker had died."""
+    size = 108 * MIB
+    block = LayerFacts("Block", Cost(3 * size, size, 2 * size), 4 * MIB, MIB // 4, 0.03, 0.06, 0.02)
+    facts = Facts((block,) * 40, (), DataOrder(1000, 16, 1, 0, False), 10, None, {}, 300 * MIB)
+    planner, draw = Planner(facts, Wishes(10, 10)), random.Random(0)
+    layout = planner.plan([Candidate(str(n), 3300 * MIB, host=str(n)) for n in range(14)]).layout
+    for _ in range(10):
+        before = {w: frozenset(facts.parts(layout.layers_of(layout.stage_of(w)))) for w in layout.workers}
+        speeds = {str(n): draw.uniform(0.6, 1.4) for n in range(22)}
+        workers = [Candidate(w, 3300 * MIB, before.get(w, frozenset()), speed, w) for w, speed in speeds.items()]
+        layout = planner.plan(workers, layout).layout
+        kept = (held & set(facts.parts(layout.layers_of(layout.stage_of(w)))) for w, held in before.items())
+        assert set().union(*kept) == set(facts.parts())

@@ -26,6 +26,8 @@ _MOVE = 0.02
 _EXTRA_STAGE = 0.02
 _LONE_HOLDER = 0.25
 """The price of a pool of one, whose loss sends the run back to its last save."""
+_LAST_COPY = 1.0
+"""The price of a move in which a part's last holder has to free it. Any halt then sends the run back to its save."""
 _VERY_SLOW = 0.3
 _FINALISTS = 3
 _ROUNDS = 8
@@ -98,11 +100,23 @@ class Planner:
         def moved(parts: frozenset[str], spans: tuple[tuple[int, int], ...]) -> int:
             return sum(self._size(i) for ends in spans for i in range(*ends) if str(i) not in parts)
 
+        @cache
+        def stays(parts: frozenset[str], memory: int, spans: tuple[tuple[int, int], ...]) -> frozenset[str]:
+            needed = frozenset(self._facts.parts(tuple(i for ends in spans for i in range(*ends))))
+            roomy = needed <= parts or self._costs.loading_memory(parts, needed - parts) <= memory
+            return parts if roomy else parts & needed
+
+        held, least = frozenset[str]().union(*(w.parts for w in workers)), min(w.memory for w in workers)
+        tight = bool(held) and self._costs.loading_memory(held, self._facts.parts()) > least
+
         def price(draft: Draft) -> float:
             seconds = forecast.seconds(draft) * (1 + _EXTRA_STAGE * len(draft.pools))
             seconds *= 1 + _LONE_HOLDER * any(len(pool.workers) == 1 for pool in draft.pools)
             holdings = {(w.parts, stage) for stage, pool in enumerate(draft.pools) for w in pool.workers if w.parts}
             spans = [_spans_of(draft, stage) for stage in range(len(draft.pools))]
+            if tight:
+                safe = (stays(w.parts, w.memory, spans[s]) for s, pool in enumerate(draft.pools) for w in pool.workers)
+                seconds *= 1 + _LAST_COPY * bool(held.difference(*safe))
             most = max((moved(parts, spans[stage]) for parts, stage in holdings), default=0)
             return seconds * (1 + _MOVE * (most > 0)) + most / _MOVED_BYTES_PER_SECOND / _HORIZON
 
