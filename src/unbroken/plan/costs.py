@@ -17,6 +17,8 @@ _ACTIVATION_SLACK = 1.25
 """For fragmentation, and for micro-batches larger than the one that was measured."""
 _BUFFERS = 80 << 20
 """The most that messages in flight, a shard being written and holes in the heap take."""
+_SMALL_SUM = 2 << 20
+"""Up to this size, a part's sum costs mostly by its number of tensors and letters. Further bytes are cheaper."""
 
 
 class Allowance(NamedTuple):
@@ -38,11 +40,14 @@ class Costs:
         self._outputs = [0, *(layer.output for layer in layers)]
         self.state = _sums([layer.cost.state for layer in layers])
         self.sums = _sums([layer.cost.sum for layer in layers])
+        self.bulk = _sums([max(layer.cost.sum - _SMALL_SUM, 0) for layer in layers])
+        """The cheaper bytes of the sums."""
         scratch = [2 * layer.cost.gradient + layer.activations / 2 for layer in layers]
         for tie in facts.ties:
             held = _sums([index in tie.layers for index in range(len(layers))]) > 0
             self.state += held * tie.cost.state
             self.sums += held * tie.cost.sum
+            self.bulk += held * max(tie.cost.sum - _SMALL_SUM, 0)
             for index in tie.layers:
                 scratch[index] += 2 * tie.cost.gradient
         self._footprint, self._scratch = facts.footprint, _maxima(scratch)

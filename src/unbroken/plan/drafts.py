@@ -19,6 +19,8 @@ _REMOTE_JITTER, _BUBBLE = 1.1, 1.4
 """How much longer a step takes because the speeds of separate hosts waver, and a bubble because any passes do."""
 _UPDATE_BYTES_PER_SECOND = 350e6
 """Of the sum, for clearing it, the norm, the update and the hashes."""
+_BULK_UPDATE_BYTES_PER_SECOND, _BULK_LOCAL_BYTES_PER_SECOND = 800e6, 900e6
+"""The same for the bulk of large parts. Between hosts, bulk is no faster."""
 _SPLIT_GAIN, _WOVEN_SPLIT_GAIN = 0.1, 0.35
 """The share of the bubble that split passes remove, less what they cost, with one span a stage and with several."""
 _DEFERRABLE = 0.12
@@ -89,10 +91,14 @@ class Forecast:
         self._facts, self._costs, self._schedule = facts, costs, schedule
         self._batches = facts.order.micro_batches
         self._rate = _LOCAL_BYTES_PER_SECOND if local else REMOTE_BYTES_PER_SECOND
+        bulk_rate = _BULK_LOCAL_BYTES_PER_SECOND if local else REMOTE_BYTES_PER_SECOND
         self._jitter = 1.0 if local else _REMOTE_JITTER
         self._wide = () if local or schedule == "gpipe" else _WIDE_WINDOWS
         self._seconds: list[list[float]] = costs.seconds.tolist()
-        self._sums: list[list[float]] = costs.sums.tolist()
+        small = costs.sums - costs.bulk
+        updates = small / _UPDATE_BYTES_PER_SECOND + costs.bulk / _BULK_UPDATE_BYTES_PER_SECOND
+        self._updates: list[list[float]] = updates.tolist()
+        self._sendings: list[list[float]] = (small / self._rate + costs.bulk / bulk_rate).tolist()
         deferrable = sum(layer.deferrable for layer in facts.layers) / max(self._seconds[0][-1], 1e-12)
         self._split = schedule in ("zb-h1", "zb-v") or (schedule is None and deferrable > 0.05)
         self._deferral = min(deferrable / _DEFERRABLE, 1.0) if self._split else 0.0
@@ -100,20 +106,21 @@ class Forecast:
     def loads(self, draft: Draft) -> tuple[list[float], list[float]]:
         """For each stage, the seconds that it is busy in a step, and those of its longest span."""
         count, stages = len(draft.pools), draft.stages
-        work, longest, sums = [0.0] * count, [0.0] * count, [0.0] * count
+        work, longest, updates, sendings = ([0.0] * count for _ in range(4))
         for span, (start, stop) in enumerate(pairwise(draft.cuts)):
             stage, seconds = stages[span], self._seconds[start][stop] + 2 * _PASS_SECONDS
             work[stage] += seconds
             longest[stage] = max(longest[stage], seconds)
-            sums[stage] += self._sums[start][stop]
+            updates[stage] += self._updates[start][stop]
+            sendings[stage] += self._sendings[start][stop]
             if span and stages[span - 1] != stage:
                 crossing = 2 * self._facts.layers[start - 1].output / self._rate
                 work[stage] += crossing
                 work[stages[span - 1]] += crossing
         loads = []
         for stage, pool in enumerate(draft.pools):
-            each_byte = 1 / _UPDATE_BYTES_PER_SECOND + 3 * (1 - 1 / len(pool.workers)) / self._rate
-            loads.append(work[stage] * pool.turns + sums[stage] * each_byte / pool.slowest)
+            exchange = 3 * (1 - 1 / len(pool.workers)) * sendings[stage]
+            loads.append(work[stage] * pool.turns + (updates[stage] + exchange) / pool.slowest)
         return loads, longest
 
     def seconds(self, draft: Draft) -> float:
