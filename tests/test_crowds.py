@@ -25,6 +25,7 @@ from unbroken.plan.layout import Layout, Span
 from unbroken.plan.wishes import Wishes
 from unbroken.saves.shards import share_of
 from unbroken.wire import messages as m
+from unbroken.wire import timings
 from unbroken.wire.settings import Cadence
 from unbroken.wire.sockets import encode
 from unbroken.worker.mail import Mail
@@ -129,7 +130,7 @@ def test_a_large_pool_saves_a_small_stage_in_few_shards() -> None:
 def test_in_a_crowd_a_new_peer_has_longer_to_answer_than_one_that_has_answered() -> None:
     with network_of(KEYS) as network:
         mail, peer = Mail(network, "a", 5), Mail(network, "b", 5)
-        mail.slack = m.slack(1000)
+        mail.slack = timings.slack(1000)
         for _ in range(2):
             mail.connect(0, {}, ())
             mail.connect(0, {"b": peer.address, "c": "127.0.0.1:1"}, "bc")
@@ -186,7 +187,7 @@ def test_a_successor_evicts_on_time_while_a_crowd_still_gathers(vacancy: float) 
 @pytest.mark.parametrize("crowd", [2, 256, 512, 1000])
 def test_cuts_are_found_within_the_deadline_at_any_size(crowd: int) -> None:
     """At 0, `a` stops hearing us, though its reports get through. A new link from `b` to `c` never comes up."""
-    roster, beat, found = Roster(5), m.heartbeat(5, crowd), {}
+    roster, beat, found = Roster(5), timings.heartbeat(5, crowd), {}
     roster.crowd = crowd
     for tick in range(96):
         roster.now = tick / 20
@@ -201,8 +202,8 @@ def test_cuts_are_found_within_the_deadline_at_any_size(crowd: int) -> None:
 @pytest.mark.parametrize("hosts", [101, 512, 1000])
 def test_a_crowd_can_elect_and_gather_before_the_silent_are_due(hosts: int) -> None:
     deputy, other = manners(hosts, 0, True, 5), manners(hosts, 0.3, True, 5)
-    assert 2 * m.doubt_seconds(5, hosts) + deputy.rest + deputy.turn <= 2.5
-    assert m.doubt_seconds(5, hosts) + other.rest + other.first_look < 4
+    assert 2 * timings.doubt_seconds(5, hosts) + deputy.rest + deputy.turn <= 2.5
+    assert timings.doubt_seconds(5, hosts) + other.rest + other.first_look < 4
 
 
 @pytest.mark.parametrize(("busy", "evicted"), [(1.0, True), (0.0, False)])

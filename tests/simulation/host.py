@@ -14,7 +14,7 @@ from unbroken.saves.contract import StoreError
 from unbroken.saves.logs import highest_term
 from unbroken.wire import messages as m
 from unbroken.wire.etcd import EtcdAway
-from unbroken.wire.messages import doubt_seconds
+from unbroken.wire.timings import doubt_seconds
 
 if TYPE_CHECKING:
     from tests.simulation.run import Run

@@ -10,6 +10,7 @@ from tests.simulation.transcript import describe
 from tests.simulation.world import DEADLINE, Activity, Process, Thread
 from tests.simulation.writer import Writer
 from unbroken.wire import messages as m
+from unbroken.wire import timings
 from unbroken.wire.clock import Stopwatch
 from unbroken.worker.member import Member, Task
 
@@ -125,7 +126,7 @@ class Worker(Process):
         self.world.after(0, self, lambda: (self.member.wrote(writing), self.report()))
 
     def _beat(self) -> None:
-        self.world.after(m.heartbeat(DEADLINE, m.size_of(self.member.layout)), self, self._beat)
+        self.world.after(timings.heartbeat(DEADLINE, m.size_of(self.member.layout)), self, self._beat)
         if (now := self._now()) >= self._ping_at:
             self._ping_at = now + 0.99 * _PING
             self.mail.ping(now)

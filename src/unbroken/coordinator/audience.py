@@ -8,7 +8,8 @@ from itertools import islice
 from msgspec.structs import replace
 
 from unbroken.events import Event, Stepped
-from unbroken.wire.messages import Bulletin, Turn, Watch, slack
+from unbroken.wire.messages import Bulletin, Turn, Watch
+from unbroken.wire.timings import slack
 
 _BACKLOG = 2000
 _GONE = 2

@@ -16,6 +16,7 @@ from unbroken.coordinator.saving import spare, unable
 from unbroken.errors import JobFailed, UnbrokenError
 from unbroken.saves.manifest import Manifest, manifest_path
 from unbroken.wire import messages as m
+from unbroken.wire import timings
 from unbroken.wire.clock import Stopwatch
 
 __all__ = ["Charter", "Coordinator"]
@@ -62,7 +63,7 @@ class Coordinator(Phases):
             self.muster.overslept(max(now - before - busy, 0))
             self.roster.woke = now
         self.roster.now, self.out.wall = now, wall
-        if self.ended or now - self._checked < _CHECKS * deadline * min(m.slack(self.roster.crowd), 2):
+        if self.ended or now - self._checked < _CHECKS * deadline * min(timings.slack(self.roster.crowd), 2):
             return
         self._checked = now
         self._evict(self.roster.stalled())
@@ -72,7 +73,7 @@ class Coordinator(Phases):
             self.placement.halt_wanted |= isinstance(self.order, m.Work)  # A layout event follows each eviction.
         self._go_round_the_quiet()
         if isinstance(self.order, m.Work) and self.order.compute and now >= self._plan_at and self._may_plan():
-            self._plan_at = now + _PLANS * deadline * (m.slack(self.roster.crowd) - 1)
+            self._plan_at = now + _PLANS * deadline * (timings.slack(self.roster.crowd) - 1)
             self.look_ahead()
             self.restart_for_a_crowd()
         if self.paused:

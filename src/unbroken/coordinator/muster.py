@@ -5,7 +5,8 @@ from collections.abc import Set
 from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.roster import CLOSED, SILENCE, Roster
 from unbroken.plan.layout import Layout
-from unbroken.wire.messages import Report, doubt_seconds, slack
+from unbroken.wire.messages import Report
+from unbroken.wire.timings import doubt_seconds, slack
 
 _STRAGGLERS = 0.25
 """The share of the deadline for which the last few are waited for, when the rest hold the whole state."""

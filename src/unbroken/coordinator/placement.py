@@ -17,6 +17,7 @@ from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout, Quotas, share_out
 from unbroken.plan.planner import Candidate, Planner
 from unbroken.wire import messages as m
+from unbroken.wire import timings
 
 _GAIN, _GAIN_SECONDS = 0.04, 0.01
 """What a new layout must take off a step, as predicted, to be worth a halt."""
@@ -66,7 +67,7 @@ class Placement:
         return self.planner.least_stages(memory) or 0
 
     def heartbeat(self) -> float:
-        return m.heartbeat(self._charter.deadline, self._roster.crowd)
+        return timings.heartbeat(self._charter.deadline, self._roster.crowd)
 
     def outsiders(self, team: Set[str]) -> set[str]:
         """Workers that are ready to take part, and do not."""
@@ -131,7 +132,7 @@ class Placement:
             self._facts, self.planner, self._stale = facts, Planner(facts, self._charter.wishes), True
         change = self.speeds.observe(self.layout, busy, self._roster.now, local)
         self._stale, self._step_seconds = self._stale or change > 0, max(busy.values())
-        return change > _URGENT_CHANGE or change * self._step_seconds > 2 * _HALT_SECONDS * m.slack(len(busy))
+        return change > _URGENT_CHANGE or change * self._step_seconds > 2 * _HALT_SECONDS * timings.slack(len(busy))
 
     def deal_again(self) -> Quotas:
         """Those for the next step, or none if they stay as they are."""
@@ -185,7 +186,7 @@ class Placement:
     def _least_gain(self, seconds: float, workers: int) -> float:
         """What a new layout must take off a step of so many seconds."""
         share = min(_GAIN * max(len(self._rebalanced), 1) ** 1.5, _MOST_GAIN)
-        return max(min(share * seconds, _HALT_SECONDS * m.slack(workers)), _GAIN * seconds, _GAIN_SECONDS)
+        return max(min(share * seconds, _HALT_SECONDS * timings.slack(workers)), _GAIN * seconds, _GAIN_SECONDS)
 
     def parts_to_keep(self, team: Set[str], step: int) -> tuple[str, ...]:
         return self.absences.parts_to_keep(self._roster.away({*team, *self.school.courses}), step)

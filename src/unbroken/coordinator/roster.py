@@ -5,7 +5,8 @@ from collections import Counter
 from collections.abc import Callable, Collection, Container, Iterable
 from dataclasses import dataclass, field
 
-from unbroken.wire.messages import Holding, Report, heartbeat
+from unbroken.wire.messages import Holding, Report
+from unbroken.wire.timings import heartbeat
 
 CLOSED = "its connection closed"
 

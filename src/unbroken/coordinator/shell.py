@@ -26,6 +26,7 @@ from unbroken.saves.logs import highest_term
 from unbroken.saves.record import Status
 from unbroken.saves.store import Store, open_store
 from unbroken.wire import messages as m
+from unbroken.wire import timings
 from unbroken.wire.etcd import Etcd
 from unbroken.wire.inbox import Inbox
 from unbroken.wire.sockets import Keys, Network, Socket, encode
@@ -58,7 +59,7 @@ def stand(candidacy: Candidacy, host: socket.socket) -> None:
     tenure = Tenure(election, Claim(generation, address), settings.deadline)
     if tenure.win(candidacy.revision):
         host.send(encode(Claim(generation, address)))
-        if m.slack(candidacy.hosts) > 1:  # A crowd slows etcd and the store, and the deadline has run meanwhile.
+        if timings.slack(candidacy.hosts) > 1:  # A crowd slows etcd and the store, and the deadline has run meanwhile.
             candidacy = replace(candidacy, vacancy=candidacy.vacancy + time.monotonic() - began)
         _Shell(candidacy, generation, router, address, store, tenure, host).run()
         tenure.give_up()
@@ -153,7 +154,7 @@ class _Shell:
             self._carry_out(now)
             self._tenure.weak = self._machine.paused is not None or self._machine.roster.outnumbered()
             self._tenure.hosts = self._audience.size
-            if taken < _BATCH and (slack := m.slack(self._machine.roster.crowd)) > 1:
+            if taken < _BATCH and (slack := timings.slack(self._machine.roster.crowd)) > 1:
                 time.sleep(_NAP_SECONDS * slack)
         if not self._outranked:
             # While other hosts' workers remain, one of those hosts takes over.

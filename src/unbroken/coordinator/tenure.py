@@ -9,7 +9,8 @@ import msgspec
 
 from unbroken.coordinator.election import Claim, Election, lease_seconds
 from unbroken.wire.etcd import EtcdAway
-from unbroken.wire.messages import doubt_seconds, slack, term_of
+from unbroken.wire.messages import term_of
+from unbroken.wire.timings import doubt_seconds, slack
 
 
 class Tenure:

@@ -17,9 +17,9 @@ from unbroken.host.admission import refuses_connections
 from unbroken.host.forker import Candidate, Child, Forker
 from unbroken.host.manners import Manners, manners
 from unbroken.wire import messages as m
+from unbroken.wire import timings
 from unbroken.wire.etcd import EtcdAway
 from unbroken.wire.inbox import Inbox
-from unbroken.wire.messages import doubt_seconds
 from unbroken.wire.sockets import Line, Network
 
 # As shares of the deadline.
@@ -78,7 +78,7 @@ class Liaison:
 
     @property
     def _patience(self) -> float:
-        return doubt_seconds(self._deadline, self._candidacy.hosts) + self.rest
+        return timings.doubt_seconds(self._deadline, self._candidacy.hosts) + self.rest
 
     @property
     def _manners(self) -> Manners:
@@ -164,7 +164,7 @@ class Liaison:
 
     def _wait_until_lost(self) -> None:
         while not self._lost.wait(random.uniform(0.5, 1) * _WARM_SECONDS):
-            if m.slack(self._candidacy.hosts) > 1:
+            if timings.slack(self._candidacy.hosts) > 1:
                 with suppress(EtcdAway):
                     self._election.look()
 

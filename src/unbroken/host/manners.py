@@ -6,7 +6,7 @@ the election, and the rest take turns to ask how it went.
 
 from dataclasses import dataclass
 
-from unbroken.wire.messages import slack
+from unbroken.wire.timings import slack
 
 _FEW = 100
 """So many hosts need no manners."""

@@ -33,29 +33,6 @@ def reign_of(generation: int) -> int:
     return generation // _SPAN
 
 
-def slack(crowd: int) -> float:
-    """By how much a run of this many workers or hosts stretches its habits, so that they swamp no single process.
-
-    It never stretches the deadline.
-    """
-    return min(max(crowd / 250, 1.0), 4.0)
-
-
-def heartbeat(deadline: float, crowd: int) -> float:
-    """Seconds between a worker's reports. Frequent ones show a freeze early, but the coordinator reads them all."""
-    return deadline / 40 if crowd <= 128 else deadline / 20 * max(slack(crowd), 2)
-
-
-def doubt_seconds(deadline: float, hosts: int = 0) -> float:
-    """Silence after which a host doubts the claim, and then again how long the coordinator has to clear the doubt.
-
-    Hosts hear from it ten times a deadline. A false alarm costs a layout, and evicts nobody.
-    A crowd is a little more patient, but its deadline too must hold both waits and the gathering of its workers.
-    """
-    usual = min(max(0.15 * deadline, 0.75), 0.35 * deadline)
-    return max(usual, min(usual * slack(hosts), 0.2 * deadline))
-
-
 def size_of(layout: Layout | None) -> int:
     return sum(map(len, layout.pools)) if layout else 0
 
@@ -213,7 +190,7 @@ class Ping(_Message, frozen=True):
     """Needs no answer. Sending it shows whether the connection is open."""
 
     crowd: int = 0
-    """As `heartbeat` takes it. A worker that has no layout yet cannot know."""
+    """As `timings.heartbeat` takes it. A worker that has no layout yet cannot know."""
 
 
 class Resend(_Message, frozen=True):

@@ -22,6 +22,8 @@ LARGEST_FRAME = 64 << 20
 """ZeroMQ hangs up on anyone who announces a larger one, before it allocates anything."""
 _SQUEEZED, _SQUEEZE_ABOVE = b"\xc1", 4096
 """MessagePack never uses that byte. What is so long lists the workers, and goes to all of them."""
+_MOST_DRAINED = 4096
+"""Messages at a time, so that a flood does not keep their reader from all else."""
 _NEARBY_BUFFER = 4 << 20
 """A letter that fits is handed over in one go, without waking each side again and again."""
 
@@ -185,10 +187,10 @@ class Line(Generic[T]):
             self._dropped |= self._closed
 
 
-def drain(socket: Socket, most: int = 4096) -> list[list[bytes]]:
+def drain(socket: Socket) -> list[list[bytes]]:
     """The messages that are waiting."""
     messages: list[list[bytes]] = []
     with suppress(zmq.Again):
-        while len(messages) < most:
+        while len(messages) < _MOST_DRAINED:
             messages.append(socket.recv_multipart(zmq.NOBLOCK))
     return messages

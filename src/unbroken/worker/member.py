@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from unbroken.events import Stepped
 from unbroken.plan.layout import Layout, Quotas
 from unbroken.wire import messages as m
+from unbroken.wire import timings
 
 
 @dataclass(frozen=True, eq=False)
@@ -136,7 +137,7 @@ class Member:
     @property
     def is_witness(self) -> bool:
         """Whether a crowd's new coordinator needs to know whom we hear."""
-        return m.reign_of(self.turn.generation) != self._stood_under and m.slack(m.size_of(self.layout)) > 1
+        return m.reign_of(self.turn.generation) != self._stood_under and timings.slack(m.size_of(self.layout)) > 1
 
     def report(
         self,

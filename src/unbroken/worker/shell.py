@@ -20,6 +20,7 @@ from unbroken.exact.facts import Facts
 from unbroken.job import Job
 from unbroken.saves.store import open_store
 from unbroken.wire import messages as m
+from unbroken.wire import timings
 from unbroken.wire.clock import Stopwatch
 from unbroken.wire.inbox import Inbox
 from unbroken.wire.settings import Membership, Settings
@@ -108,11 +109,11 @@ class _Shell:
                 lost = f"a message from {self._mail.lost_from} was lost"
                 self.member.trouble(m.Problem("broken", lost, self.member.turn.generation))
             if now >= ping:
-                self._mail.slack = self.writer.slack = m.slack(self._crowd())
+                self._mail.slack = self.writer.slack = timings.slack(self._crowd())
                 ping = now + self._mail.ping_seconds
                 self._mail.ping()
             if now >= beat:
-                beat, changed = now + m.heartbeat(self._deadline, self._crowd()), True
+                beat, changed = now + timings.heartbeat(self._deadline, self._crowd()), True
             if self._line and (changed or health != was):
                 hears = self._mail.hears() if self.member.is_witness else ()
                 self._line.send(self._abridged(self.member.report(*health[:3], now - self._heard, hears)))
