@@ -3,7 +3,7 @@
 Written from the README, `docs/`, SECURITY.md and `--help`, without reading the source or its tests. The promises,
 the recorder, the checker and how to repeat it all are in [tests/audit/](../tests/audit/PROMISES.md).
 
-It was made twice. [The second](#the-second-audit) is of the later code, and its record is the one that is kept.
+It was made again as the code changed. [The third](#the-third-audit) is the latest, and its record is the one that is kept.
 
 **Commit a21d29a. No bit was wrong and no save was lost.** One eviction promise was broken, and `status` misleads.
 
@@ -121,7 +121,7 @@ save. All 101 saves were whole. Findings 1 to 4 did not come again; no clock was
 power on one machine each resumed from exactly the last `saved`, and that run ended equal to the reference. The control
 without fsync was not repeated.
 
-Times are seconds after 1799066000 in `tests/audit/records/cluster.jsonl.xz`.
+Times are seconds after 1799066000 in `tests/audit/records/cluster.jsonl.xz`, as it was in commit f21ca8c.
 
 7. **In the split, the side without the coordinator took 9.2 s to get one** (promise 43), from 605.6 to 614.8. The
    documents say about 0.7 deadlines. etcd's leader was on the other side too, but its logs show a new one after 1.3 s. The
@@ -162,4 +162,39 @@ audited. `history` still lists events coordinator by coordinator, so there only 
 client tries the cut-off member first, etcd renews every lease when its leader changes, and a new coordinator waits half
 a deadline for missing holders before it announces any loss. We have not measured their shares.
 
-Both have been fixed since, and not audited again. [failover.md](failover.md) has the shares.
+Both have been fixed since. [failover.md](failover.md) has the shares.
+
+## The third audit
+
+**Commit 2ef13fc. No bit was wrong and no save was lost.** Findings 7 and 8 are gone. Three of 32 checks fail: findings 9 and 10.
+
+The machines and flags were as before, with a new seed and order of faults, 1,100 steps and an evaluation every 7. A step took
+about 0.57 s, and 0.26 s after step 552. Four hosts were slowed in bursts throughout, and in 286 steps the last stage's
+shares were not the usual ones of their layout. Promises 44 to 51 and their limits were added before the run, which was made once.
+
+| fault | what happened | longest time without a step |
+|---|---|---|
+| split 8 : 8 for 24 s, the coordinator with etcd's leader and no quorum | the other side had a coordinator after 3.1 s | 1.1 s and 3.1 s |
+| the same, 11 : 5; the five lacked layers, and restored twice | a coordinator after 4.0 s; `saved` and `restored` in order | 1.0 s and 4.0 s |
+| a host frozen for 0.7 s, and one for 2.5 s | not evicted; back 0.4 s and 1.2 s after it woke | 0.7 s |
+| hosts killed: one, and two while a third was slowed | evicted within 0.12 s, and repaired | 1.2 s |
+| the coordinator's host and another cut from the store for 24 s | **no save for 26 s** | 0.9 s |
+| the coordinator's host frozen; killed | replaced after 2.5 s; 1.1 s | 2.5 s |
+| a host cannot send; cannot receive; is frozen for 9 s | gone round within 0.9 s, evicted within 4.5 s | 1.2 s |
+| 3% loss, with delay, reordering and duplicates | nobody evicted | 2.5 s |
+| a clock an hour ahead for 18 s | replicas wrote its shards 5 s after the first warning | 1.4 s |
+| all hosts killed at step 429; SIGTERM to all | resumed from 420, the last save; saved 552, and resumed from it | |
+| 13 hosts killed, the coordinator's among them | all evicted within 2.9 s; paused, and went on | 15.6 s |
+| a machine destroyed, and replaced by an empty one | evicted after 4.0 s; in a layout 0.6 s after `started` | 1.3 s |
+
+All 17,473 `step` and 2,504 `evaluated` events equal the reference's, as do the workers' hashes, the export and the last save.
+All 107 saves were whole, and `replay` agreed, live and at the end. Three losses of power on one more machine each resumed
+from exactly the last `saved`, and that run ended equal to the reference.
+
+Times are seconds after 1799073604.8.
+
+9. **A coordinator that is cut from the store does not step down** (promise 47). Its packets were dropped from 74.5 to 98,
+   while 14 hosts could write. It stayed, and nothing was saved from 73.2 to 99.5. The first warning came after 11 s, and
+   replicas took over only as the cut healed. `status` said `dead` and the dashboard `stale`, while the run trained.
+10. **`/metrics` gives the loss of a later step than its `unbroken_step`** (promise 51), in 54 of 206 scrapes: as a rule 1 to 4
+    steps ahead, and up to 11 after a restore or a split. Each loss was a real one.

@@ -24,6 +24,7 @@ FIELDS = {
     "started": {"etcd", "from_step", "steps", "dashboard"},
     "layout": {"generation", "coordinator", "workers", "schedule", "repaired"},
     "step": {"step", "seconds", *BITS},
+    "evaluated": {"step", "loss", "count"},
     "saved": {"step", "manifest"},
     "evicted": {"worker", "reason"},
     "paused": {"have", "need"},
@@ -78,6 +79,14 @@ class Record:
         return {e["step"]: bits(e) for e in self.events("step")}
 
     @cached_property
+    def evaluations(self) -> dict[int, tuple[Any, ...]]:
+        return {e["step"]: bits(e) for e in self.events("evaluated")}
+
+    @cached_property
+    def history(self) -> list[Line]:
+        return [parse(text) for text in self.answers("history")[-1]["out"].splitlines()]
+
+    @cached_property
     def votes(self) -> dict[int, dict[str, dict[str, int]]]:
         return {line["step"]: line["parts"] for line in self.of("votes")}
 
@@ -120,6 +129,29 @@ def never_goes_back(run: Record, _: Record) -> Findings:
             yield f"{event['on']} started from step {event['from_step']} after step {floor} was saved"
 
 
+def saves_come_in_order(run: Record, _: Record) -> Findings:
+    """In `history`, and in what each host prints, no `saved` or `restored` is older than a `saved` before it."""
+    streams: dict[str, list[Line]] = {"history": run.history}
+    for event in run.printed:
+        streams.setdefault(event["on"], []).append(event)
+    for name, events in streams.items():
+        floor = 0
+        for event in (e for e in events if e.get("event") in ("saved", "restored")):
+            if event["step"] < floor:
+                yield f"{name} has {event['event']} {event['step']} after saved {floor}"
+            floor = max(floor, event["step"] if event["event"] == "saved" else 0)
+
+
+def saves_go_round(run: Record, _: Record) -> Findings:
+    """A deadline to notice the host that cannot write, one to the next save, and one to spare."""
+    for fault in run.faults("no store"):
+        times = [fault["at"], *(e["at"] for e in run.events("saved", fault["at"], fault["until"])), fault["until"]]
+        if (gap := max(b - a for a, b in pairwise(times))) > 3 * run.deadline:
+            yield f"no save for {gap:.1f} s while {fault['victims']} could not write"
+        if not run.events("warning", fault["at"], fault["until"]):
+            yield f"no warning while {fault['victims']} could not write"
+
+
 def store_is_tidy(run: Record, reference: Record) -> Findings:
     listing = run.of("files")[-1]
     saves = [save for save in run.of("save") if save["at"] >= listing["at"]]
@@ -152,6 +184,33 @@ def steps_are_exact(run: Record, reference: Record) -> Findings:
             yield f"step {event['step']} on {event['on']} is not the reference's"
 
 
+def evaluations_are_exact(run: Record, reference: Record) -> Findings:
+    recorded = [e for e in run.history if e.get("event") == "evaluated"]
+    for event in run.events("evaluated") + recorded:
+        if bits(event) != reference.evaluations.get(event["step"]):
+            yield f"the evaluation of step {event['step']} is not the reference's"
+    if not recorded or set(reference.evaluations) != {e["step"] for e in recorded}:
+        yield f"history misses the evaluations {sorted(set(reference.evaluations) - {e['step'] for e in recorded})}"
+
+
+def replay_agrees(run: Record, _: Record) -> Findings:
+    if not run.answers("replay"):
+        yield "no step was replayed"
+    for answer in run.answers("replay"):
+        if answer["status"] or "as recorded" not in answer["out"]:
+            yield f"replay exits with {answer['status']}: {answer['out'][-200:]}{answer['err'][-200:]}"
+
+
+def work_changes_hands(run: Record, _: Record) -> Findings:
+    """Under one layout, the same workers must have shared the micro-batches of some steps in different ways."""
+    ways: dict[tuple[Any, ...], set[tuple[int, ...]]] = {}
+    for line in run.of("shares"):
+        workers, shares = zip(*sorted(line["workers"].items()), strict=True)
+        ways.setdefault((line["generation"], *workers), set()).add(shares)
+    if not any(len(seen) > 1 for seen in ways.values()):
+        yield "no work moved between replicas"
+
+
 def ends_exact(run: Record, reference: Record) -> Findings:
     ends = run.events("finished")
     if not ends or ends[-1]["step"] != max(reference.steps):
@@ -165,7 +224,7 @@ def ends_exact(run: Record, reference: Record) -> Findings:
 
 
 def history_is_whole(run: Record, reference: Record) -> Findings:
-    events = [e for e in map(parse, run.answers("history")[-1]["out"].splitlines()) if e.get("event") == "step"]
+    events = [e for e in run.history if e.get("event") == "step"]
     steps = {e["step"]: e for e in events}
     if missing := sorted(set(reference.steps) - set(steps)):
         yield f"history misses the steps {missing}"
@@ -260,6 +319,23 @@ def hiccups_evict_nobody(run: Record, _: Record) -> Findings:
             yield f"{event['worker']} was evicted in the hiccup at {fault['at']}: {event['reason']}"
 
 
+def returns(run: Record) -> Iterator[tuple[Line, float, int]]:
+    """How long after a hiccup its worker was in a layout again, and how many steps it had missed."""
+    for fault in run.faults("hiccup"):
+        layouts = [run.layout(fault["until"]), *run.events("layout", fault["until"])]
+        back = min((e["at"] for e in layouts if fault["on"] in hosts(e)), default=math.inf)
+        missed = {e["step"] for e in run.events("step", fault["at"], fault["until"])}
+        yield fault, max(0, back - fault["until"]), len(missed)
+
+
+def hiccups_are_cheap(run: Record, _: Record) -> Findings:
+    """One that missed an update at most joins as the step of its return ends. One more step is allowed."""
+    for fault, seconds, missed in returns(run):
+        late = {e["step"] for e in run.events("step", fault["until"], fault["until"] + seconds)}
+        if fault["on"] in hosts(run.layout(fault["at"])) and missed <= 1 and len(late) > 2:
+            yield f"{fault['on']} missed {missed} step at {fault['at']}, but was back only after {len(late)} more"
+
+
 def crashes_are_repaired(run: Record, _: Record) -> Findings:
     """One crash may have a documented excuse that cannot be seen from outside. All of them together have none."""
     kills = [f for f in run.faults("KILL") if not run.hits_all(f)]
@@ -303,6 +379,14 @@ def failovers(run: Record) -> Iterator[tuple[Line, float]]:
 def fails_over_in_time(run: Record, _: Record) -> Findings:
     for fault, seconds in failovers(run):
         if seconds > run.deadline + SLACK:
+            yield f"the coordinator was replaced {seconds:.2f} s after the {fault['fault']} at {fault['at']}"
+
+
+def fails_over_quickly(run: Record, _: Record) -> Findings:
+    """The documents say "about 0.3 deadlines" if etcd keeps its leader. Twice that is allowed."""
+    for fault, seconds in failovers(run):
+        too_few = any(f.get("pauses") and f["at"] <= fault["at"] <= f["until"] for f in run.of("fault"))
+        if "sides" not in fault and not too_few and seconds > 0.6 * run.deadline:
             yield f"the coordinator was replaced {seconds:.2f} s after the {fault['fault']} at {fault['at']}"
 
 
@@ -377,6 +461,34 @@ def status_keeps_up(run: Record, _: Record) -> Findings:
             yield f"at {answer['at']:.0f} status says {status['state']} at step {status['step']}, but {floor} is saved"
 
 
+def scrapes(run: Record) -> Iterator[tuple[Line, dict[str, float]]]:
+    for answer in run.answers("localhost:8080/metrics"):
+        pairs = (text.rsplit(" ", 1) for text in answer["out"].splitlines() if text.startswith("unbroken_"))
+        if metrics := {name.removeprefix("unbroken_"): float(value) for name, value in pairs}:
+            yield answer, metrics
+
+
+def dashboard_tells_the_truth(run: Record, reference: Record) -> Findings:
+    saves, metrics = {0, *(save["step"] for save in run.of("save")), *(e["step"] for e in run.events("saved"))}, {}
+    for answer, metrics in scrapes(run):
+        at, step = answer["at"], int(metrics.get("step", 0))
+        if step and "loss" in metrics and metrics["loss"] != reference.steps[step][0]:
+            yield f"at {at:.0f} the dashboard gives a wrong loss for step {step}"
+        if "eval_loss" in metrics and metrics["eval_loss"] not in {e[0] for e in reference.evaluations.values()}:
+            yield f"at {at:.0f} the dashboard gives a wrong evaluation"
+        if metrics.get("saved_step", 0) not in saves:
+            yield f"at {at:.0f} the dashboard names a save that was never made"
+        if any(f["at"] < at < f["until"] + 2 * run.deadline for f in run.faults("store away")):
+            continue
+        if step < (floor := run.saved(answer["asked"] - 2 * run.deadline)):
+            yield f"at {at:.0f} the dashboard is at step {step}, but {floor} is saved"
+        red = any(metrics[f'state{{state="{name}"}}'] for name in ("stalled", "stale", "failed", "unknown"))
+        if red and run.events("step", at - 2 * run.deadline, at - run.deadline):
+            yield f"at {at:.0f} the dashboard is red, while the run trains"
+    if not metrics.get('state{state="finished"}'):
+        yield "the dashboard does not say that the run has finished"
+
+
 def no_secret_leaks(run: Record, _: Record) -> Findings:
     yield from (f"a secret is in {line['where']} on {line['on']}" for line in run.of("leak"))
 
@@ -387,6 +499,8 @@ CHECKS = (
     *(evicts_in_time, training_goes_on, pauses, all_come_back, survivors_live),
     *(goes_round_the_quiet, hiccups_evict_nobody, crashes_are_repaired, nobody_waits_for_newcomers, fails_over_in_time),
     *(events_are_well_formed, hosts_hear_the_end, exits, tools_tell_the_truth, status_keeps_up, no_secret_leaks),
+    *(saves_come_in_order, saves_go_round, evaluations_are_exact, replay_agrees, work_changes_hands),
+    *(hiccups_are_cheap, fails_over_quickly, dashboard_tells_the_truth),
 )
 
 
@@ -402,6 +516,8 @@ def main(record: str, reference_record: str, deadline: str = "5") -> int:
     for measure in detours, joins, failovers:
         for line, seconds in measure(run):
             print(f"{measure.__name__}: {line.get('fault', line['on'])} at {line['at']:.0f}: {seconds:.2f} s")
+    for fault, seconds, missed in returns(run):
+        print(f"hiccup at {fault['at']:.0f}: missed {missed} steps, and back {seconds:.2f} s after it")
     return int(any(results.values()))
 
 

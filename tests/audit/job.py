@@ -12,7 +12,7 @@ from torch import Tensor, nn
 
 from unbroken import Job
 
-EXAMPLES, LENGTH, WIDTH = 1009, 12, 64
+EXAMPLES, HELD_OUT, LENGTH, WIDTH = 1009, 53, 12, 64
 
 
 def burn() -> None:
@@ -22,8 +22,11 @@ def burn() -> None:
 
 
 class Signals:
+    def __init__(self, size: int) -> None:
+        self.size = size
+
     def __len__(self) -> int:
-        return EXAMPLES
+        return self.size
 
     def __getitem__(self, index: int) -> tuple[Tensor, tuple[Tensor, Tensor]]:
         clean = (torch.arange(LENGTH * WIDTH).view(LENGTH, WIDTH) * (index % 31 + 1) % 17 - 8) / 8
@@ -77,10 +80,12 @@ def loss(output: Tensor, target: tuple[Tensor, Tensor]) -> tuple[Tensor, int]:
     return ((output - clean).square().mean(-1) * mask).sum(), int(mask.sum())
 
 
-def job(steps: int = 700) -> Job:
+def job(steps: int = 700, seed: int = 5077) -> Job:
     return Job(
         layers=[Encode, Smooth, Smooth, Recur, Smooth, Smooth, Smooth, Decode],
-        dataset=Signals(),
+        dataset=Signals(EXAMPLES),
+        eval_dataset=Signals(HELD_OUT),
+        eval_every=7,
         loss=loss,
         optimizer=lambda named: torch.optim.RAdam([p for _, p in named]),
         learning_rate=lambda step: 2e-3 / (1 + step / 200),
@@ -89,5 +94,5 @@ def job(steps: int = 700) -> Job:
         steps=steps,
         clip_norm=0.5,
         tied=[[(0, "basis.weight"), (7, "basis.weight")]],
-        seed=8191,
+        seed=seed,
     )

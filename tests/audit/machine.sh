@@ -17,8 +17,11 @@ run) record host "${unbroken[@]}" run "${train[@]}" --workers 2 --stages 2 --sav
 reference) record host "${unbroken[@]}" reference "${train[@]}" "$@" >>"$RECORD/$NAME.log" 2>&1 & ;;
 observe)
     record watch "$DIR" >>"$RECORD/$NAME.log" 2>&1 &
+    until "${unbroken[@]}" dashboard "$DIR" --dashboard 8080; do sleep 3; done >>"$RECORD/$NAME.log" 2>&1 &
+    while sleep 3; do record ask curl -sm 10 localhost:8080/metrics; done >>"$RECORD/$NAME.log" 2>&1 &
     while sleep 5; do record ask "${unbroken[@]}" status "$DIR" --json; done >>"$RECORD/$NAME.log" 2>&1 &
     ;;
+replay) record ask "${unbroken[@]}" replay "$DIR" --job "$here/job.py" "$@" ;;
 collect)
     export=$(mktemp -d)/export
     record ask "${unbroken[@]}" status "$DIR" --json

@@ -4,6 +4,7 @@ record.py FOLDER NAME host COMMAND...        run a host: its output, and its exi
 record.py FOLDER NAME ask COMMAND...         run a short command: its output, and its exit status
 record.py FOLDER NAME strike SIGNAL [leader] signal this machine's host (with `leader`, only if it coordinates)
 record.py FOLDER NAME hiccup SECONDS         freeze this machine's host for less than the deadline
+record.py FOLDER NAME drag SECONDS           slow this machine in short bursts, so that its work goes to others
 record.py FOLDER NAME note KIND [TEXT]       log a fault that was made by other means
 record.py FOLDER NAME probe PORT PEER...     log each silence of a peer, which times cuts and freezes
 record.py FOLDER NAME watch DIR              read each save in full as soon as its manifest shows
@@ -15,6 +16,7 @@ import contextlib
 import hashlib
 import json
 import os
+import random
 import select
 import signal
 import socket
@@ -112,6 +114,16 @@ def hiccup(log: Log, seconds: str) -> None:
         process.resume()
 
 
+def drag(log: Log, seconds: str) -> None:
+    dice, end = random.Random(log.name), time.monotonic() + float(seconds)
+    log.write("drag", until=log.now() + float(seconds))
+    while time.monotonic() < end:
+        time.sleep(dice.uniform(0.5, 4))
+        burst = time.monotonic() + dice.uniform(0.2, 2)
+        while time.monotonic() < burst:
+            pass
+
+
 def note(log: Log, fault: str, text: str = "") -> None:
     log.write("fault", fault=fault, text=text)
 
@@ -152,11 +164,15 @@ def open_store(location: str) -> Any:
 
 
 def files(log: Log, location: str) -> None:
-    """The listing, every save, and each worker's hashes: one line for all that give a part the same at a step."""
+    """The listing, every save, and each worker's hashes: one line for all that give a part the same at a step.
+
+    Also how many micro-batches each worker of the last stage took, which shows work that changed hands.
+    """
     store = open_store(location)
     sizes = {file["path"]: file["size"] for file in store.list().collect()}
     log.write("files", sizes=sizes)
     votes: dict[int, dict[str, dict[str, int]]] = {}
+    shares: dict[tuple[int, int], dict[str, int]] = {}
     for path in sizes:
         data = bytes(store.get(path).bytes())
         if any(secret.encode() in data for secret in secrets()):
@@ -164,11 +180,15 @@ def files(log: Log, location: str) -> None:
         if path.endswith("/manifest.json"):
             log.write("save", path=path, kept=0, **read_save(store, path))
         for line in map(json.loads, data.splitlines() if path.startswith("evidence/") else []):
+            if line.get("losses"):
+                shares.setdefault((line["step"], line["generation"]), {})[line["worker"]] = len(line["losses"])
             for part, pair in line["after"].items():
                 tally = votes.setdefault(line["step"], {}).setdefault(part, {})
                 tally[key] = tally.get(key := pair[0][:6] + pair[1][:6], 0) + 1
     for step, parts in sorted(votes.items()):
         log.write("votes", step=step, parts=parts)
+    for (step, generation), workers in sorted(shares.items()):
+        log.write("shares", step=step, generation=generation, workers=workers)
 
 
 def watch(log: Log, location: str) -> None:
@@ -203,5 +223,5 @@ def read_save(store: Any, path: str) -> dict[str, Any]:
 
 
 if __name__ == "__main__":
-    verbs = {verb.__name__: verb for verb in (host, ask, strike, hiccup, note, probe, watch, files, tensors)}
+    verbs = {verb.__name__: verb for verb in (host, ask, strike, hiccup, drag, note, probe, watch, files, tensors)}
     verbs[sys.argv[3]](Log(Path(sys.argv[1]), sys.argv[2]), *sys.argv[4:])

@@ -1,9 +1,10 @@
 """The audit's checker judges a real record from 16 machines as the journal says, and rejects doctored ones.
 
-To keep it small, the record keeps two printings of each step, and about a third of the saves.
+To keep it small, the record keeps two printings of each step and layout, and some of the workers' hashes.
 """
 
 import json
+import re
 from collections.abc import Callable
 from pathlib import Path
 
@@ -57,13 +58,37 @@ def is_event(line: Line, name: str) -> bool:
 
 def repeat_an_example(lines: list[Line]) -> list[Line]:
     history = Record(lines).answers("history")[-1]
-    text = history["out"].replace('"examples":[606,798,', '"examples":[606,606,')
+    text = re.sub(r'"examples":\[(\d+),\d+,', r'"examples":[\1,\1,', history["out"], count=1)
     return [line | {"out": text} if line is history else line for line in lines]
 
 
 def stall_a_join(lines: list[Line]) -> list[Line]:
     start = Record(lines).events("started")[-1]["at"]
     return [line for line in lines if not (is_event(line, "step") and start < line["at"] < start + 2)]
+
+
+def misreport(old: str, new: str) -> Doctor:
+    """Changes what the commands and the dashboard answered."""
+    return lambda lines: [x | {"out": re.sub(old, new, x["out"])} if x["kind"] == "answer" else x for x in lines]
+
+
+def hide_returns(lines: list[Line]) -> list[Line]:
+    ends = [fault["until"] for fault in Record(lines).faults("hiccup")]
+    return [x for x in lines if not (is_event(x, "layout") and any(end < x["at"] < end + 4 for end in ends))]
+
+
+def evict_in_a_hiccup(lines: list[Line]) -> list[Line]:
+    at = Record(lines).faults("hiccup")[0]["until"]
+    return [line | {"at": at} if is_event(line, "evicted") else line for line in lines]
+
+
+def repair_nothing(lines: list[Line]) -> list[Line]:
+    old, new = '"repaired":true', '"repaired":false'
+    return [line | {"line": line["line"].replace(old, new)} if line["kind"] == "out" else line for line in lines]
+
+
+def stall_the_saves(lines: list[Line]) -> list[Line]:
+    return change("fault", until=lines[-1]["at"])(drop("saved")(lines))
 
 
 DOCTORED: list[tuple[Check, Doctor]] = [
@@ -81,8 +106,8 @@ DOCTORED: list[tuple[Check, Doctor]] = [
     (check.evicts_in_time, delay("evicted", 2)),
     (check.training_goes_on, drop("step")),
     (check.goes_round_the_quiet, delay("layout", 2)),
-    (check.hiccups_evict_nobody, delay("evicted", -8)),
-    (check.crashes_are_repaired, delay("layout", 1)),
+    (check.hiccups_evict_nobody, evict_in_a_hiccup),
+    (check.crashes_are_repaired, repair_nothing),
     (check.nobody_waits_for_newcomers, stall_a_join),
     (check.fails_over_in_time, delay("layout", 2)),
     (check.pauses, drop("paused")),
@@ -94,13 +119,25 @@ DOCTORED: list[tuple[Check, Doctor]] = [
     (check.tools_tell_the_truth, change("answer", status=1)),
     (check.tools_tell_the_truth, change("answer", asked=0)),  # Then steps came while it said `dead`.
     (check.store_is_tidy, change("save", step=1)),
+    (check.saves_come_in_order, reword("saved", step=10)),
+    (check.saves_come_in_order, misreport(r'("restored"[^}]*"step":)\d+', r"\g<1>1")),
+    (check.saves_go_round, stall_the_saves),
+    (check.saves_go_round, drop("warning")),
+    (check.evaluations_are_exact, reword("evaluated", loss=0.1)),
+    (check.evaluations_are_exact, misreport('"evaluated"', '"lost"')),
+    (check.replay_agrees, change("answer", status=1)),
+    (check.work_changes_hands, change("shares", workers={"a": 8, "b": 8})),
+    (check.hiccups_are_cheap, hide_returns),
+    (check.fails_over_quickly, delay("layout", 2)),
+    (check.dashboard_tells_the_truth, misreport("unbroken_loss 0", "unbroken_loss 1")),
+    (check.dashboard_tells_the_truth, misreport('"stale"} 0', '"stale"} 1')),
     (check.no_secret_leaks, lambda lines: [*lines, {"kind": "leak", "where": "out", "on": "a"}]),
 ]
 
 
 @pytest.mark.parametrize("promise", check.CHECKS)
 def test_the_real_record_shows_only_what_the_audit_found(real: list[Line], reference: Record, promise: Check) -> None:
-    found = (check.fails_over_in_time, check.never_goes_back)  # Findings 7 and 8 in the journal, both in the split.
+    found = (check.saves_go_round, check.tools_tell_the_truth, check.dashboard_tells_the_truth)  # Findings 9 and 10.
     assert bool(list(promise(Record(real), reference))) == (promise in found)
 
 
