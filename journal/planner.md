@@ -91,10 +91,25 @@ Where it misses:
 
 - **It knows nothing of other programs.** An earlier round of these six met load averages of up to 157, and two of
   them were off by -51% and -72%.
-- **Oversize.** 12 blocks of width 1,536 on 7 hosts of one machine took 5.4 s against 9.3 predicted: **+72%**. Since the
-  constants for remote hosts were raised, 20 blocks took 4.9 to 10 s in their quieter steps, against 18.1.
-- **Large tensors are cheaper by the byte than desk's.** With 864 MiB of sums, clearing, norm, update and hashes ran at
-  about 600 MB/s where the planner has 350, and the exchange over loopback at about 900. A cost for each tensor, beside
-  a lower one for each byte, should fit both. Until then `link` in `--hardware` scales the two together.
 - **Rack.** The plan's step was 1.25 times its ideal. With the 5.36 s of the first runs on 64 hosts that makes 6.7 s,
   against 9.3 measured: **-28%**. With the raised constants it is 1.54 times, or -11%, but they were fitted to such hosts.
+
+## Large tensors are cheaper by the byte
+
+Wide models were predicted 72% too long or more. The rates for updates and exchanges came from desk's blocks, whose 1.6 MB of
+sums cost mostly by the tensor and the letter. With 432 MiB of sums, the update and hashes ran at about 1,200 MB/s, and the exchange
+at 2,400 between one host's workers. Between hosts of one busy machine it had run at 900.
+
+So only the first 2 MiB of a part's sum count at the old rates. The rest counts at 1,200 MB/s for updates, and 1,500 for exchanges
+within a machine. A count of tensors would be more direct, but this needs no new fact, and leaves the plans for desk, rack and larkspur
+exactly as they were. Our first guesses, 800 and 900, still gave +30% in the first row below, to which the rates were then fitted.
+
+| job, one run each | workers | measured, s | error before | error now |
+|---|---|---|---|---|
+| 4 blocks of width 1,536 | 4 | 1.89 | +77% | -8% |
+| 3 blocks of width 1,024, in one stage | 3 | 1.59 | +72% | -7% |
+| 8 blocks of width 512, sequence 64 | 4 | 0.80 | +32% | -8% |
+
+**Between separate hosts, bulk is no faster.** In [oversize](oversize.md), the slowest workers exchanged 1.8 GB in 11 to 12 s, which is
+the 150 MB/s that the planner had. Its median step was 16.6 s. On one of its hosts, the plan said 17.2 s before (+3%), and 15.7 with
+updates at 800 MB/s (-6%). The final rate takes 0.4 s more off that (-8%), by arithmetic and not by another run.

@@ -19,7 +19,7 @@ _REMOTE_JITTER, _BUBBLE = 1.1, 1.4
 """How much longer a step takes because the speeds of separate hosts waver, and a bubble because any passes do."""
 _UPDATE_BYTES_PER_SECOND = 350e6
 """Of the sum, for clearing it, the norm, the update and the hashes."""
-_BULK_UPDATE_BYTES_PER_SECOND, _BULK_LOCAL_BYTES_PER_SECOND = 800e6, 900e6
+_BULK_UPDATE_BYTES_PER_SECOND, _BULK_LOCAL_BYTES_PER_SECOND = 1200e6, 1500e6
 """The same for the bulk of large parts. Between hosts, bulk is no faster."""
 _SPLIT_GAIN, _WOVEN_SPLIT_GAIN = 0.1, 0.35
 """The share of the bubble that split passes remove, less what they cost, with one span a stage and with several."""
