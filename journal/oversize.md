@@ -5,10 +5,45 @@ With its sums that is 20 GiB a replica. The setting `oversize` has 38 blocks of 
 1,296 MiB of state, 864 of sums, and about 400 MiB to spare.
 
 `benchmarks/oversize.py` trains, loses a host, takes a new one, saves, kills every host, resumes on another layout,
-verifies and exports. So far it has run on **one machine**, with real `unbroken join` hosts, `--memory 3.25GiB` and at
+verifies and exports. The raw figures are in `benchmarks/results/oversize.jsonl`.
+
+## On separate hosts of 4 GiB
+
+Two runs on 23 one-core virtual machines (AMD EPYC, family 26, 3,983 MiB), whose network runs on their own cores, with
+five more for S3, etcd and the record. **Neither got to its end.** Their figures come from histories and a few traces.
+
+**The first went back to step 0 three times in seven minutes,** and we gave it up. Twice nobody had been evicted. As speeds
+wavered, the planner cut the model anew for a few percent. Full workers then free what they give, so any halt during the move
+loses the only copies. We inferred that from the generations that never stood; `tests/test_plans.py` shows the planner
+choosing such moves. Now a layout's price doubles if a part's last holder would have to free it.
+
+**The second, with that fix,** trained 16 steps on 22 workers in 10 stages with no restore. It lost a host, took a new one and
+saved. Every host was then killed, and they were loading the save when our time on the machines ran out.
+Steps 1 to 7 had the same bits in both runs.
+
+| the second run | |
+|---|---|
+| state | 12.04 GiB |
+| a step on 22 workers | 16.6 s (14.0 to 18.5). In one, the median worker spent 2.1 s on passes and 7.3 s on the exchange |
+| from the loss of a host to the next layout | 16 s, in which a worker of another pool loaded its layers |
+| a load of 1,296 MiB from peers | 9.7, 14.9 and 15.9 s: 85 to 140 MB/s |
+| a save's stall | 1.0 s (0.5 to 1.6), and in the next step 1.2 s (0.6 to 1.7) |
+| the save | 118 s from its last start: 109 MB/s in all, while training went on. Two earlier starts were abandoned |
+| peak memory of the host that was later lost | 3,296 MiB for its worker, 3,537 in all. The others report theirs at the end |
+| processes that a kernel killed for memory | none, on any host |
+
+**Still wrong there:**
+
+- In each run one healthy worker was evicted as cut off from a peer: once during a move, once during the save. We did not find out why.
+- The second run had 12 further layouts in 16 steps, and stood still for them for 173 of its 457 s. Some were for speed alone. The planner
+  counts a move at 150 MB/s, and expects its gain to last 20 steps. Here a move ran at about 90, and the next came within four steps.
+
+## On one machine
+
+The whole script has run only here, with real `unbroken join` hosts, `--memory 3.25GiB` and at
 most 45 GB in all. So no run had both the full model and two replicas of every layer. Memory was measured, not limited:
 a host's figure is its worker's peak, as the kernel keeps it, plus its other processes. The machine was heavily
-overloaded by other work, so times are upper bounds. The raw figures are in `benchmarks/results/oversize.jsonl`.
+overloaded by other work, so times are upper bounds.
 
 | | the full model | two replicas | two replicas, before the fixes |
 |---|---|---|---|
@@ -38,7 +73,7 @@ The run in the middle had a deadline of 20 s, for the load. The others had 5 s.
 | Found by reading: any halt threw away a load that was under way. | Parts counted only when all had come. | Each counts once its hash is right. |
 
 **Freeing what is given has a price.** The giver was that layer's last holder, so a fault during the move sends the run
-back to its save. And it is no hard bound: a worker that receives much faster than it sends still holds both for a while.
+back to its save. So the planner avoids such a move. And it is no hard bound: a worker that receives much faster than it sends still holds both for a while.
 A taker that asks for each part when it has room would bound it, but a ring of full workers could then wait for each other.
 
 ## Wrong guesses
