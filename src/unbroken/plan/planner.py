@@ -18,7 +18,7 @@ from unbroken.plan.wishes import Wishes
 
 __all__ = ["Candidate", "Plan", "Planner"]
 
-_MOVED_BYTES_PER_SECOND = 150e6
+_MOVED_BYTES_PER_SECOND = 80e6
 _HORIZON = 20
 """Steps within which moving state has to pay for itself."""
 _MOVE = 0.02
