@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import socket
 import time
@@ -21,7 +22,7 @@ from tests.harness import GPT, Command, sets, unbroken
 from tests.servers import eventually
 from unbroken import events
 from unbroken.observe.tally import Tally
-from unbroken.saves.logs import history_log, read_news
+from unbroken.saves.logs import history_log, read_news, read_steps
 from unbroken.saves.record import write_status
 from unbroken.saves.store import open_store
 
@@ -101,6 +102,23 @@ def test_a_finished_run_is_served_read_only_to_this_machine(reference: Path) -> 
             with pytest.raises(HTTPError, match=str(status)):
                 fetch(url + path, **more)
         assert command.errors == ""
+
+
+def test_it_waits_for_a_run_that_has_not_begun(reference: Path, tmp_path: Path) -> None:
+    with dashboard(tmp_path / "later") as (url, command):
+        assert scrape(url)["step"] == 0 and "waits" in command.errors
+        shutil.copytree(reference, tmp_path / "later")
+        scrape_until(url, {"state:finished": 1, "step": 5})
+
+
+def test_the_loss_is_that_of_the_step_though_the_history_is_ahead(reference: Path, tmp_path: Path) -> None:
+    store = open_store(str(tmp_path))
+    store.put("run.json", (reference / "run.json").read_bytes())
+    status = weeks.record(store, steps=200)
+    (earlier,) = read_steps(store, range(status.step - 3, status.step - 2))
+    write_status(store, replace(status, time=time.time(), step=earlier.step, loss=None))
+    with dashboard(tmp_path) as (url, _):
+        scrape_until(url, {"step": earlier.step, "loss": earlier.loss})
 
 
 def test_a_port_in_use_gets_one_sentence(reference: Path, tmp_path: Path) -> None:

@@ -78,7 +78,7 @@ def test_a_new_cut_is_made_within_the_memory(tmp_path: Path) -> None:
 def test_the_copy_of_a_save_gives_way_to_pupils(tmp_path: Path) -> None:
     store, told = open_store(str(tmp_path / "away")), queue.SimpleQueue[Writing]()
     weights = {str(i): {f"{i}.weight": torch.full((10 * MIB,), float(i))} for i in range(4)}
-    writer = Writer(store, "worker", told.put)
+    writer = Writer(store, "worker", told.put, PATIENCE)
     writer.save(Turn(1, 1), 1, weights, room=1 << 30)
     assert told.get(timeout=PATIENCE).trouble
     before = psutil.Process().memory_info().rss

@@ -89,6 +89,7 @@ class Clerk:
             self._log.append(event)
             self._logged = max(self._logged, event.step if isinstance(event, Stepped) else 0)
         yield storage.delay()
+        yield from storage.hang(leader, partial(leader.post, machine.store_silent))
         self._log.flush()
         leader.post(machine.recorded, self._logged)
         for seal in (chore for chore in chores if isinstance(chore, Seal)):

@@ -304,6 +304,12 @@ class Harm:
                 self._world.note(host.name, "a host lost the store")
                 self._run.network.cuts.append(Cut(frozenset([host.name]), frozenset(["store"])))
 
+    def hang_store(self) -> None:
+        """The same, but its writes hang instead of failing."""
+        self.lose_store()
+        cuts = [cut for cut in self._run.network.cuts if "store" in cut.targets]
+        self._run.storage.silent_to.update(*(cut.sources for cut in cuts))
+
     def slow_store(self) -> None:
         self._set(self._run.storage, "latency", self._draw.choice((0.3, 1.0, 5.0)), 0.01)
 

@@ -57,6 +57,7 @@ AIMED = {
         *("freeze_host", "cut_host", "kill_host", "kill_coordinator"),
         *("freeze_coordinator", "cut_coordinator", "partition", "cut_pair"),
     ),
+    5 * 10**9: ("hang_store", "hang_store", "slow_worker", "hiccup"),
 }
 """By their first seed, scenarios for what chance seldom reaches."""
 EVALUATING = 9 * 10**9
@@ -134,7 +135,7 @@ def _steady(seed: int, draw: random.Random) -> Scenario:
         shape = Shape(8, True, 16 if workers < 100 else 256)
     wishes = Wishes(draw.choice((1, 2, 2, 3)), None, draw.choice(("auto", "auto", "interleaved", "gpipe")))
     kinds = AIMED.get(seed - seed % 10**9) or _kinds(draw)
-    if "lose_store" in kinds:  # Other hosts have to hold all that the one without a store does.
+    if {"lose_store", "hang_store"} & set(kinds):  # Other hosts have to hold all that the one without a store does.
         hosts, wishes = (1,) * workers, Wishes(1, 1, wishes.schedule)
     steps = 5 if workers >= 100 else ENDLESS if draw.random() < 0.15 else draw.randint(5, 14)
     cadences = (Cadence(1), Cadence(2), Cadence(3), Cadence(5), Cadence(seconds=4.0))

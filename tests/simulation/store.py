@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from tests.simulation.network import Network
-from tests.simulation.world import Activity, Process, World
+from tests.simulation.world import DEADLINE, Activity, Process, World
 from unbroken.saves.contract import Store, StoreError
 
 T = TypeVar("T")
@@ -46,6 +46,8 @@ class Storage(Process):
         self.latency = 0.01
         self.failures = 0.0
         """The share of requests that fail."""
+        self.silent_to: set[str] = set()
+        """The hosts whose writes hang for good."""
         self._network = network
 
     def request(self, client: Process, method: str, *arguments: Any) -> Any:
@@ -62,6 +64,14 @@ class Storage(Process):
             self.world.paths["write failed after happening"] += writes
             raise StoreError("The store's answer was lost.")
         return answer
+
+    def hang(self, client: Process, bark: Callable[[StoreError, float], None]) -> Activity[None]:
+        """A write's wait under saves/watchdog.py, which says nothing while the store is only slow."""
+        silence = 0.0
+        while client.host in self.silent_to:
+            yield DEADLINE / 10
+            if (silence := silence + DEADLINE / 10) > DEADLINE:
+                bark(StoreError("The store has not answered."), silence)
 
     def delay(self) -> float:
         return self.world.about(self.latency)

@@ -61,6 +61,8 @@ def test_the_promises_hold_in_a_sample_whose_faults_bite(seeds: range, required:
         ("deafen", "evicted: no order reaches", 0.5),
         ("lose_store", "warning: cannot write", 0.2),
         ("lose_store", "resigned for want of the store", 0.05),
+        ("hang_store", "warning: cannot write", 0.2),
+        ("hang_store", "resigned for want of the store", 0.05),
         ("empty_etcd", "two coordinators at once", 0.2),
     ],
 )

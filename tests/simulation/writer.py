@@ -1,6 +1,7 @@
 """worker/writer.py and saves/shards.py on symbolic state. Manifests and checksums are the real ones."""
 
 from collections.abc import Callable, Mapping
+from functools import partial
 
 import msgspec
 
@@ -42,6 +43,7 @@ class Writer:
     def write(self, turn: m.Turn, shard: m.Shard, data: bytes) -> Activity[None]:
         while not self._next:
             yield self._storage.delay()
+            yield from self._storage.hang(self._process, partial(self._hangs, turn))
             try:
                 if shard.tensors:
                     self._storage.request(self._process, "put", shard.path, data)
@@ -50,6 +52,9 @@ class Writer:
                 self.tell(m.Writing(turn, trouble=str(error)))
                 yield _RETRY_SECONDS
         return None
+
+    def _hangs(self, turn: m.Turn, error: StoreError, _: float) -> None:
+        self.tell(m.Writing(self._next[0] if self._next else turn, trouble=str(error), silent=True))
 
     def _run(self) -> Activity[None]:
         while True:

@@ -1,11 +1,13 @@
 """The dashboard and TensorBoard: as commands of their own, and beside `run` and `join`."""
 
 import re
+import sys
 from argparse import ArgumentParser, ArgumentTypeError, Namespace
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 
 from unbroken.cli import flags as shared
+from unbroken.errors import Refused
 from unbroken.events import Event
 
 _DIR = "the run's directory, or s3://bucket/prefix"
@@ -54,7 +56,10 @@ def _dashboard(flags: Namespace) -> int:
     from unbroken.observe.dashboard.server import Server
     from unbroken.observe.history import open_run
 
-    open_run(flags.dir)
+    try:
+        open_run(flags.dir)
+    except Refused as error:  # It may be started ahead of the hosts.
+        print(f"{error} The dashboard waits for it.", file=sys.stderr)
     with Server(listen(*flags.dashboard), shared.directory(flags)) as server:
         print(url_of(server.socket), flush=True)
         server.serve_forever()

@@ -15,6 +15,7 @@ from unbroken.saves.logs import history_log
 from unbroken.saves.manifest import Manifest
 from unbroken.saves.record import Status, write_status
 from unbroken.saves.store import Store, StoreError
+from unbroken.saves.watchdog import Watchdog
 
 _FLUSH_SECONDS = 1.0
 _RETRY_SECONDS = 0.5
@@ -36,6 +37,9 @@ class Clerk:
         self._urgent = self._closing = False
         self._untidy = threading.Event()
         self._tidying = threading.Lock()
+        self._watchdog = Watchdog(
+            store, machine.charter.deadline, lambda error, silence: post(partial(machine.store_silent, error, silence))
+        )
         self._thread = threading.Thread(target=self._run, name="clerk", daemon=True)
         self._thread.start()
         threading.Thread(target=self._sweep, name="sweeper", daemon=True).start()
@@ -65,17 +69,8 @@ class Clerk:
                 self._changed.wait_for(lambda: self._chores or self._urgent or self._closing, _FLUSH_SECONDS)
                 closing, chores, self._urgent = self._closing, list(self._chores), False
             try:
-                # A full store can still be read, so a restore does not wait for the history.
-                for chore in (chore for chore in chores if isinstance(chore, FindSave)):
-                    self._finish(chore, partial(self._machine.found, self._find(chore)))
-                self._flush()
-                for seal in (chore for chore in chores if isinstance(chore, Seal)):
-                    newest = catalogue.seal(self._store, seal.manifest)
-                    self._untidy.set()
-                    self._finish(seal, partial(self._machine.sealed, seal.manifest, newest))
-                if status := self.status:
-                    self.status = None
-                    write_status(self._store, status)
+                with self._watchdog.watching():
+                    self._work(chores)
                 if closing:
                     return self._tidy()
             except StoreError as error:
@@ -85,6 +80,19 @@ class Clerk:
                 self._chores.clear()
                 self._post(partial(self._machine.fail, error))
                 time.sleep(_RETRY_SECONDS)
+
+    def _work(self, chores: list[FindSave | Seal]) -> None:
+        # A full store can still be read, so a restore does not wait for the history.
+        for chore in (chore for chore in chores if isinstance(chore, FindSave)):
+            self._finish(chore, partial(self._machine.found, self._find(chore)))
+        self._flush()
+        for seal in (chore for chore in chores if isinstance(chore, Seal)):
+            newest = catalogue.seal(self._store, seal.manifest)
+            self._untidy.set()
+            self._finish(seal, partial(self._machine.sealed, seal.manifest, newest))
+        if status := self.status:
+            self.status = None
+            write_status(self._store, status)
 
     def _finish(self, chore: FindSave | Seal, answer: Callable[[], None]) -> None:
         with self._changed:

@@ -12,7 +12,7 @@ from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.effects import Effect, Resign
 from unbroken.coordinator.phases import Phases
 from unbroken.coordinator.roster import CLOSED
-from unbroken.coordinator.saving import spare, unable
+from unbroken.coordinator.saving import spare, unable, unanswered
 from unbroken.errors import JobFailed, UnbrokenError
 from unbroken.saves.manifest import Manifest, manifest_path
 from unbroken.wire import messages as m
@@ -29,6 +29,8 @@ _LATE_TICK = 0.06
 _LONGEST_TASK = 0.3
 """Of our own work at a stretch, so much counts as time. With more, reports that we have yet to read would be late."""
 _SLOW_SAVE = 6
+_SILENT_BEFORE, _SILENT_AFTER = 0.1, 0.4
+"""Around another host's write, for a silence to be one host's. With less, an outage may just have begun, or ended."""
 _RIVAL_FINISHED = 4
 """How often a paused coordinator asks the store whether a rival has finished the run, and gone."""
 
@@ -130,7 +132,7 @@ class Coordinator(Phases):
         self.restore.drop_answer()
 
     def sealed(self, manifest: Manifest, newest: int) -> None:
-        self.saving.save = None
+        self.saving.save, self.saving.finished = None, {}
         if newest == manifest.step >= self.ledger.saved:
             self.out.emit(events.Saved(self.out.wall, newest, manifest_path(newest)))
             if newest == self.charter.facts.steps:
@@ -147,6 +149,16 @@ class Coordinator(Phases):
             if any(writing and writing.turn == save.turn and writing.shards for writing in others):
                 self.out.ask(Resign(m.term_of(self.charter.generation), unfit=True))
 
+    def store_silent(self, error: UnbrokenError, silence: float) -> None:
+        """Our requests hang. If another host has written meanwhile, we need not wait until a save is held up."""
+        self.store_failed(error)
+        now, deadline, live = self.roster.now, self.charter.deadline, self.roster.live
+        first, last = now - silence + _SILENT_BEFORE * deadline, now - _SILENT_AFTER * deadline
+        finished = {} if self.closing else self.saving.finished
+        hosts = {live[worker].peer.host for worker, at in finished.items() if worker in live and first < at < last}
+        if hosts - {self.charter.process.host}:
+            self.out.ask(Resign(m.term_of(self.charter.generation), unfit=True))
+
     def owes_save(self) -> bool:
         resting = self._resting and self.ledger.progress <= self.ledger.saved
         return self.closing and bool(self.saving.save or (self.team.members and not self.paused and not resting))
@@ -161,7 +173,9 @@ class Coordinator(Phases):
             return
         if now - save.started > _SLOW_SAVE * deadline:
             self.warn("store", f"The save of step {save.step} has taken {now - save.started:.0f} s so far.")
-        if not save.writers or now - save.moved < deadline:
+        if not save.writers or now - save.moved < _SILENT_AFTER * deadline:
+            return
+        if now - save.moved < deadline and not save.writers <= unanswered(self.roster.live):
             return
         if save.writers <= spare(self.placement.layout, self.roster.live):
             names = ", ".join(sorted(save.writers)[:3])

@@ -188,7 +188,7 @@ class Phases:
         out.lost.clear()
         self.departed.clear()
         if self.laid_out is None and order.step > self.ledger.saved:
-            self.saving.inherit()
+            self.saving.inherit(self.ledger.saved, order.step)
         places, repaired = self.placement.describe(layout), order.repair is not None
         self.laid_out = events.LaidOut(
             out.wall, order.turn.generation, self.charter.process, places, layout.schedule, repaired

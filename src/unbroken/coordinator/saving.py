@@ -29,8 +29,13 @@ def unable(reports: Mapping[str, Report]) -> set[str]:
     return {worker for worker, report in reports.items() if report.writing and report.writing.trouble}
 
 
+def unanswered(reports: Mapping[str, Report]) -> set[str]:
+    """Those of them that have waited for a deadline already."""
+    return {worker for worker, report in reports.items() if report.writing and report.writing.silent}
+
+
 def spare(layout: Layout | None, reports: Mapping[str, Report]) -> set[str]:
-    """Those of them that a save can do without."""
+    """Those that cannot write, and that a save can do without."""
     found = unable(reports)
     return found.difference(*(pool for pool in (layout.pools if layout else ()) if found.issuperset(pool)))
 
@@ -38,6 +43,8 @@ def spare(layout: Layout | None, reports: Mapping[str, Report]) -> set[str]:
 class Saving:
     def __init__(self, cadence: Cadence) -> None:
         self.save: Save | None = None
+        self.finished: dict[str, float] = {}
+        """When each worker last finished writing shards, since the last save was sealed."""
         self._cadence = cadence
         self._owed = False
         self._last_start = 0.0
@@ -53,9 +60,10 @@ class Saving:
             self.save, self._owed, self._last_start = Save(turn, step, now, set(writers), moved=now), False, now
         return self.save is not None
 
-    def inherit(self) -> None:
+    def inherit(self, saved: int, step: int) -> None:
         """Of unsaved steps, whose age we cannot know. If we waited anew, frequent failovers would stop all saves."""
-        self._owed |= not self._cadence.steps
+        every = self._cadence.steps
+        self._owed |= not every or step // every > saved // every
 
     def hear(self, worker: str, writing: Writing | None, now: float) -> None:
         save = self.save
@@ -63,6 +71,8 @@ class Saving:
             save.writers.remove(worker)
             save.shards += writing.shards
             save.moved = now
+            if writing.shards:
+                self.finished[worker] = now
 
     def agreed(self, state: Holding) -> None:
         if self.save is not None and self.save.step == state.step:

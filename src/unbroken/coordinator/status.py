@@ -12,13 +12,14 @@ def describe(machine: Coordinator, time: float, address: str, etcd: str, stopped
     state, detail = _state(machine, stopped)
     last, roster = machine.ledger.last, machine.roster
     placed = {worker.id for worker in machine.laid_out.workers} if machine.laid_out else set()
+    step = machine.state.step or max([machine.ledger.saved, *(r.holding.step for r in roster.live.values())])
     return Status(
         time=time,
         state=state,
         detail=detail,
-        step=machine.state.step or max([machine.ledger.saved, *(r.holding.step for r in roster.live.values())]),
+        step=step,
         steps=machine.charter.facts.steps,
-        loss=last.loss if last and math.isfinite(last.loss) else None,
+        loss=last.loss if last and last.step == step and math.isfinite(last.loss) else None,
         saved=machine.ledger.saved,
         layout=machine.laid_out,
         slow=machine.placement.speeds.slow(),

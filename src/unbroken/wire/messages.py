@@ -278,6 +278,8 @@ class Writing(msgspec.Struct, frozen=True):
     shards: tuple[Shard, ...] | None = None
     """Set once all of them are durable."""
     trouble: str = ""
+    silent: bool = False
+    """The trouble is that the store has not answered for a deadline."""
 
 
 class Report(_Message, frozen=True):

@@ -83,7 +83,9 @@ class _Shell:
         """Only the network thread touches the member, and it reports after whatever is posted here."""
         self.tasks: queue.SimpleQueue[Task] = queue.SimpleQueue()
         self.store = open_store(settings.directory)
-        self.writer = Writer(self.store, peer.id, lambda writing: self.inbox.post(partial(self.member.wrote, writing)))
+        self.writer = Writer(
+            self.store, peer.id, lambda writing: self.inbox.post(partial(self.member.wrote, writing)), settings.deadline
+        )
         self._signalled, self.signals = os.pipe2(os.O_NONBLOCK)
         self._deadline, self._network, self._mail = settings.deadline, network, mail
         self._host, self._board = host, board

@@ -14,8 +14,9 @@ from unbroken.exact.parts import State
 from unbroken.saves.logs import Evidence, evidence_log
 from unbroken.saves.manifest import folder
 from unbroken.saves.shards import Contents, serialise, write_shard
-from unbroken.saves.store import Store
+from unbroken.saves.store import Store, StoreError
 from unbroken.saves.traces import StepTrace, write_trace
+from unbroken.saves.watchdog import Watchdog
 from unbroken.wire.messages import Shard, Turn, Writing
 from unbroken.worker.heap import trim_after
 
@@ -35,7 +36,7 @@ class _Copy:
 
 
 class Writer:
-    def __init__(self, store: Store, worker: str, tell: Callable[[Writing], None]) -> None:
+    def __init__(self, store: Store, worker: str, tell: Callable[[Writing], None], deadline: float) -> None:
         self._store, self._worker, self._tell = store, worker, tell
         self.slack = 1.0
         """A crowd shares one store, so each of its workers writes less often."""
@@ -46,6 +47,7 @@ class Writer:
         self._next: _Copy | None = None
         self._latest: _Copy | None = None
         self._closing = False
+        self._deadline, self._watchdog = deadline, Watchdog(store, deadline, self._hangs)
         self._thread = threading.Thread(target=vital, args=(self._run,), name="writer", daemon=True)
         self._thread.start()
 
@@ -88,6 +90,7 @@ class Writer:
             with self._changed:
                 self._changed.wait_for(lambda: self._next or self._closing, _EVIDENCE_SECONDS * self.slack)
                 copy, self._next, closing = self._next, None, self._closing
+            self._watchdog.patience = self._deadline * self.slack
             if copy is not None:
                 self._write(copy)
                 with self._changed, copy.files:
@@ -106,7 +109,8 @@ class Writer:
                 # The generation is in the name, so a stale writer replaces nothing.
                 name = f"{copy.turn.generation}-{copy.turn.number}-{self._worker}-{len(copy.written)}"
                 path = f"{folder(copy.step)}/{name}.safetensors"
-                copy.written.append(write_shard(self._store, path, _read(data), contents))
+                with self._watchdog.watching():
+                    copy.written.append(write_shard(self._store, path, _read(data), contents))
                 with self._changed:
                     del copy.unwritten[0], data
                 self._tell(Writing(copy.turn))  # Any trouble is over.
@@ -115,14 +119,20 @@ class Writer:
                 time.sleep(_RETRY_SECONDS)
         return None
 
+    def _hangs(self, error: StoreError, _: float) -> None:
+        """Whichever request it is, it holds up the latest save."""
+        if copy := self._latest:
+            self._tell(Writing(copy.turn, trouble=str(error), silent=True))
+
     def _flush_evidence(self) -> None:
         with self._changed:
             entries, self._evidence = self._evidence, []
         for entry in entries:
             self._log.append(entry)
-        self._log.flush()
-        while self._traces:
-            write_trace(self._store, self._traces.popleft())
+        with self._watchdog.watching():
+            self._log.flush()
+            while self._traces:
+                write_trace(self._store, self._traces.popleft())
 
 
 def _spill(data: bytes | IO[bytes], files: ExitStack) -> bytes | IO[bytes]:

@@ -22,7 +22,7 @@ def _lines(view: View) -> Iterator[str]:
     yield from _metric("step", "The step that the run is at.", view.step)
     yield from _metric("last_step", "The step at which it will finish.", view.steps)
     yield from _metric("saved_step", "The step of the newest save.", view.saved)
-    yield from _metric("loss", "Of the latest step.", view.loss)
+    yield from _metric("loss", "Of the step that the run is at.", view.loss)
     yield from _metric("eval_loss", "Of the latest evaluation.", view.held_out)
     yield from _metric("grad_norm", "Of the latest step, before clipping.", view.grad_norm)
     yield from _metric("status_age_seconds", "Since the coordinator last wrote its status.", view.silence)

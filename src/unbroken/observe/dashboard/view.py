@@ -71,6 +71,7 @@ def view(name: str, story: Story, status: Status | None, silence: float, now: fl
     if health in ("starting", "recovering", "paused", "stalled", "stale") and idle > 0:
         use: Use = "down" if health == "stale" else "faults" if tally.use == "training" else tally.use
         seconds[use] = seconds.get(use, 0.0) + idle
+    step = status.step if status and (unread or health != "stale") else tally.step
     return View(
         name=name,
         time=present,
@@ -78,10 +79,10 @@ def view(name: str, story: Story, status: Status | None, silence: float, now: fl
         detail=detail,
         silence=silence if status else None,
         since_step=since_step,
-        step=status.step if status and (unread or health != "stale") else tally.step,
+        step=step,
         steps=status.steps if status else tally.steps,
         saved=status.saved if status and (status.saved or unread) else tally.saved,
-        loss=last.loss if last and not unread else status.loss if status else None,
+        loss=_loss(step, story, status),
         grad_norm=last.grad_norm if last and not unread else None,
         held_out=None if unread else story.held_out,
         pace=pace,
@@ -96,6 +97,15 @@ def view(name: str, story: Story, status: Status | None, silence: float, now: fl
         unread=unread,
         trouble=trouble,
     )
+
+
+def _loss(step: int, story: Story, status: Status | None) -> float | None:
+    """Of that very step. The history may be ahead of the status, or behind it."""
+    if status and status.step == step and status.loss is not None:
+        return status.loss
+    if story.last and story.last.step == step:
+        return story.last.loss
+    return next((one.loss for one in reversed(story.recent) if one.step == step), None)
 
 
 def _health(story: Story, status: Status | None, silence: float, idle: float, trouble: str) -> tuple[Health, str]:

@@ -1,0 +1,60 @@
+"""Tells a store that is silent from one that is slow, long before a request that hangs would time out.
+
+A store says nothing of a write until it ends. So while work with the store drags on, we ask it for small reads.
+"""
+
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+
+from unbroken.errors import UnbrokenError
+from unbroken.saves.contract import Store, StoreError
+
+_BEAT = 0.1
+"""Share of the patience between two looks."""
+_QUIET, _BETWEEN_READS = 0.3, 0.15
+"""Shares of the patience. A read that hangs may stay hung when the network is back, so others follow it."""
+_MOST_READS = 32
+
+
+class Watchdog:
+    def __init__(self, store: Store, patience: float, bark: Callable[[StoreError, float], None]) -> None:
+        """After `patience` seconds of silence, and for as long as that lasts, `bark` is told its length."""
+        self.patience = patience
+        self._store, self._bark = store, bark
+        self._waiting, self._heard = False, 0.0
+        self._readers = threading.Semaphore(_MOST_READS)
+        threading.Thread(target=self._run, name="watchdog", daemon=True).start()
+
+    @contextmanager
+    def watching(self) -> Iterator[None]:
+        """For one thread's work with the store. If that fails, the silence runs on into the next try."""
+        if not self._waiting:
+            self._heard = time.monotonic()
+            self._waiting = True
+        yield
+        self._waiting = False
+
+    def _run(self) -> None:
+        asked = 0.0
+        while True:
+            before = time.monotonic()
+            time.sleep(_BEAT * self.patience)
+            now = time.monotonic()
+            if now - before > _QUIET * self.patience:  # We were frozen, which says nothing of the store.
+                self._heard = now
+            silence = now - self._heard if self._waiting else 0.0
+            due = silence > _QUIET * self.patience and now - asked > _BETWEEN_READS * self.patience
+            if due and self._readers.acquire(blocking=False):
+                asked = now
+                threading.Thread(target=self._read, name="watchdog's read", daemon=True).start()
+            if silence > self.patience:
+                error = StoreError(f"The store has not answered for {silence:.0f} s; check it, and the network to it.")
+                self._bark(error, silence)
+
+    def _read(self) -> None:
+        with suppress(UnbrokenError):
+            self._store.get("absent")
+            self._heard = time.monotonic()
+        self._readers.release()

@@ -1,0 +1,118 @@
+"""Hosts whose packets to a real S3 server vanish, so that their requests hang instead of failing."""
+
+import ctypes
+import socket
+import subprocess
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from time import time
+
+import pytest
+
+from tests.harness import Command
+from tests.servers import S3Server, eventually
+from tests.test_cuts import Cluster
+from tests.trial import DEADLINE, Trial, boss, settled
+from unbroken.chaos.network import Network, why_no_cuts
+from unbroken.host.etcd_server import etcd_binary
+
+HOSTS = [0, 1, 2]
+ETCD, STORE = 3, 4
+
+
+def listen_on(network: Network, host: int) -> socket.socket:
+    def listen() -> socket.socket:
+        with open(f"/proc/{network.holder(host)}/ns/net") as namespace:
+            assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
+        return socket.create_server((network.address(host), 80))
+
+    with ThreadPoolExecutor(1) as thread:  # Only that thread enters the namespace.
+        return thread.submit(listen).result()
+
+
+def forward(listener: socket.socket, endpoint: str) -> None:
+    """The server stays on loopback, where the test can read it too."""
+
+    def pump(source: socket.socket, target: socket.socket) -> None:
+        with source, suppress(OSError):
+            while data := source.recv(1 << 16):
+                target.sendall(data)
+            target.shutdown(socket.SHUT_RDWR)
+
+    host, _, port = endpoint.partition(":")
+    with suppress(OSError):
+        while True:
+            ends = listener.accept()[0], socket.create_connection((host, int(port)))
+            for pair in (ends, ends[::-1]):
+                threading.Thread(target=pump, args=pair, daemon=True).start()
+
+
+@contextmanager
+def cluster(folder: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Cluster]:
+    def join(host: int) -> Command:
+        prefix = [*network.prefix(host), "env", f"AWS_ENDPOINT_URL=http://{network.address(STORE)}"]
+        return trial.join(endpoint, 1, "--dir", trial.directory, prefix=prefix)
+
+    if reason := why_no_cuts():
+        pytest.skip(reason)
+    with (
+        S3Server(folder / "s3") as s3,
+        Network(STORE + 1) as network,
+        listen_on(network, STORE) as listener,
+        Trial(folder, "--max-stages", 1, "--save-every", 5) as trial,
+    ):
+        threading.Thread(target=forward, args=(listener, s3.endpoint), daemon=True).start()
+        for name, value in s3.env.items():
+            monkeypatch.setenv(name, value)
+        monkeypatch.setattr(trial, "directory", s3.location("run"))
+        endpoint = f"{network.address(ETCD)}:2379"
+        urls = [f"--{kind}-client-urls=http://{endpoint}" for kind in ("listen", "advertise")]
+        command = [*network.prefix(ETCD), etcd_binary(), f"--data-dir={folder / 'etcd'}", *urls]
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as etcd:
+            try:
+                hosts = [join(0)]
+                hosts[0].wait_for("layout")
+                hosts += map(join, HOSTS[1:])
+                layout = settled(hosts[0], len(HOSTS))
+                hosts[0].wait_for("saved", since=len(hosts[0].events))
+                yield Cluster(trial, network, hosts, layout)
+                trial.finish(*hosts)
+                assert not hosts[1].all("evicted")
+            finally:
+                etcd.kill()
+                listener.shutdown(socket.SHUT_RDWR)
+
+
+def save_of_a_later_step(host: Command) -> float:
+    """When it was reported."""
+    reached = host.all("step")[-1]["step"] + 1
+    return float(host.wait_for("saved", lambda event: event["step"] > reached)["time"])
+
+
+@pytest.mark.parametrize("victim", [0, 2], ids=["the coordinator's", "another"])
+def test_saves_go_round_a_host_whose_requests_hang(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, victim: int
+) -> None:
+    with cluster(tmp_path, monkeypatch) as c:
+        c.network.cut([victim], [STORE])
+        struck = time()
+        waited = save_of_a_later_step(c.hosts[1]) - struck
+        print(f"saved after {waited:.3f} s")
+        assert waited < 2.5 * DEADLINE
+        assert (boss(c.hosts[1].all("layout")[-1]) == boss(c.layout)) == (victim != 0)
+        c.network.heal()
+
+
+def test_nobody_steps_down_when_all_requests_hang(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    with cluster(tmp_path, monkeypatch) as c:
+        watcher = c.hosts[0]
+        with c.trial.gate(watcher.all("saved")[-1]["step"] + 5):  # So that no save is just being sealed.
+            c.network.cut(HOSTS, [STORE])
+        struck = time()
+        eventually(lambda: watcher.all("warning") and time() > struck + 2 * DEADLINE, "a warning, and two deadlines")
+        c.network.heal()
+        save_of_a_later_step(watcher)
+        assert boss(watcher.all("layout")[-1]) == boss(c.layout)
