@@ -198,3 +198,30 @@ Times are seconds after 1799073604.8.
    replicas took over only as the cut healed. `status` said `dead` and the dashboard `stale`, while the run trained.
 10. **`/metrics` gives the loss of a later step than its `unbroken_step`** (promise 51), in 54 of 206 scrapes: as a rule 1 to 4
     steps ahead, and up to 11 after a restore or a split. Each loss was a real one.
+
+### What was done about them
+
+**9.** A request that hung became trouble only when it timed out: after 10 s, or longer for a large shard. A shorter timeout
+would fail large shards on a slow store, since a store says nothing until a write ends. So while work with the store drags
+on, `saves/watchdog.py` asks it for small reads, and a deadline with no answer counts as a failure. The coordinator steps
+down if another host finished writing well inside that silence, which an outage for everybody does not allow.
+
+`tests/test_store_cuts.py` drops a host's packets to a real S3 server. With a deadline of 4 s, the next save came after
+11.0 s and 16.8 s in its two cases before the fix. It allows 10 s.
+
+Then the audit's own case, on one machine: two hosts of three were cut, the coordinator's among them, with about 4 s between
+saves. These are the seconds to the next save, in one run each:
+
+| the cut comes so long after a save | 0 s | 2 s | 3.5 s |
+|---|---|---|---|
+| with the watchdog, and a successor that makes up a missed save at once | 11.1 | 8.6 | 9.1 |
+| and no second deadline for writers that have waited for one already | 9.3 | 7.5 | 6.8 |
+
+Two limits remain. A successor whose host is cut off too costs another round. And an outage for everybody that begins
+just as a save is being sealed still makes the coordinator step down, once.
+
+**10.** The step came from the status and the loss from the history, which is written first. The loss is now that of the
+step shown. The status had the same fault after a restore, which `unbroken status` hid by reading the history.
+
+The audit also found two sentences out of date, on the time of a failover and on a wrong clock. And `unbroken dashboard`
+now waits for a run that has not begun.

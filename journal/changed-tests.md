@@ -85,3 +85,16 @@ The checker had written neither the changes nor the code that they test. Both te
 |---|---|---|
 | `test_junk_on_every_port_changes_nothing` starts the dashboard first, and takes the ports as a set (3b9b4ee) | Yes. A visitor now starts a process, so junk would change the family that it compares. | Stricter. The same junk must reach six distinct ports, not five. The dashboard's process must outlive it and still answer, and no traceback may be printed. |
 | `tests/slurm.py` shortens the hold on a requeued job, and no longer lifts it (3c96e4b) | Yes, by [its author's account](launching.md), which was not reproduced: Slurm itself kills a job that starts at once. | Yes. The faults, the steps, every assertion and every time limit are the same. That the script ends its etcd is not tested: a check for that also passed without the script's `kill`, and was dropped. |
+
+## The plain deadline in a crowd, errands again, and keepers
+
+The checker had written neither the changes nor the code that they test.
+
+| change | as strict? |
+|---|---|
+| `vigil.py` checks that a crowd's absent are evicted in time (c19e2ec) | Stricter: it only adds a check. With those evictions put off to two deadlines, it failed 1 of 6 aimed seeds of over 250 workers (4000044999). The suite's samples hold no crowd so large, so only longer runs use it. |
+| `test_crowds.py`: a new peer is unheard by 3.6 s, not 11 s (c19e2ec) | Stricter. Both limits are shorter, and it now also checks that nobody is unheard too soon. |
+| `test_crowds.py` drops "evicts no latecomer" (c19e2ec) | Yes, for the promise as it now stands. The old line asked for a wait beyond the deadline. A new test has 996 latecomers, and names the only three workers that may be evicted. It failed when we ignored who is vouched for. A healthy latecomer that no peer hears is no longer protected, by design. |
+| An election's time counts against the absent (885f3a0) | It changed no test, and added none. The simulation does not run that line. |
+| `test_errands.py` (fa066fe) | Yes. The file is again exactly what it was before dbe030e weakened it. |
+| `keepers` in `test_plans.py` is a tuple (048726f) | Stricter. It asks for the same two workers, and now for their order, which `_keepers` sorts. |
