@@ -26,7 +26,7 @@ def join(tmp_path: Path) -> Iterator[Join]:
     with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as hosts:
 
         def add(*flags: object) -> Command:
-            flags = ("--etcd", etcd.endpoints, "--save-every", "1h", *flags)
+            flags = ("--etcd", etcd.endpoints, "--save-every", 10**9, *flags)
             return hosts.enter_context(start(tmp_path / "run", *flags, command="join"))
 
         yield add
