@@ -18,7 +18,7 @@ from settings import ROOT
 Record = dict[str, Any]
 
 _READMES = (ROOT / "README.md", ROOT / "benchmarks" / "README.md")
-_PLOTTED = ("desk", "desk-slowed", "convnet", "gru")
+_PLOTTED = ("desk", "desk-intel", "desk-slowed", "convnet", "gru")
 _COLUMNS = {
     "share": ("share of the ideal", "{:.1%}"),
     "slowed_share": ("once slowed", "{:.1%}"),

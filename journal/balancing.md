@@ -38,6 +38,9 @@ One verified run had the machine to itself (`goodput.py desk --warm-up 4 --steps
 rest 0.708 together: 7.5 points down, where the target allows 8. Three steps after the recovery it was 0.76. The p99
 step was 1.84 s. The run's last two steps fell to 0.55 and 0.58, and we do not know why.
 
+With errands, at `d07a98e` on Intel, three verified runs fell from 0.698, 0.692 and 0.680 to 0.635, 0.603 and 0.605: by 6.3, 8.8 and 7.5
+points. Their first three slowed steps gave 0.50 to 0.61, and the fourth 0.61 to 0.66. The p99 step was 1.00 to 1.06 s.
+
 ## What was wrong
 
 - **It did not come back.** Each change within 30 steps raised the gain that the next must bring. After two that was 8.5%,

@@ -59,10 +59,16 @@ default although it does not encrypt, and the ring may be 3 points behind. A wor
 In an earlier trace the last of each pool to arrive spent 0.03 to 0.06 s, so nearly all of that is waiting. We did not race
 them under faults there, or on uneven pools.
 
-**On desk the three have not been raced in whole runs.** To do so:
+On desk, by `race.py` at `d07a98e` on Intel, with `zb-v`. All ended on the same hash. The ranges are of single turns.
 
-> `python benchmarks/desk.py desk --peers "" --unbroken "zeromq=--schedule zb-v" --unbroken "torch=--schedule zb-v --exchange torch" --unbroken "grid=--schedule zb-v --exchange torch-grid"`,
-> and again with `--workers 11`. On a cluster, `python benchmarks/exchange.py --hosts A,B,C --rank N` on each host.
+| | share, 12 workers | in the exchange, ms | share, 11 workers | in the exchange, ms |
+|---|---|---|---|---|
+| `zeromq` | 0.702 (0.66-0.75) | 16 | 0.620 (0.54-0.71) | 26 |
+| `torch` | 0.628 (0.44-0.73) | 29 | 0.584 (0.54-0.66) | 35 |
+| `torch-grid` | 0.705 (0.66-0.75) | 20 | 0.484 (0.29-0.73) | 59 |
+
+With 12 the grid is level with the default. The shares of 0.628 and 0.484 each include a very slow
+turn, and the grid's run of 11 also drew other cuts. So this shows only that neither beats `zeromq`, which spends the least in the exchange.
 
 ## The choice
 

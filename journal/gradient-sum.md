@@ -107,10 +107,9 @@ adds any micro-batch to the one sum that it has.
 On [rack](rack.md) only fused int64 was run. At `cf5634e`, adding to the sums took 32 to 33 ms of a step of 5.3 to 5.6 s, in three
 runs. That 0.6% bounds what the tree could gain there in CPU time.
 
-**The sums have not been raced in whole runs,** so the choice rests on the figures above. To race them:
-
-> Check out `edf6754` twice, and build the C kernel in one. Time `--no-repair` in both, and `--sum fp32-tree`, all
-> with one `--schedule`. A revision that `benchmarks/desk.py` unpacks by itself has no kernel, so it is unfused.
+On desk at `edf6754`, with `--no-repair --schedule zb-v` and the C kernel built, fused int64 got 53.8% of the ideal (53.3 to 60.4) and
+`--sum fp32-tree` 56.3% (46.8 to 61.6). Those are three alternating runs of 8 steps on a busy Intel machine, and **they cannot be told
+apart.** Their fullest workers peaked at 559 to 569 and 568 to 586 MiB. Uneven pools were not raced, so the choice rests on the figures above.
 
 **We keep int64, fused.** Against the unfused sum the tree would have won on CPU. Against the fused one it saves 0.3 to 0.4 ms
 a micro-batch, and a third of the bytes on an even pool. But a step waits for its worst worker, who sends 1.6 times as much with one

@@ -84,6 +84,13 @@ The newcomer applies each gradient itself and checks its hashes against the agre
 link carries 4 bytes a parameter in a step. That is no real limit, since taking part in the exchange needs more.
 A halt ends the course, so voluntary changes of layout wait for it, and after two broken courses the others wait.
 
+## On desk
+
+On AMD, with steps of 1.4 to 1.7 s, 32 crashes cost a median of 0.67 s, and at worst 1.7. With `--no-repair`, 18 cost a median of 0.87 s.
+The noise in one figure is about 1 s, so **on desk we cannot tell repair from a redo.** Pools of three are its worst case: the
+survivors end the step in an uneven layout, and then halt again for a better one. With no faults the shares were 67.9% with repair and
+67.8% without, as medians of three runs. The fullest worker peaked at 499 to 567 MiB with it, and at 490 to 491 without.
+
 ## On rack
 
 At `cf5634e` with no faults, one run with `--no-repair` got 98.1% of the ideal, and three with repair 98.5 to 101.8%. The

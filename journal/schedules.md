@@ -33,6 +33,19 @@ python benchmarks/race.py desk --turns 6 "--schedule 1f1b" "--schedule zb-h1" "-
 All four ended on the same hash. Every race is in [races.txt](../benchmarks/results/races.txt). Differences below
 about two points are noise: one variant got 0.674 and 0.691 on the two halves of the machine at the same time.
 
+At `d07a98e` on Intel, with five turns for 12 workers and four for 11, the order was much the same
+([raw](../benchmarks/results/races-d07a98e.jsonl)). The machine was busier for the race of 11.
+
+| desk | share, 12 workers | peak MiB | share, 11 workers | peak MiB |
+|---|---|---|---|---|
+| 1f1b | 0.666 (0.63-0.69) | 468 | 0.599 (0.57-0.64) | 494 |
+| zb-h1 | 0.651 (0.57-0.72) | 476 | 0.596 (0.57-0.63) | 492 |
+| interleaved | 0.696 (0.62-0.75) | 506 | 0.625 (0.57-0.69) | 590 |
+| zb-v | 0.702 (0.66-0.75) | 503 | 0.620 (0.54-0.71) | 587 |
+
+There a zb-v worker spent 606 ms of a step in passes, and 96 on all else. The ideal's whole step is 498 ms. So the passes
+alone cap the share at 82%.
+
 | other jobs, two or three turns | 1f1b | interleaved | auto |
 |---|---|---|---|
 | gru | 0.709 | 0.785 | 0.800 (zb-v) |
