@@ -2,7 +2,8 @@
 
 The simulation drives the state machines, but not TCP, etcd, Gloo or the scheduler. `unbroken chaos` drives them all, and
 `make storm` repeats it on three unlike jobs, both exchanges and many seeds. Everything below used six hosts and a 1 s
-deadline, on 8 to 12 cores that other work kept busy (load average 25 to 80 on 20 cores). So the times are on the high side.
+deadline, on 8 to 20 cores that other work kept busy (load average 25 to 80 on 20 cores). So the times are on the high side.
+The newest result is [the last storm](#the-last-storm).
 
 ## How the faults are made
 
@@ -87,6 +88,24 @@ growth was 4.9 MiB, no thread and 5 descriptors. They had passed just before the
 code, and the rest came with the first product of two matrices, which took 12 kB without huge pages. `MADV_NOHUGEPAGE`
 on the library changed nothing: the kernel that we had still mapped it 2 MiB at a time.
 
+## The last storm
+
+At 5688be7, with the limits and seeds as before: 1,013 faults in 21 runs, in 8.3 minutes on 16 busy cores
+(`benchmarks/results/storm-5688be7.txt`). No run had a wrong bit, a lost save, a late eviction, a hang or a traceback. The
+longest wait was 0.89 s, or 2.87 s with a new coordinator. Of 161 long-lived processes, none gained more than 4.5 MiB or 2 threads.
+
+**The storm still failed,** and we did not run it again. In seed 15 a worker gained 10 descriptors, where 8 are allowed.
+Only one worker of that run lived for the 38 s that the check names. For the first half of its life it held two middle layers
+under `zb-v`, which takes one Gloo group. Then, under `zb-h1`, it held one end of the tied weight, which takes a second group
+of five or six members. The storm keeps no list of descriptors, so we counted them in that job with six workers and no faults:
+
+| schedule | groups | descriptors at step 100 | at 200 | at 300 |
+|---|---|---|---|---|
+| `zb-v` | one | 42 to 45 | the same | the same |
+| `zb-h1` | two | 54 | 54 | 54 |
+
+So the change of layout accounts for it, and we found no leak. Two workers lived through all 144 s of that run, and passed.
+
 ## Still open
 
 - With a 1 s deadline, replacing a frozen or cut-off coordinator takes longer than the deadline. Under 5 s the check
@@ -95,4 +114,5 @@ on the library changed nothing: the kernel that we had still mapped it 2 MiB at 
   Each was back within 0.2 s.
 - Growth is watched for under five minutes, which would miss a slow leak.
 - A worker needs more descriptors when it has more peers: 30 to 62 in these runs. One that has few peers for the first
-  half of its life and many at the end would still fail the check. So would one that goes from no group to two.
+  half of its life and many at the end still fails the check, as in the last storm. So would one that goes from no group
+  to two. The check should compare a worker with itself in like layouts.
