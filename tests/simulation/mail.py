@@ -53,12 +53,12 @@ class Mail:
             self.peers.append(self._worker.run.workers[peer])
 
     def send(self, generation: int, name: str, key: Hashable, letter: Any) -> None:
-        """A cut holds a letter up, as TCP would."""
+        """A cut holds a letter up, as TCP would. One to ourselves takes no connection, and is never lost."""
         self.check(generation)
         taker = self._worker.run.workers[name]
         if self._network.cuts and taker is not self._worker and not self._network.reaches(self._worker, taker):
             self._held_up.append((name, key, letter))
-        elif taker.mail.generation == generation and not taker.mail.lost:
+        elif taker.mail.generation == generation and (taker is self._worker or not taker.mail.lost):
             taker.mail.letters[key] = letter
             taker.training.wake()
 
