@@ -89,3 +89,10 @@ A taker that asks for each part when it has room would bound it, but a ring of f
 - Each replica reads its stage from the store by itself, so a restore reads the save once for each replica.
 - The save's stall is mostly its copy's way to the local disk. It is long when that disk is busy.
 - `export` reads the optimizer's shards too, which are two thirds of the save.
+
+## The run that finished
+
+A third try on separate hosts, at `d07a98e`, went through to the export, and evicted nobody but the host that we killed. Its figures are in
+[benchmarks/README.md](../benchmarks/README.md#results-on-oversize). Moves were by then priced at 80 MB/s, and it still changed its layout
+five times after the hosts had gathered. Steps took 24 s where the try before took 17, and all transfers were slower. It shared its hardware with our 512 busy
+hosts, which is the likely reason, also for the plan's miss. The store is the bottleneck: 239 s to resume, and 800 s to verify.

@@ -112,3 +112,32 @@ cut between workers stopped no step, so it cannot have met a link in use.
 
 - That the messages of a step would be the trouble. Layouts were, and the repeats that slowness brought on.
 - That a warning of an unanswering etcd showed it to be swamped. It came from a host that we had cut off.
+
+## On real hosts
+
+We had one pass, at `ab323dc`. The figures are in [benchmarks/README.md](../benchmarks/README.md#results-on-larkspur). No bit was wrong,
+and most targets were missed.
+
+**1. A coordinator on one core never began at 1,000.** In three minutes there were four coordinators and no layout. On these
+machines the network is a tunnel that runs on the host's own core. At one look that and the hypervisor left the coordinator 15% of it, with
+2,400 closed connections that it had yet to take up. Each eviction and election added traffic. Our stand-ins on one machine had
+said a sixth of a core, but loopback's packets cost nearly nothing. With four cores the run began at once: there the tunnel
+took a whole core. **So we were wrong not to combine heartbeats and votes on the way up.** What counts is the packets at one
+host, not our own code. That is the next thing to build, with a coordinator that sends less when it falls behind.
+
+**2. A failover at 1,000 evicts the healthy.** 449 workers had not reached the successor within the deadline. We had chosen the
+promise over patience, and they were back in the next layout, which was a repair. Nothing keeps paths to the deputies warm.
+
+**3. At 512, the coordinator lost everybody for about a minute,** before the storm's first fault: 918 evictions of healthy workers. We were
+adding 457 machines to the network then, which we believe to be the cause, but did not prove. The run came back by itself, and this lies outside the timed
+steps. The machines were also being added during the run with no faults.
+
+**4. The slowest of 512.** In a traced step of 9.2 s, passes took 5.8 s, waiting for inputs 1.5, and the exchange 1.6, mostly
+waiting. On rack the exchange takes 0.2. Errands stay within a row of eight, and a pool of 64 waits for its slowest row. The planner
+also moved from `zb-h1` to `zb-v` once it had the real times; we did not race them here.
+
+**5. Returns cost more than losses.** 125 hosts went with one repair, at a cost of 3.7 s. They came back in several layouts, one a step, and that stretch
+with the failover cost 25 s. At 512, the eighth and what followed cost 31 s. Newcomers should be gathered into one layout.
+
+**Our mistakes.** One run of 512 was spoilt by copying files to every host while it ran. The first try at 1,000 used up the time that
+100 steps needed. Runs of 128 and 61 workers were stopped after ten steps, of 8.5 and 9.2 s, and are not verified.
