@@ -118,7 +118,7 @@ cut between workers stopped no step, so it cannot have met a link in use.
 We had one pass, at `ab323dc`. The figures are in [benchmarks/README.md](../benchmarks/README.md#results-on-larkspur). No bit was wrong,
 and most targets were missed.
 
-**1. A coordinator on one core never began at 1,000.** In three minutes there were four coordinators and no layout. On these
+**1. A coordinator on one core never began at 1,000.** In three minutes there were five coordinators and no layout. On these
 machines the network is a tunnel that runs on the host's own core. At one look that and the hypervisor left the coordinator 15% of it, with
 2,400 closed connections that it had yet to take up. Each eviction and election added traffic. Our stand-ins on one machine had
 said a sixth of a core, but loopback's packets cost nearly nothing. With four cores the run began at once: there the tunnel
@@ -139,5 +139,5 @@ also moved from `zb-h1` to `zb-v` once it had the real times; we did not race th
 **5. Returns cost more than losses.** 125 hosts went with one repair, at a cost of 3.7 s. They came back in several layouts, one a step, and that stretch
 with the failover cost 25 s. At 512, the eighth and what followed cost 31 s. Newcomers should be gathered into one layout.
 
-**Our mistakes.** One run of 512 was spoilt by copying files to every host while it ran. The first try at 1,000 used up the time that
+**Our mistakes.** We copied logs from every host during about 14 steps of the run at 1,000. One run of 512 was spoilt by copying files to every host while it ran. The first try at 1,000 used up the time that
 100 steps needed. Runs of 128 and 61 workers were stopped after ten steps, of 8.5 and 9.2 s, and are not verified.
