@@ -98,3 +98,12 @@ The checker had written neither the changes nor the code that they test.
 | An election's time counts against the absent (885f3a0) | It changed no test, and added none. The simulation does not run that line. |
 | `test_errands.py` (fa066fe) | Yes. The file is again exactly what it was before dbe030e weakened it. |
 | `keepers` in `test_plans.py` is a tuple (048726f) | Stricter. It asks for the same two workers, and now for their order, which `_keepers` sorts. |
+
+## Two late changes
+
+Checked by someone who wrote neither, by reading.
+
+| change | verdict |
+|---|---|
+| The simulation's mail never loses a worker's letter to itself (`46eacbf`). | Right: `Mail.send` delivers those without a socket, whatever else was lost. Letters between workers are lost as before. |
+| The tests of stopping save every 10**9 steps, not every hour (`5688be7`). | As strict: no assertion changed, and no periodic save can stand in for the one that they ask for. |
