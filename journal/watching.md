@@ -34,8 +34,32 @@ lacks the examples' indices, which are most of a real history.
 | 1,000 workers, 180,000 steps, 233 segments | 1.3 s | 10 ms | 30 MiB | 205 kB |
 
 One TensorBoard write took 0.35 s, on one host: 1.2% of a core at first and 0.06% in a long run, at nice 10. `--help`
-took 0.10 to 0.18 s. The goodput with and without all this was not compared, as the machine's noise was far above 1%.
+took 0.10 to 0.18 s.
 Each look lists the history, which will be slow on S3 with tens of thousands of segments. That was not measured.
+
+## What it costs desk
+
+**No slowdown showed, but the noise is too large to prove the 1%.** A machine's speed drifts, so two runs of desk went at
+the same time, under `taskset` on cores 0-11 and 16-27 of an otherwise idle 32-core virtual machine (AMD EPYC, `46eacbf`).
+One had `--dashboard off`. The other had `--tensorboard --dashboard PORT`, and a script that was free to use any core
+fetched `/view.json` and `/metrics` every 2 s. Each pair ran for about a minute. The times are means after step 8.
+
+| cores of the watched run | steps | off, s a step | watched, s a step | change | server, processor s |
+|---|---|---|---|---|---|
+| 16-27 | 9-37 | 1.490 | 1.369 | -8.1% | 0.29 |
+| 0-11 | 9-41 | 1.352 | 1.376 | +1.7% | 0.23 |
+| 16-27 | 9-42 | 1.344 | 1.297 | -3.5% | 0.25 |
+| 0-11 | 9-42 | 1.372 | 1.336 | -2.6% | 0.24 |
+| 16-27 | 9-45 | 1.210 | 1.185 | -2.1% | 0.25 |
+| 0-11 | 9-45 | 1.184 | 1.189 | +0.5% | 0.21 |
+
+The mean is -2.3%, the range -8.1% to +1.7%, and the 95% interval of the mean -5.9% to +1.3%. Watching cannot make a run
+faster, so that is noise: cores 16-27 were the faster side in five pairs of six. Both runs of a pair had the same hash.
+
+Processor time says more. The server's includes 0.11 to 0.17 s to start. The writer ran once in each pair, and was not
+timed alone: the host's ended children took 1.6 to 2.4 s, which also counts those of its start. (On a tiny job, on another
+machine, that was 0.49 s before the write and 0.45 s for it.) Even so, server and children together took at most 0.4% of
+the 12 cores. That is no bound on the goodput, since a step can wait for the one worker that shares a core with them.
 
 ## What looking at it found
 
