@@ -69,6 +69,8 @@ runs evicted a healthy worker. Now none of 3,000 does (`python -m tests.simulati
 - In its first deadline, or if a worker was out of touch, it asks etcd before it takes a closed connection for a death.
 - Revisions start anew, so a host took an old doubt for a new one that had gone unanswered (seed 3000000245).
 
+If etcd goes away just after both have won, a healthy worker is [still evicted](simulation.md#the-last-runs).
+
 ## Other waits that had no end
 
 **One host that cannot write** held up every save. Its workers keep trying their last shard, and are left out of saves for

@@ -11,7 +11,7 @@ one thread, with all time and chance drawn from a seed.
     pytest tests/simulation                     # 1,300 runs, the planted bugs and the findings
 
 The last summary is in [benchmarks/results/simulation.txt](../benchmarks/results/simulation.txt). It counts the paths
-that the runs reached. What they found is in [commit.md](commit.md#what-the-simulation-found).
+that the runs reached. What they found is in [commit.md](commit.md#what-the-simulation-found), and [one seed still fails](#the-last-runs).
 
 ## What is real
 
@@ -79,6 +79,25 @@ A second reader went through each place where a fault had been taken out or a ch
 | `healthy` in any run with a fault of etcd | A failover needs etcd | Too wide. One case stays excused: etcd is away in a run whose coordinator dies or freezes. An etcd that is emptied during an election was too, until [failover](failover.md) |
 | The planted bug "a lost order is not repeated" | Evicting the deaf lets such a run finish | It does so by evicting a healthy worker. `healthy` now sees that, and at once found a real bug |
 | Hosts that look for a coordinator slowly, and a coordinator that wakes slowly | The real ones are quicker | Right: the models' waits are those of `host/liaison.py` and `coordinator/tenure.py` |
+
+## The last runs
+
+| commit | seeds | violations | results |
+|---|---|---|---|
+| 59f556c | 0 to 99,999 | none | `simulation-59f556c.txt` |
+| 5688be7 | 0 to 99,999 | four of `crash`, one of `healthy` | `simulation-5688be7.txt` |
+| 5688be7 | 6,000 of the four aimed scenarios, and 1,000 with a held-out set | none | the same |
+| 46eacbf | 0 to 99,999, in 7 minutes on 32 cores | the same one of `healthy` | `simulation.txt` |
+
+**The crashes were the model's** (seeds 52043, 61247, 68819 and 83958). Once a letter had been lost, its mail dropped all
+further ones, even a worker's to itself. An errand in the last span takes such a letter without waiting for it.
+`worker/mail.py` delivers those directly, and since 46eacbf so does the model. No check, limit or seed changed.
+
+**The eviction is real, and still open** (seed 39753). etcd is emptied during an election, so two win, and the second's host
+takes its worker along. 11 ms later etcd is cut off from every host. The first coordinator cannot ask it for a rival, takes the
+closed connection for a death, and reports a healthy worker as evicted. With that one check off, the run finishes with the
+right bits under the other coordinators. Without etcd this looks just like a crash, and we have no fix. We did not excuse
+it either, so `make simulate` fails on that seed.
 
 ## Wrong guesses
 
