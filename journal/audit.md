@@ -3,7 +3,7 @@
 Written from the README, `docs/`, SECURITY.md and `--help`, without reading the source or its tests. The promises,
 the recorder, the checker and how to repeat it all are in [tests/audit/](../tests/audit/PROMISES.md).
 
-It was made again as the code changed. [The third](#the-third-audit) is the latest, and its record is the one that is kept.
+It was made again as the code changed. [The fourth](#the-fourth-audit) is the latest, and its record is the one that is kept.
 
 **Commit a21d29a. No bit was wrong and no save was lost.** One eviction promise was broken, and `status` misleads.
 
@@ -191,7 +191,7 @@ All 17,473 `step` and 2,504 `evaluated` events equal the reference's, as do the 
 All 107 saves were whole, and `replay` agreed, live and at the end. Three losses of power on one more machine each resumed
 from exactly the last `saved`, and that run ended equal to the reference.
 
-Times are seconds after 1799073604.8.
+Times are seconds after 1799073604.8 in the record as it was in commit ae78033.
 
 9. **A coordinator that is cut from the store does not step down** (promise 47). Its packets were dropped from 74.5 to 98,
    while 14 hosts could write. It stayed, and nothing was saved from 73.2 to 99.5. The first warning came after 11 s, and
@@ -225,3 +225,31 @@ step shown. The status had the same fault after a restore, which `unbroken statu
 
 The audit also found two sentences out of date, on the time of a failover and on a wrong clock. And `unbroken dashboard`
 now waits for a run that has not begun.
+
+## The fourth audit
+
+**Commit 46eacbf. All 32 checks pass.** Findings 9 and 10 are gone, and there is no new one.
+
+The job, seed, load, checker and limits were those of the third. So were the faults, in another order, with one more cut from
+the store. The run was made once.
+
+| fault | what happened |
+|---|---|
+| the coordinator's host and another cut from the store for 24 s | it stepped down after 6 s; 10.7 s between saves |
+| a worker's host cut from the store for 20 s | replicas wrote its shards; 11.2 s between saves |
+| splits 8 : 8 and 11 : 5, the coordinator with etcd's leader | a new coordinator after 3.2 s and 4.1 s; `saved` and `restored` in order |
+| the coordinator's host frozen; killed | replaced after 2.1 s; 1.0 s |
+| a host frozen for 0.7 s; the coordinator's for 2.5 s | not evicted; back 0.4 s and 0.2 s after it woke |
+| kills, one-way cuts, a freeze, a machine destroyed and replaced by an empty one | evicted within 4.5 s; at most 1.5 s without a step |
+| a lossy network; a clock an hour ahead | nobody evicted; at most 2.4 s without a step |
+| all hosts killed; 13 killed; SIGTERM to all | resumed from the last save; paused and went on; saved first |
+
+All 18,215 `step` and 2,601 `evaluated` events equal the reference's, as do the workers' hashes, the export and the last save.
+All 109 saves were whole, all 169 scrapes of `/metrics` were true, and `replay` agreed twice. Shares moved in 329 steps. Three
+losses of power on one more machine each resumed from exactly the last `saved`, and that run ended equal to the reference.
+
+In the second split the five slower hosts restored four times, each from a save that the other side had just made.
+That breaks no promise, but the documents do not mention it.
+
+Still not checked: promises 11 and 37, the plain loop of 19, `--exchange torch`, large models, a slow or full store, etcd
+coming back empty, the dashboard's page and TensorBoard. Promises 9, 19 and 30 and the control without fsync were not repeated.

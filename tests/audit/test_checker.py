@@ -136,9 +136,8 @@ DOCTORED: list[tuple[Check, Doctor]] = [
 
 
 @pytest.mark.parametrize("promise", check.CHECKS)
-def test_the_real_record_shows_only_what_the_audit_found(real: list[Line], reference: Record, promise: Check) -> None:
-    found = (check.saves_go_round, check.tools_tell_the_truth, check.dashboard_tells_the_truth)  # Findings 9 and 10.
-    assert bool(list(promise(Record(real), reference))) == (promise in found)
+def test_the_real_record_keeps_every_promise(real: list[Line], reference: Record, promise: Check) -> None:
+    assert not list(promise(Record(real), reference))
 
 
 @pytest.mark.parametrize(("promise", "doctor"), DOCTORED)
