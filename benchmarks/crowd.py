@@ -106,7 +106,7 @@ def train(flags: Namespace, scratch: Path) -> Line:
 def _write_faults(flags: Namespace, scratch: Path) -> Path:
     kinds = (flags.kinds.split(",") * flags.faults)[: flags.faults]
     times = (flags.calm + number * flags.gap for number in range(flags.faults))
-    faults = [{"at": at, "kind": kind, "seconds": 1.5 * flags.deadline} for at, kind in zip(times, kinds, strict=True)]
+    faults = [{"at": at, "kind": kind} for at, kind in zip(times, kinds, strict=True)]
     (path := scratch / "faults.jsonl").write_text("".join(f"{json.dumps(fault)}\n" for fault in faults))
     return path
 
@@ -161,19 +161,18 @@ def main() -> int:
     add = parser.add_argument
     add("--workers", type=int, default=1000)
     add("--per-host", type=int, default=8)
-    add("--deadline", type=float, default=20.0, help="longer than usual, since all workers share a few cores")
-    add("--steps", type=int, default=28)
+    add("--deadline", type=float, default=5.0)
+    add("--steps", type=int, default=50)
     add("--faults", type=int, default=12, help="how many")
     add("--kinds", default=_KINDS, help="of the faults, in turn")
     add("--calm", type=float, default=30.0, help="seconds from step 1 to the first fault")
-    add("--gap", type=float, default=25.0, help="seconds between faults")
+    add("--gap", type=float, default=15.0, help="seconds between faults")
     add("--flag", action="append", default=[], metavar="=--NAME=VALUE", help="of `unbroken chaos`")
     add("--out", type=Path, help="also append the result to this file")
     flags = parser.parse_args()
     given = {name: value for name, value in vars(flags).items() if name not in ("out", "flag")}
     head = given | {"commit": commit(), "processor": processor(), "cores": len(os.sched_getaffinity(0))}
-    # In memory, since a thousand writers that wait for a core hold up every rename on their file system.
-    with tempfile.TemporaryDirectory(prefix="unbroken-crowd-", dir="/dev/shm") as scratch:
+    with tempfile.TemporaryDirectory(prefix="unbroken-crowd-") as scratch:
         result = head | train(flags, Path(scratch))
     print(line := json.dumps(result))
     if flags.out:

@@ -107,3 +107,11 @@ Checked by someone who wrote neither, by reading.
 |---|---|
 | The simulation's mail never loses a worker's letter to itself (`46eacbf`). | Right: `Mail.send` delivers those without a socket, whatever else was lost. Letters between workers are lost as before. |
 | The tests of stopping save every 10**9 steps, not every hour (`5688be7`). | As strict: no assertion changed, and no periodic save can stand in for the one that they ask for. |
+
+## The crowd's easing is undone
+
+`crowd.py` has its earlier settings again: the store on disk, faults of the
+default length every 15 s, a deadline of 5 s, and 50 steps. Easing them had
+hidden failures instead of mending them. The restored form has not been rerun,
+and we expect `make crowd` to fail: the cause of the evictions on a slow store
+is not mended. The crowd's recorded passes all belong to the eased form.

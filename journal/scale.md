@@ -57,7 +57,7 @@ Each had crashes, freezes, cuts, slow hosts, and the loss of the coordinator and
 - **22.6 s.** The coordinator's clock had lost over 4 s, we think while it waited for a core. In the run with 256 it
   waited for one more than half of the time.
 - **The nine** took no order for 14 s. Our store was then on a disk, where 1,000 starved writers queued for the file
-  system's one lock on renames, and a save took 160 s. It is now in memory, which
+  system's one lock on renames, and a save took 160 s. We moved it to memory (since undone: see [changed tests](changed-tests.md)), which
   [avoids the stall and does not mend it](changed-tests.md#the-crowd-and-three-others).
 - **26.7 s.** A crowd's successor waits a quarter of a deadline after the last worker that reports, and the first layout
   ended the wait only after that. We had chosen this over evicting the slow to connect.
