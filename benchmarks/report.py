@@ -102,14 +102,18 @@ def plot(records: Mapping[str, Record]) -> Figure:
     return figure
 
 
+def filled(page: str, title: str, text: str) -> str:
+    slot = rf"(<!-- results: {re.escape(title)} -->\n).*?(<!-- end -->)"
+    return re.sub(slot, lambda found: f"{found[1]}{text}\n{found[2]}", page, flags=re.DOTALL)
+
+
 def main() -> None:
     if not (records := newest_records()):
         raise SystemExit(f"There are no results in {FOLDER}. Run `make bench` first.")
     for title, record in records.items():
         print(f"## {title}\n\n{(text := tables(record))}\n")
-        slot = re.compile(rf"(?<=<!-- results: {re.escape(title)} -->\n).*?(?=<!-- end -->)", re.DOTALL)
         for readme in _READMES:
-            readme.write_text(f"{text}\n".join(slot.split(readme.read_text())))
+            readme.write_text(filled(readme.read_text(), title, text))
     with rc_context({"svg.hashsalt": "", "svg.fonttype": "none"}):  # The same results give the same file.
         shown = {title: records[title] for title in _PLOTTED if title in records}
         plot(shown or records).savefig(FOLDER / "goodput.svg", metadata={"Date": None})

@@ -10,6 +10,7 @@ import sys
 import tempfile
 from argparse import ArgumentParser, Namespace
 from collections.abc import Iterable, Sequence
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -22,11 +23,14 @@ from peers.commands import Peer, time_layers
 from peers.ordeal import Stuck, weather
 from results import add_run, publish
 from settings import DEADLINE, Setting, add_setting_flags, chosen_cores, chosen_setting
-from timing import Watched, first_reports, watch
+from timing import Event, Watched, first_reports, watch
 
 from unbroken.chaos.faults import read_faults, storm
+from unbroken.chaos.log import FAULT_LOG, Strike, decode_log
 
 Figures = dict[str, Any]
+_AFTERMATH = 20
+"""Seconds after a fault's end, in which a host starts and is taken in."""
 
 
 def unbroken(command: str, variant: Variant, setting: Setting, directory: Path, *flags: object) -> Watched:
@@ -44,7 +48,8 @@ def storm_unbroken(variant: Variant, setting: Setting, seed: int, flags: Namespa
     # --cold, since the peers' hosts import PyTorch anew too.
     words = ["--seed", seed, "--gap", flags.gap, "--cold", "--against", calm]
     words += ["--faults", flags.faults] if flags.faults else []
-    watched = unbroken("chaos", variant, setting, scratch / f"{variant.name}-{seed}", *words)
+    directory = scratch / f"{variant.name}-{seed}"
+    watched = unbroken("chaos", variant, setting, directory, *words)
     with log_file(f"storm-{variant.name}-{seed}.jsonl") as log:
         log.writelines(f"{json.dumps(event)}\n" for event in watched.events)
     verdict, steps = watched.events[-1] if watched.events else {}, first_reports(watched.events)
@@ -53,7 +58,16 @@ def storm_unbroken(variant: Variant, setting: Setting, seed: int, flags: Namespa
         return None
     lost = [(loss["kind"], loss["seconds"]) for loss in verdict["losses"]]
     seconds = steps[-1]["time"] - steps[0]["time"]
-    return _figures(verdict["goodput"], verdict["mean_hosts"], seconds, sum(verdict["faults"].values()), lost)
+    figures = _figures(verdict["goodput"], verdict["mean_hosts"], seconds, sum(verdict["faults"].values()), lost)
+    return figures | between_faults(steps, decode_log((directory / FAULT_LOG).read_bytes()))
+
+
+def between_faults(steps: Sequence[Event], strikes: Sequence[Strike]) -> Figures:
+    """The goodput of the steps that no fault was near. A machine's speed drifts, and these drift with it."""
+    upsets = [(strike.time, (strike.until or steps[-1]["time"]) + _AFTERMATH) for strike in strikes]
+    calm = [(a, b) for a, b in pairwise(steps[12:]) if all(b["time"] < s or e < a["time"] for s, e in upsets)]
+    tokens, seconds = sum(b["count"] for _, b in calm), sum(b["time"] - a["time"] for a, b in calm)
+    return {"calm_steps": len(calm), "calm_goodput": round(tokens / seconds, 1) if calm else 0}
 
 
 def storm_peer(
