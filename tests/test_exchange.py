@@ -5,11 +5,13 @@ import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
+from pathlib import Path
 
 import pytest
 import torch
 from torch import nn
 
+from tests.trial import Trial, pids, settled
 from unbroken.exact import grid
 from unbroken.exact.arithmetic import Arithmetic, JobFile
 from unbroken.exact.parts import Part, Trainable
@@ -122,3 +124,13 @@ def test_one_member_that_was_inside_a_collective_makes_all_form_anew(holders: li
         next(key for key in run if "out" in key)
     next(key for key in runs[0] if "summed" in key)
     assert generation(2, holders) == {2}
+
+
+def test_a_weight_tied_across_stages_takes_no_group_of_its_own(tmp_path: Path) -> None:
+    """Each group has one thread for its sockets."""
+    with Trial(tmp_path, "--stages", 2, "--max-stages", 2, "--schedule", "1f1b", "--exchange", "torch") as trial:
+        run = trial.run(4)
+        for pid in pids(settled(run, 4)):
+            threads = [name.read_text().strip() for name in Path(f"/proc/{pid}/task").glob("*/comm")]
+            assert threads.count("gloo_tcp_loop") == 1
+        trial.finish(run)

@@ -62,11 +62,13 @@ class Seat:
         self._pace = Pace(facts, layout, self.stage)
         batches, parts = facts.order.micro_batches, [[model.parts[p] for p in share.parts] for share in self.shares]
         buckets = earlier.step.buckets if earlier else [Bucket(p, batches, model.device, self._apart) for p in parts]
-        settings = msgspec.structs.replace(settings, exchange="zeromq") if order.without_groups else settings
+        letters = msgspec.structs.replace(settings, exchange="zeromq")
         made: list[Exchange] = []
         for share, bucket in zip(self.shares, buckets, strict=True):
             name, holders = share.parts[0], share.holders
-            made.append(make_exchange(settings, mail, shelf, self._generation, name, holders, bucket, made))
+            # Only a pool forms groups, which cost threads and descriptors. A weight tied across stages goes by letters.
+            way = settings if holders == layout.pools[self.stage] and not order.without_groups else letters
+            made.append(make_exchange(way, mail, shelf, self._generation, name, holders, bucket, made))
         self._exchanges = made
 
     def peers(self) -> set[str]:
