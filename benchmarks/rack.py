@@ -127,6 +127,9 @@ class Host:
                     lasting.remove(entry)
                     entry[2].close()
                 join.measure(now)
+                if origin and run.seconds and now > origin + run.seconds:
+                    join.over = True
+                    join.signal(signal.SIGKILL)
                 time.sleep(0.05)
         finally:
             join.over = True

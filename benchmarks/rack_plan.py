@@ -19,6 +19,8 @@ class Run(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     steps: int
     warm_up: int = 4
     """Steps that are not timed. The faults' clock starts at the last of them."""
+    seconds: float | None = None
+    """On that clock, when the run is broken off. So it can have steps to spare for its last faults."""
     flags: tuple[str, ...] = ()
     variables: dict[str, str] = {}
     """Added to the environment."""

@@ -49,6 +49,9 @@ def _figures(own: dict[str, list[Line]], heard: Sequence[events.Event], workers:
     (record,) = own["record"]
     run, strikes = msgspec.convert(record["plan"], Run), _strikes(own, len(workers))
     figures = {key: record[key] for key in ("plan", "commit", "verified")}
+    if run.seconds:  # Then all were killed, which is no fault of the plan's.
+        origin = min((e.time for e in heard if isinstance(e, events.Stepped) and e.step == run.warm_up), default=0)
+        heard = [event for event in heard if event.time < origin + run.seconds - 1]
     steps = {e.step: e for e in sorted(heard, key=lambda e: -e.time) if isinstance(e, events.Stepped)}
     if len(steps) <= run.warm_up:
         return figures
@@ -75,6 +78,7 @@ def _figures(own: dict[str, list[Line]], heard: Sequence[events.Event], workers:
         "worker_coordinated": any(event.coordinator.host in names for event in layouts),
         "evicted": [[since(e.time), e.reason] for e in evictions],
         "healthy_evicted": sum(_healthy(homes.get(e.worker), e.time, strikes) for e in evictions if e.worker in homes),
+        "healthy_left_out": [[since(time), count] for time, count in _left_out(layouts, homes, strikes) if count],
         "most_sockets": max(line.get("sockets", 0) for line in own["end"]),
         "peak_mib": sorted(line["peak"] >> 20 for line in own["end"] if line.get("peak")),
         "coordinator_load": sorted([since(t), *load] for x in own["end"] for t, *load in x.get("coordinator", ())),
@@ -89,6 +93,16 @@ def _resumed(returned: float, heard: Sequence[events.Event]) -> float | None:
     """Seconds from the hosts' return to the end of a step, even one that is done again."""
     later = [event.time for event in heard if isinstance(event, events.Stepped) and event.time > returned]
     return round(min(later) - returned, 2) if later else None
+
+
+def _left_out(
+    layouts: Sequence[events.LaidOut], homes: dict[str, int | None], strikes: Sequence[Strike]
+) -> Iterator[tuple[float, int]]:
+    """How many healthy workers each layout lacks that the one before had, be they evicted or only set aside."""
+    for before, after in pairwise(sorted(layouts, key=lambda event: event.time)):
+        gone = {worker.id for worker in before.workers} - {worker.id for worker in after.workers}
+        struck = {host for s in strikes if s.disables and before.time < s.time < after.time for host in s.hosts}
+        yield after.time, sum(homes[w] not in struck and _healthy(homes[w], after.time, strikes) for w in gone)
 
 
 def _healthy(host: int | None, time: float, strikes: Sequence[Strike]) -> bool:
