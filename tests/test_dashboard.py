@@ -21,7 +21,7 @@ from tests.browser import browser, fetch
 from tests.harness import GPT, Command, sets, unbroken
 from tests.servers import eventually
 from unbroken import events
-from unbroken.observe.tally import Tally
+from unbroken.observe.totals import Totals
 from unbroken.saves.logs import history_log, read_news, read_steps
 from unbroken.saves.record import write_status
 from unbroken.saves.store import open_store
@@ -174,7 +174,7 @@ def test_every_second_goes_to_one_use() -> None:
         places = tuple(events.Placement(str(n), "", 0, (0,), 0) for n in range(workers))
         return events.LaidOut(time, pid, events.Process("", pid), places, "")
 
-    tally = Tally()
+    totals = Totals()
     for event in [
         *(events.Started(100, "", 0, None, 9), layout(103, 2), step(104, 1), step(105, 2), events.Saved(105, 1, "")),
         *(events.Evicted(107, "1", ""), layout(107, 1), step(108, 3)),
@@ -184,10 +184,10 @@ def test_every_second_goes_to_one_use() -> None:
         *(step(136.5, 4), step(137.5, 5), step(138.5, 6)),
         *(events.Started(200, "", 6, None, 9), events.Restored(201, 6), layout(201, 1, pid=3), step(202, 7)),
     ]:
-        tally.take(event)
+        totals.take(event)
     lost = {"starting": 4, "faults": 7, "rearranging": 0.5, "paused": 20, "redoing": 2, "down": 61.5}
-    assert tally.seconds == {"training": 7} | lost
-    assert (tally.tokens, tally.evictions, tally.failovers, tally.restores, tally.pauses) == (70, 1, 1, 1, 1)
+    assert totals.seconds == {"training": 7} | lost
+    assert (totals.tokens, totals.evictions, totals.failovers, totals.restores, totals.pauses) == (70, 1, 1, 1, 1)
 
 
 def test_a_follower_of_the_history_gets_each_event_once(tmp_path: Path) -> None:

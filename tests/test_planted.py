@@ -3,10 +3,10 @@
 from pathlib import Path
 
 from tests.harness import JOBS, Command, sets, unbroken
-from unbroken.observe.verify import Promise, Verdict, verify
+from unbroken.observe.verify import Promise, Verification, verify
 
 
-def run_with(bug: str, folder: Path) -> tuple[Command, Verdict]:
+def run_with(bug: str, folder: Path) -> tuple[Command, Verification]:
     words, env = (JOBS / "planted.py", "--json", *sets(steps=6)), {"PLANTED_BUG": bug}
     unbroken("reference", *words, "--dir", folder / "reference", env=env)
     flags = ("--workers", 2, "--max-stages", 1, "--save-every", 2)

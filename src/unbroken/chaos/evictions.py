@@ -12,8 +12,8 @@ _GRACE = 0.1
 """Seconds. On a machine that is shared by all hosts, the coordinator may not be scheduled at once."""
 _ETCD_SWEEP = 0.5
 """Seconds between etcd's looks for expired leases."""
-_ROOMY_DEADLINE = 5.0
-"""Seconds. From the default up, a deadline has to cover the election of a new coordinator too."""
+_DEFAULT_DEADLINE = 5.0
+"""Seconds. From this up, a deadline has to cover the election of a new coordinator too."""
 
 
 @dataclass(frozen=True)
@@ -70,7 +70,7 @@ def _wait(
         return Wait(strike, worker, end - strike.time, deadline + _GRACE, failover=False)
     # A successor is not known until it has laid out, so any later fault may have struck it too.
     start = max(s.time for s in meanwhile)
-    if deadline < _ROOMY_DEADLINE:
+    if deadline < _DEFAULT_DEADLINE:
         start += lease_seconds(deadline) + _ETCD_SWEEP
     return Wait(strike, worker, end - strike.time, start - strike.time + deadline + _GRACE, failover=True)
 

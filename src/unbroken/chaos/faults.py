@@ -26,12 +26,12 @@ class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     """One line of a written list."""
 
     at: _Seconds
-    """After the first step."""
+    """Seconds after the first step."""
     kind: Kind
     hosts: tuple[_Index, ...] = ()
     """Numbered from 0. Left out, any healthy host is struck, or those that the kind implies."""
     seconds: _Seconds | None = None
-    """Until it is over, or the hosts start again. Left out, four deadlines."""
+    """How long it lasts, or until the hosts start again. The default is four deadlines."""
     forever: bool = False
     direction: Direction = "both"
     """Of a cut: which of the hosts' packets are dropped."""

@@ -7,7 +7,7 @@ import msgspec
 from unbroken.chaos.faults import Direction, Kind
 
 FAULT_LOG = "chaos/faults.jsonl"
-"""Within the run's directory."""
+"""Its path within the run's directory."""
 
 
 class Strike(msgspec.Struct, frozen=True, tag_field="event", tag="fault", omit_defaults=True):

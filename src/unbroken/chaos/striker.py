@@ -39,9 +39,9 @@ class Striker:
     def strike(self, fault: Fault, layout: LaidOut) -> Strike | None:
         """None if there was nobody to strike."""
         homes = {worker: self._fleet.host_of(worker.pid) for worker in layout.workers}
-        seat = self._fleet.host_of(layout.coordinator.pid)
+        coordinator = self._fleet.host_of(layout.coordinator.pid)
         stage = fault.stage % (1 + max(worker.stage for worker in layout.workers))
-        hosts = self._targets(fault, seat, [home for worker, home in homes.items() if worker.stage == stage])
+        hosts = self._targets(fault, coordinator, [home for worker, home in homes.items() if worker.stage == stage])
         if not hosts:
             return None
         began = time.time()
@@ -50,7 +50,7 @@ class Striker:
         began = time.time() if fault.kind == "cut" else began
         workers = tuple(worker.id for worker, home in homes.items() if home in hosts)
         until = began if fault.kind == "join" else None
-        strike = Strike(began, fault.kind, hosts, until, workers, seat in hosts, fault.direction, fault.peers)
+        strike = Strike(began, fault.kind, hosts, until, workers, coordinator in hosts, fault.direction, fault.peers)
         if until is None:
             seconds = 4 * self._deadline if fault.seconds is None else fault.seconds
             self._ends[len(self.log)] = math.inf if fault.forever else time.monotonic() + seconds
@@ -71,16 +71,16 @@ class Striker:
     def _lasting(self) -> list[Strike]:
         return [self.log[index] for index in self._ends]
 
-    def _targets(self, fault: Fault, seat: int | None, pool: Sequence[int | None]) -> tuple[int, ...]:
+    def _targets(self, fault: Fault, coordinator: int | None, pool: Sequence[int | None]) -> tuple[int, ...]:
         if fault.kind == "join":
             self._hosts += 1
             return (self._hosts - 1,)
         able = [h for h in self._fleet.running if h >= self._spared or fault.kind not in _FATAL]
-        implied = {"coordinator": [seat], "stage": pool, "power": able}.get(fault.kind)
+        implied = {"coordinator": [coordinator], "stage": pool, "power": able}.get(fault.kind)
         if implied is not None:
             return tuple(host for host in able if host in implied)
-        ailing = {host for strike in self._lasting() for host in strike.hosts}
-        healthy = [host for host in able if host not in ailing and host not in fault.peers]
+        struck = {host for strike in self._lasting() for host in strike.hosts}
+        healthy = [host for host in able if host not in struck and host not in fault.peers]
         named = [host for host in fault.hosts if host in healthy]
         # Another stands in for a host that is struck already, so that the mean gap stays what was asked for.
         others = [host for host in healthy if host not in named]

@@ -16,11 +16,11 @@ import msgspec
 
 from unbroken import events
 from unbroken.chaos import analysis, evictions
+from unbroken.chaos.driver import Driver, Record, Show
 from unbroken.chaos.faults import HARSH, STORM, Fault, read_faults, storm
 from unbroken.chaos.fleet import Fleet
 from unbroken.chaos.log import FAULT_LOG, encode_log
 from unbroken.chaos.network import why_no_cuts
-from unbroken.chaos.ordeal import Ordeal, Record, Show
 from unbroken.chaos.report import Finding, Report
 from unbroken.chaos.striker import Striker
 from unbroken.errors import Refused, UnbrokenError
@@ -42,13 +42,14 @@ class Trial:
     """The flags of `unbroken chaos`."""
 
     settings: Settings
-    """Of each host."""
+    """What each host is started with."""
     hosts: int
     seed: int
     gap: float
     hold_after: float
     harsh: bool
     written: str | None
+    """The path of a list of faults, which takes the place of the storm."""
     max_faults: int | None
     spared: int
     cold: bool
@@ -56,7 +57,7 @@ class Trial:
     ideal: float | None
 
 
-def hold(trial: Trial, show: Show) -> Report:
+def run_trial(trial: Trial, show: Show) -> Report:
     directory = trial.settings.directory
     written = None if trial.written is None else read_faults(trial.written, trial.hosts)
     if trial.against:
@@ -83,15 +84,15 @@ def _train(trial: Trial, written: Sequence[Fault] | None, cuts: bool, show: Show
             raise Refused(f"{settings.directory} holds a run already. chaos starts from step 0, so use a new --dir.")
         fleet = Fleet(settings, most, cuts, trial.cold, errors.fileno(), held)
         striker = Striker(fleet, trial.hosts, settings.deadline, trial.seed, trial.spared)
-        ordeal = Ordeal(fleet, striker, settings.deadline, show)
-        held.callback(_keep, store, ordeal.record, errors.fileno())
+        driver = Driver(fleet, striker, settings.deadline, show)
+        held.callback(_write_logs, store, driver.record, errors.fileno())
         for host in range(trial.hosts):
             fleet.start(host)
-        ordeal.run(islice(faults, trial.max_faults), trial.hold_after)
-    return ordeal.record
+        driver.run(islice(faults, trial.max_faults), trial.hold_after)
+    return driver.record
 
 
-def _keep(store: Store, record: Record, errors: int) -> None:
+def _write_logs(store: Store, record: Record, errors: int) -> None:
     with suppress(StoreError):
         store.put(FAULT_LOG, encode_log(record.strikes))
         store.put(EVENT_LOG, msgspec.json.Encoder().encode_lines(record.heard))

@@ -3,7 +3,6 @@
 import signal
 import sys
 from argparse import ArgumentParser, Namespace
-from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -23,7 +22,7 @@ stage (with "stage") and power. "at" counts from the first step, and "forever": 
 (default: the storm)"""
 
 
-def register(add: Callable[[str, str], ArgumentParser]) -> None:
+def register(add: shared.AddCommand) -> None:
     parser = add("chaos", "Train on this machine under faults, then check every promise against the reference.")
     parser.set_defaults(command=_chaos)
     shared.add_job_flags(parser)
@@ -40,7 +39,7 @@ def _add_fault_flags(parser: ArgumentParser) -> None:
         "--hold-after",
         type=duration,
         metavar="SECONDS",
-        help="after so long a stall, faults wait for the next step, lest they hide a hang (default: 8 deadlines)",
+        help="after so long a stall, faults wait for the next step, so as not to hide a hang (default: 8 deadlines)",
     )
     flag(
         "--harsh",
@@ -71,7 +70,7 @@ def _add_fault_flags(parser: ArgumentParser) -> None:
 
 
 def _chaos(flags: Namespace) -> int:
-    from unbroken.chaos.trial import Trial, hold
+    from unbroken.chaos.trial import Trial, run_trial
     from unbroken.host.admission import memory_share
 
     if not flags.workers or flags.workers % flags.per_host:
@@ -93,7 +92,7 @@ def _chaos(flags: Namespace) -> int:
     )
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     with display(flags.json, _describe) as show:
-        report = hold(trial, show)
+        report = run_trial(trial, show)
         show(report)
     return 0 if report.passed else 1
 

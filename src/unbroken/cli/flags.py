@@ -3,6 +3,7 @@
 import os
 import sys
 from argparse import ArgumentParser, Namespace
+from collections.abc import Callable
 from pathlib import Path
 from typing import get_args
 
@@ -11,6 +12,13 @@ from unbroken.exact.arithmetic import Arithmetic, JobFile, environment
 from unbroken.plan.layout import Schedule
 from unbroken.plan.wishes import Wishes
 from unbroken.wire.settings import KEPT, Settings, Transport
+
+AddCommand = Callable[[str, str], ArgumentParser]
+"""Adds a command with this name and description, and returns its parser."""
+
+
+def add_run_argument(parser: ArgumentParser) -> None:
+    parser.add_argument("dir", metavar="DIR", help="the run's directory, or s3://bucket/prefix")
 
 
 def add_job_flags(parser: ArgumentParser) -> None:

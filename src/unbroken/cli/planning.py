@@ -1,8 +1,8 @@
 """`unbroken plan`: what a run would be like, without training."""
 
 import math
-from argparse import ArgumentParser, Namespace
-from collections.abc import Callable, Iterator, Sequence
+from argparse import Namespace
+from collections.abc import Iterator, Sequence
 from contextlib import closing
 from typing import TYPE_CHECKING
 
@@ -19,7 +19,7 @@ if TYPE_CHECKING:
     from unbroken.plan.outlook import Outlook
 
 
-def register(add: Callable[[str, str], ArgumentParser]) -> None:
+def register(add: shared.AddCommand) -> None:
     parser = add("plan", "Predict the layout, memory, step time and goodput. JOB may be a described model (.toml).")
     shared.add_job_flags(parser)
     flag = parser.add_argument

@@ -1,41 +1,39 @@
 """The commands that read a run's store."""
 
 import sys
-from argparse import ArgumentParser, Namespace
-from collections.abc import Callable
+from argparse import Namespace
 from pathlib import Path
 
 import msgspec
 
+from unbroken.cli import flags as shared
 from unbroken.errors import Refused
 
-_DIR = "the run's directory, or s3://bucket/prefix"
 
-
-def register(add: Callable[[str, str], ArgumentParser]) -> None:
+def register(add: shared.AddCommand) -> None:
     history = add("history", "Print a run's events as JSON lines.")
-    history.add_argument("dir", metavar="DIR", help=_DIR)
+    shared.add_run_argument(history)
     history.add_argument(
         "--examples", action="store_true", help="add the indices that each step really used (default: off)"
     )
     history.set_defaults(command=_history)
     trace = add("trace", "Say where a step's time went, and write it as a file for ui.perfetto.dev.")
-    trace.add_argument("dir", metavar="DIR", help=_DIR)
+    shared.add_run_argument(trace)
     trace.add_argument("--step", type=int, required=True, help="a step that the run was given --trace for")
     trace.add_argument("--out", metavar="FILE.json", help="the file for Perfetto (default: none)")
     trace.set_defaults(command=_trace)
     verify = add("verify", "Check a run's record and saves against the promises. Exit 0 or 1.")
-    verify.add_argument("dir", metavar="DIR", help=_DIR)
+    shared.add_run_argument(verify)
     verify.add_argument(
         "--against", metavar="DIR", help="also compare every step that this run has too (default: none)"
     )
     verify.set_defaults(command=_verify)
     status = add("status", "Show how a run is doing.")
-    status.add_argument("dir", metavar="DIR", help=_DIR)
+    shared.add_run_argument(status)
     status.add_argument("--json", action="store_true", help="print one JSON object (default: a table)")
     status.set_defaults(command=_status)
     export = add("export", "Write the newest save's weights as safetensors, for nn.Sequential(*layers).")
-    export.add_argument("dir", metavar="DIR", help=_DIR)
+    shared.add_run_argument(export)
     export.add_argument("out", metavar="OUT", help="a folder on this machine")
     export.add_argument(
         "--huggingface",

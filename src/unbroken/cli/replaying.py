@@ -2,8 +2,7 @@
 
 import os
 import stat
-from argparse import ArgumentParser, Namespace
-from collections.abc import Callable
+from argparse import Namespace
 from contextlib import suppress
 from pathlib import Path
 
@@ -14,14 +13,15 @@ from unbroken.cli.values import at_least
 from unbroken.errors import Refused
 from unbroken.exact.arithmetic import JobFile
 
-_NO_TRICKS = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
+_READ_SAFELY = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
+"""Follows no link, and does not wait on a named pipe."""
 
 
-def register(add: Callable[[str, str], ArgumentParser]) -> None:
+def register(add: shared.AddCommand) -> None:
     parser = add("replay", "Compute a past step again from the save before it, and compare it with the record.")
     parser.set_defaults(command=_replay)
+    shared.add_run_argument(parser)
     flag = parser.add_argument
-    flag("dir", metavar="DIR", help="the run's directory, or s3://bucket/prefix")
     flag("--step", type=at_least(1), required=True, metavar="N", help="whose micro-batches are shown")
     flag("--job", metavar="JOB.py", help="the job file (default: the one in the run's record, and its --set)")
     flag("--set", action="append", default=[], metavar="NAME=VALUE", help="an argument of job() (default: none)")
@@ -46,13 +46,14 @@ def _replay(flags: Namespace) -> int:
 
 
 def _trusted_file(record: Path) -> JobFile | None:
-    """Otherwise whoever can write to the store could choose the code that we run.
+    """The job that a run's record names, if only this user can write the record.
 
-    What is checked is the very file that is read, since its name may pass to another in between.
+    Otherwise whoever can write to the store could choose the code that we run. The open file is checked, and not its
+    name, which could be given to another file in between.
     """
     from unbroken.saves.record import RunRecord
 
-    with suppress(OSError, msgspec.DecodeError), open(os.open(record, _NO_TRICKS), "rb") as file:
+    with suppress(OSError, msgspec.DecodeError), open(os.open(record, _READ_SAFELY), "rb") as file:
         about = os.fstat(file.fileno())
         if about.st_uid == os.getuid() and not about.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
             return msgspec.json.decode(file.read(), type=RunRecord).file

@@ -2,8 +2,7 @@
 
 import os
 import secrets
-from argparse import ArgumentParser, Namespace
-from collections.abc import Callable
+from argparse import Namespace
 
 from unbroken.cli import flags as shared
 from unbroken.cli import watching
@@ -11,7 +10,7 @@ from unbroken.cli.display import display
 from unbroken.errors import Refused
 
 
-def register(add: Callable[[str, str], ArgumentParser]) -> None:
+def register(add: shared.AddCommand) -> None:
     run = add("run", "Train on this machine. The same command again resumes.")
     join = add("join", "Add this host to a cluster. The same line works on every host, at any time.")
     reference = add("reference", "Train in one process: the bits that every run must match.")

@@ -10,18 +10,17 @@ from unbroken.cli import flags as shared
 from unbroken.errors import Refused
 from unbroken.events import Event
 
-_DIR = "the run's directory, or s3://bucket/prefix"
 _ANY = "127.0.0.1:0"
 _WHERE = "where to serve the dashboard and /metrics{} (default: any free port on loopback)"
 
 
-def register(add: Callable[[str, str], ArgumentParser]) -> None:
+def register(add: shared.AddCommand) -> None:
     dashboard = add("dashboard", "Serve the dashboard and Prometheus metrics of a run, live or past, until Ctrl-C.")
-    dashboard.add_argument("dir", metavar="DIR", help=_DIR)
+    shared.add_run_argument(dashboard)
     dashboard.add_argument("--dashboard", type=_address, default=_ANY, metavar="[HOST:]PORT", help=_WHERE.format(""))
     dashboard.set_defaults(command=_dashboard)
     tensorboard = add("tensorboard", "Bring the TensorBoard files in DIR/tensorboard up to date with a run's history.")
-    tensorboard.add_argument("dir", metavar="DIR", help=_DIR)
+    shared.add_run_argument(tensorboard)
     tensorboard.set_defaults(command=_tensorboard)
 
 
@@ -39,9 +38,9 @@ def add_flags(parser: ArgumentParser) -> None:
 
 @contextmanager
 def watch(flags: Namespace, show: Callable[[Event], None]) -> Iterator[tuple[Callable[[Event], None], str | None]]:
-    """Gives what to show the events with, and the dashboard's URL."""
-    from unbroken.observe.beside import keep_tensorboard, serve_on_demand
+    """Starts what the flags ask for. Yields the function to call with each event, and the dashboard's URL."""
     from unbroken.observe.dashboard.address import listen, url_of
+    from unbroken.observe.sidecars import keep_tensorboard, serve_on_demand
 
     directory, url = shared.directory(flags), None
     with ExitStack() as held:
@@ -67,8 +66,8 @@ def _dashboard(flags: Namespace) -> int:
 
 
 def _tensorboard(flags: Namespace) -> int:
-    from unbroken.observe.beside import require_tensorboard
     from unbroken.observe.history import open_run
+    from unbroken.observe.sidecars import require_tensorboard
 
     require_tensorboard()
     from unbroken.observe.tensorboard import FOLDER, catch_up

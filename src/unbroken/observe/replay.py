@@ -1,4 +1,4 @@
-"""`unbroken replay`: computes past steps again in this process, and sets them against the record. It writes nothing."""
+"""`unbroken replay`: computes past steps again, and compares them with the record. It writes nothing."""
 
 import dataclasses
 from collections import defaultdict
@@ -15,7 +15,7 @@ from unbroken.exact.reference import build_whole, train
 from unbroken.exact.step import Step
 from unbroken.exact.survey import empty_model
 from unbroken.host.reference import survey_here
-from unbroken.observe import timeline
+from unbroken.observe import history_checks
 from unbroken.observe.history import open_run
 from unbroken.saves.catalogue import check_save_exists, read_manifest, saved_steps
 from unbroken.saves.logs import Evidence, read_evidence, read_reigns
@@ -29,7 +29,7 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sa
     """Whether all is as recorded. It stops where the history differs, since every later step would too."""
     store, run = open_run(directory)
     reigns = read_reigns(store)
-    reports = timeline.first_reports(reigns)
+    reports = history_checks.first_reports(reigns)
     if number not in reports:
         raise Refused(f"The run has not reported step {number}. Its last is step {max(reports, default=0)}.")
     once_saved = any(isinstance(event, Saved) and event.step < number for reign in reigns for event in reign)
@@ -42,7 +42,7 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sa
     for step, _, after, v in train(model, start):
         ours = Stepped(0, v.step, v.loss, v.grad_norm, v.count, model_hash(after), 0, v.examples)
         found = list(_contradictions(step, after, evidence[v.step]))
-        if differing := timeline.differences(ours, reports.get(v.step, ours)):
+        if differing := history_checks.differences(ours, reports.get(v.step, ours)):
             found.insert(0, f"here and in the history: {differing}")
         finding = "DIFFERS" if found else "as recorded" if v.step in reports else "not in the history"
         say(f"step {v.step}  loss {v.loss:.4f}  grad_norm {v.grad_norm:.4f}  hash {ours.hash}  {finding}")

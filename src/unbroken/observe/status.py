@@ -40,11 +40,11 @@ class Report(msgspec.Struct, frozen=True):
 
 def status(directory: str) -> Report:
     store, run = open_run(directory)
-    first = now = _last_word(store)
+    first = now = _latest_status(store)
     end = time.monotonic() + _WAIT_SECONDS
     while now.live and now.time == first.time and time.monotonic() < end:
         time.sleep(0.1)
-        now = _last_word(store)
+        now = _latest_status(store)
     dead = now.live and now.time == first.time
     silence = f" for {timedelta(seconds=round(max(time.time() - now.time, _WAIT_SECONDS)))}" if now.time else ""
     why = f"It has written nothing{silence}: it was killed, or cannot reach its store. The same command resumes it."
@@ -94,7 +94,7 @@ def _spans(layers: tuple[int, ...]) -> str:
     return ", ".join(f"{run[0]}-{run[-1]}" if run[1:] else str(run[0]) for run in runs)
 
 
-def _last_word(store: Store) -> Status:
+def _latest_status(store: Store) -> Status:
     """A reference writes no status, so one is made from its history."""
     if (written := read_status(store)) is not None:
         return written

@@ -17,7 +17,7 @@ from tensorboard.summary.writer.record_writer import RecordWriter
 from unbroken import events
 from unbroken.errors import Damaged, UnbrokenError
 from unbroken.host.linux import die_with_parent
-from unbroken.observe.tally import Tally
+from unbroken.observe.totals import Totals
 from unbroken.saves.logs import Bookmarks, read_news
 from unbroken.saves.store import Store, open_store
 
@@ -29,7 +29,7 @@ _RECORDS_A_FILE = 10_000
 
 class _Place(msgspec.Struct, frozen=True):
     bookmarks: Bookmarks = {}
-    tally: Tally = msgspec.field(default_factory=Tally)
+    totals: Totals = msgspec.field(default_factory=Totals)
 
 
 def catch_up(store: Store) -> int:
@@ -39,14 +39,14 @@ def catch_up(store: Store) -> int:
         place = _place_in(store, paths[-1]) if paths else _Place()
         number = int(paths[-1].removeprefix(_PREFIX)) + 1 if paths else 0
         if all(store.create(f"{_PREFIX}{n:08}", data) for n, data in enumerate(_files(store, place), number)):
-            return place.tally.step
+            return place.totals.step
 
 
 def _files(store: Store, place: _Place) -> Iterator[bytes]:
     records: list[Any] = []
     for news, left in read_news(store, place.bookmarks):
         for event in news:
-            records += _records(event, place.tally)
+            records += _records(event, place.totals)
         if records and (not left or len(records) >= _RECORDS_A_FILE):
             head = Record(wall_time=records[0].wall_time, file_version="brain.Event:2")
             head.source_metadata.writer = msgspec.json.encode(place).decode()
@@ -57,9 +57,9 @@ def _files(store: Store, place: _Place) -> Iterator[bytes]:
             yield data.getvalue()
 
 
-def _records(event: events.Event, tally: Tally) -> Iterator[Any]:
-    saved_at = tally.saved_at
-    if not tally.take(event):
+def _records(event: events.Event, totals: Totals) -> Iterator[Any]:
+    saved_at = totals.saved_at
+    if not totals.take(event):
         return
     match event:
         case events.Stepped():
@@ -68,18 +68,18 @@ def _records(event: events.Event, tally: Tally) -> Iterator[Any]:
                 "train/grad_norm": event.grad_norm,
                 "throughput/tokens_per_second": event.count / max(event.seconds, 1e-9),
                 "throughput/step_seconds": event.seconds,
-                "throughput/goodput": tally.goodput,
-                "membership/workers": tally.workers,
-                "membership/stages": tally.stages,
-                "membership/evictions": tally.evictions,
-                "membership/failovers": tally.failovers,
-                "checkpoint/restores": tally.restores,
+                "throughput/goodput": totals.goodput,
+                "membership/workers": totals.workers,
+                "membership/stages": totals.stages,
+                "membership/evictions": totals.evictions,
+                "membership/failovers": totals.failovers,
+                "checkpoint/restores": totals.restores,
             }
         case events.Evaluated():
             scalars = {"eval/loss": math.nan if event.loss is None else event.loss}
         case events.Saved():
             scalars = {"checkpoint/step": event.step}
-            scalars["checkpoint/seconds_between"] = event.time - saved_at if saved_at else tally.elapsed
+            scalars["checkpoint/seconds_between"] = event.time - saved_at if saved_at else totals.elapsed
         case _:
             return
     values = [{"tag": tag, "simple_value": value} for tag, value in scalars.items()]
@@ -96,7 +96,7 @@ def _place_in(store: Store, path: str) -> _Place:
         raise Damaged(f"{path} cannot be read. Delete the folder {FOLDER}, and it will be written anew.") from None
 
 
-if __name__ == "__main__":  # As observe/beside.py starts it.
+if __name__ == "__main__":  # As observe/sidecars.py starts it.
     die_with_parent(int(sys.argv[1]))
     try:
         catch_up(open_store(sys.argv[2]))

@@ -7,10 +7,10 @@ import safetensors
 from unbroken.errors import Damaged
 from unbroken.events import Stepped
 from unbroken.exact.digests import Digests, digest
-from unbroken.observe import timeline
+from unbroken.observe import history_checks
+from unbroken.observe.evidence_checks import EvidenceCheck
 from unbroken.observe.history import open_run
-from unbroken.observe.testimony import Testimony
-from unbroken.observe.verdict import Finding, Promise, Verdict
+from unbroken.observe.promises import Finding, Promise, Verification
 from unbroken.saves import catalogue
 from unbroken.saves.logs import read_evidence, read_reigns, read_steps
 from unbroken.saves.manifest import Manifest, damaged, manifest_path
@@ -18,56 +18,56 @@ from unbroken.saves.record import RunRecord
 from unbroken.saves.store import Store
 from unbroken.wire.messages import Shard
 
-__all__ = ["Promise", "Verdict", "verify"]
+__all__ = ["Promise", "Verification", "verify"]
 
 
-def verify(directory: str, against: str | None = None) -> Verdict:
+def verify(directory: str, against: str | None = None) -> Verification:
     """Raises only if there is no run to judge, or the store is away."""
     try:
         return _judge(directory, against)
     except Damaged as error:
-        return Verdict({promise: [f"cannot be checked. {error}"] for promise in Promise})
+        return Verification({promise: [f"cannot be checked. {error}"] for promise in Promise})
 
 
-def _judge(directory: str, against: str | None) -> Verdict:
+def _judge(directory: str, against: str | None) -> Verification:
     store, run = open_run(directory)
     theirs = read_reigns(open_run(against)[0]) if against is not None else []
-    others, evaluated = timeline.first_reports(theirs), timeline.evaluations(theirs)
+    others, evaluated = history_checks.first_reports(theirs), history_checks.evaluations(theirs)
     # The history is read first: in a live run, all that it speaks of is in the store by then.
     reigns = read_reigns(store)
-    steps = timeline.first_reports(reigns)
-    testimony = Testimony(run, [event for reign in reigns for event in reign], steps)
+    steps = history_checks.first_reports(reigns)
+    evidence = EvidenceCheck(run, [event for reign in reigns for event in reign], steps)
     common = sorted(steps.keys() & others.keys())
     found = [
-        *timeline.check_steps(reigns, steps),
-        *timeline.check_examples(steps, run.job.order),
-        *timeline.check_evaluations(reigns, max(steps, default=0), run.job.held_out),
-        *timeline.compare_evaluations(reigns, evaluated, str(against)),
-        *timeline.check_layouts(reigns, run.parts),
-        *timeline.check_no_way_back(reigns),
-        *testimony.check(read_evidence(store)),
+        *history_checks.check_steps(reigns, steps),
+        *history_checks.check_examples(steps, run.job.order),
+        *history_checks.check_evaluations(reigns, max(steps, default=0), run.job.held_out),
+        *history_checks.compare_evaluations(reigns, evaluated, str(against)),
+        *history_checks.check_layouts(reigns, run.parts),
+        *history_checks.check_no_way_back(reigns),
+        *evidence.check(read_evidence(store)),
     ]
     for step in common:
-        if differing := timeline.differences(steps[step], others[step]):
+        if differing := history_checks.differences(steps[step], others[step]):
             found.append((Promise.EXACT, f"step {step} differs from {against}: {differing}"))
     saves = catalogue.saved_steps(store)
-    if (reported := timeline.last_reported_save(reigns)) > max(saves, default=0):
+    if (reported := history_checks.last_reported_save(reigns)) > max(saves, default=0):
         found.append(
             (Promise.SAVES, f"step {reported} was reported as saved, but {manifest_path(reported)} is missing")
         )
     for step in saves:
-        found += _check_save(store, run, step, testimony.after[step])
+        found += _check_save(store, run, step, evidence.after[step])
     checked = {
         Promise.SAVES: f"every tensor of the saves of steps {saves} hashed again" if saves else "no save yet",
-        Promise.REPLICAS: f"{testimony.comparisons} pairs of hashes compared",
+        Promise.REPLICAS: f"{evidence.comparisons} pairs of hashes compared",
         Promise.EXACT: f"{len(steps)} steps" + (f", {len(common)} of them compared with {against}" if against else ""),
-        Promise.MEMBERS: f"{testimony.votes} updates checked against the layout and the step before",
+        Promise.MEMBERS: f"{evidence.updates} updates checked against the layout and the step before",
     }
-    if ours := timeline.evaluations(reigns):
+    if ours := history_checks.evaluations(reigns):
         compared = f", {len(ours.keys() & evaluated.keys())} of them compared" if against else ""
         checked[Promise.EXACT] += f"; {len(ours)} evaluations{compared}"
     findings = {promise: [text for broken, text in found if broken is promise] for promise in Promise}
-    return Verdict(findings, checked, len(steps), testimony.witnessed(), len(common))
+    return Verification(findings, checked, len(steps), evidence.witnessed(), len(common))
 
 
 def _check_save(store: Store, run: RunRecord, step: int, witnessed: Mapping[str, Digests]) -> list[Finding]:

@@ -123,6 +123,7 @@ def check_save_exists(steps: list[int], step: int) -> None:
 
 
 def _present(store: Store, step: int) -> Manifest:
+    """The manifest, once all its shards are seen to exist. Their contents are checked when they are read."""
     manifest = read_manifest(store, step)
     files = set(store.list(folder(step)))
     for shard in manifest.shards:

@@ -39,7 +39,7 @@ class DirectoryStore:
 
     def get(self, path: str, limit: int | None = None) -> bytes | None:
         *folders, name = path_parts(path, self._root)
-        with self._visit("read", path) as (held, root):
+        with self._in_root("read", path) as (held, root):
             try:
                 descriptor = self._open_file(held, _descend(held, root, folders)[-1], name, path)
             except FileNotFoundError:
@@ -57,12 +57,12 @@ class DirectoryStore:
 
     def list(self, prefix: str) -> list[str]:
         folders = folder_parts(prefix, self._root)
-        with self._visit("list", prefix or ".") as (_, root):
+        with self._in_root("list", prefix or ".") as (_, root):
             return sorted(_walk(root, folders, "".join(f"{name}/" for name in folders)))
 
     def delete(self, path: str) -> None:
         *folders, name = path_parts(path, self._root)
-        with self._visit("delete", path) as (held, root):
+        with self._in_root("delete", path) as (held, root):
             chain = [root]
             with suppress(FileNotFoundError):
                 for folder in folders:
@@ -75,7 +75,7 @@ class DirectoryStore:
     def _write(self, path: str, data: bytes, *, replace: bool) -> bool:
         *folders, name = path_parts(path, self._root)
         for _ in range(ATTEMPTS):
-            with self._visit("write", path) as (held, root), suppress(FileNotFoundError):
+            with self._in_root("write", path) as (held, root), suppress(FileNotFoundError):
                 source = _descend(held, root, [drafts.FOLDER], make=True)[-1]
                 draft = held.enter_context(drafts.draft(source, data))
                 chain = _descend(held, root, folders, make=True)
@@ -90,13 +90,13 @@ class DirectoryStore:
         raise StoreError(f"Cannot write {path} in {self._root}: something keeps removing its folder.")
 
     @contextmanager
-    def _visit(self, verb: str, path: str) -> Iterator[tuple[ExitStack, int]]:
+    def _in_root(self, verb: str, path: str) -> Iterator[tuple[ExitStack, int]]:
         """The open root, and a stack that closes what the call opens. Turns the system's errors into ours."""
-        with self._explained(verb, path), ExitStack() as held:
+        with self._our_errors(verb, path), ExitStack() as held:
             yield held, self._open_root(held)
 
     @contextmanager
-    def _explained(self, verb: str, path: str) -> Iterator[None]:
+    def _our_errors(self, verb: str, path: str) -> Iterator[None]:
         try:
             yield
         except OSError as error:

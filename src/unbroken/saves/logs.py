@@ -15,6 +15,7 @@ from unbroken.wire.messages import term_of
 _SEGMENT_BYTES = 128 << 10
 _LARGEST_SEGMENT = 1 << 30
 _RIVALS = 3
+"""How many of the latest coordinators may still be writing."""
 
 Bookmarks = dict[str, tuple[int, int]]
 """For each coordinator's log: the last segment that a reader has seen, and how many of its events."""
@@ -44,6 +45,7 @@ class Log:
         self._written = b""
         self._pending: list[bytes] = []
         self._in_doubt = False
+        """Whether the last write failed, and so may or may not have happened."""
 
     def append(self, entry: msgspec.Struct) -> None:
         self._pending.append(msgspec.json.encode(entry) + b"\n")

@@ -46,7 +46,7 @@ class Status(msgspec.Struct, frozen=True):
     """Workers, with the reason for their eviction."""
     host: str
     coordinator: str
-    """Its address."""
+    """The coordinator's address."""
     etcd: str
     joining: tuple[str, ...] = ()
     """Workers that are alive and not in the layout: they are catching up, or there is no use for them."""
@@ -63,10 +63,10 @@ def enrol(store: Store, survey: Survey, computes: bool) -> RunRecord:
     A host that only coordinates does not compute, so its processor does not matter.
     """
     ours = RunRecord(secrets.token_hex(8), survey.job, tuple(survey.facts.parts()), survey.file)
-    run = _first(store, _RUN, ours)
+    run = _write_once(store, _RUN, ours)
     _refuse(list(job_differences(run.job, survey.job)))
     if computes:
-        _refuse(list(bits_differences(_first(store, _BITS, survey.bits), survey.bits)))
+        _refuse(list(bits_differences(_write_once(store, _BITS, survey.bits), survey.bits)))
     if not survey.job.rates.keys() <= run.job.rates.keys():  # `steps` was raised.
         job = msgspec.structs.replace(run.job, rates=run.job.rates | survey.job.rates)
         # `replay` trusts a record that we wrote, so it must not get a path that someone else put there.
@@ -93,8 +93,8 @@ def write_status(store: Store, status: Status) -> None:
     store.put(_STATUS, _encode(status))
 
 
-def _first(store: Store, path: str, ours: T) -> T:
-    """What the first host to come wrote."""
+def _write_once(store: Store, path: str, ours: T) -> T:
+    """Writes `ours` unless the file exists, and returns what the file holds: the first host's record wins."""
     while (found := _read(store, path, type(ours))) is None:
         if saved_steps(store) and store.get(path, _LARGEST) is None:
             raise Damaged(f"The run's record is damaged: {path} is missing. Put it back, or use a new --dir.")

@@ -14,8 +14,8 @@ if TYPE_CHECKING:
     import obstore.store
 
 SILENCE_SECONDS = 10
-# A server says nothing until an upload ends, so each this many bytes earn it one more silence.
-BYTES_A_SILENCE = 8 << 20
+# A server says nothing until an upload ends, so the timeout grows by SILENCE_SECONDS for every this many bytes.
+BYTES_PER_SILENCE = 8 << 20
 # S3 takes 5 GiB in one request. Smaller objects go whole, since a killed upload in parts leaves litter.
 IN_PARTS_ABOVE = 4 << 30
 
@@ -32,7 +32,7 @@ class S3Store:
 
     def get(self, path: str, limit: int | None = None) -> bytes | None:
         path_parts(path, self._location)
-        with self._explained("read", path):
+        with self._our_errors("read", path):
             try:
                 found = self._client().get(path)
             except FileNotFoundError as error:
@@ -45,14 +45,14 @@ class S3Store:
 
     def put(self, path: str, data: bytes) -> None:
         path_parts(path, self._location)
-        with self._explained("write", path):
+        with self._our_errors("write", path):
             self._client(len(data)).put(path, data, use_multipart=len(data) > IN_PARTS_ABOVE)
 
     def create(self, path: str, data: bytes) -> bool:
         from obstore.exceptions import AlreadyExistsError
 
         path_parts(path, self._location)
-        with self._explained("write", path):
+        with self._our_errors("write", path):
             try:
                 self._client(len(data)).put(path, data, mode="create", use_multipart=False)
             except AlreadyExistsError:
@@ -63,12 +63,12 @@ class S3Store:
 
     def list(self, prefix: str) -> list[str]:
         folder = "/".join(folder_parts(prefix, self._location))
-        with self._explained("list", prefix or "."):
+        with self._our_errors("list", prefix or "."):
             return sorted(found["path"] for found in self._client().list(folder or None).collect())
 
     def delete(self, path: str) -> None:
         path_parts(path, self._location)
-        with self._explained("delete", path):
+        with self._our_errors("delete", path):
             try:
                 self._client().delete(path)
             except FileNotFoundError as error:
@@ -79,7 +79,7 @@ class S3Store:
         """Made on first use, because obstore's threads do not survive a fork."""
         import obstore.store
 
-        silences = 1 << (upload // BYTES_A_SILENCE).bit_length()
+        silences = 1 << (upload // BYTES_PER_SILENCE).bit_length()
         if silences not in self._clients:
             endpoints = [value for name, value in os.environ.items() if name.startswith("AWS_ENDPOINT")]
             self._clients[silences] = obstore.store.S3Store(
@@ -99,7 +99,7 @@ class S3Store:
         return self._clients[silences]
 
     @contextmanager
-    def _explained(self, verb: str, path: str) -> Iterator[None]:
+    def _our_errors(self, verb: str, path: str) -> Iterator[None]:
         from obstore.exceptions import BaseError
 
         try:

@@ -17,7 +17,7 @@ from unbroken.wire.messages import Shard
 SHARD_BYTES = 16 << 20
 """A shard is no larger, unless one tensor is. It is what has to be in memory at a time."""
 _ENOUGH_WRITERS, _SMALL_SHARE = 16, 1 << 20
-"""More replicas write only if each gets so many bytes. Every host that starts lists the files of all saves."""
+"""More than 16 replicas write only if each gets 1 MiB, since many small files slow down every host's start."""
 
 Contents = dict[str, str]
 """The tensors of a shard, and the part of each."""

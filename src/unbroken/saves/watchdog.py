@@ -11,18 +11,21 @@ from contextlib import contextmanager, suppress
 from unbroken.errors import UnbrokenError
 from unbroken.saves.contract import Store, StoreError
 
-_BEAT = 0.1
-"""Share of the patience between two looks."""
+_TICK = 0.1
+"""The time between two checks, as a share of the patience."""
 _QUIET, _BETWEEN_READS = 0.3, 0.15
-"""Shares of the patience. A read that hangs may stay hung when the network is back, so others follow it."""
+"""The silence before the first read, and the time between reads, as shares of the patience.
+
+A read that hangs may stay hung when the network is back, so others follow it.
+"""
 _MOST_READS = 32
 
 
 class Watchdog:
-    def __init__(self, store: Store, patience: float, bark: Callable[[StoreError, float], None]) -> None:
-        """After `patience` seconds of silence, and for as long as that lasts, `bark` is told its length."""
+    def __init__(self, store: Store, patience: float, on_silence: Callable[[StoreError, float], None]) -> None:
+        """After `patience` seconds of silence, `on_silence` is called with its length, again and again."""
         self.patience = patience
-        self._store, self._bark = store, bark
+        self._store, self._on_silence = store, on_silence
         self._waiting, self._heard = False, 0.0
         self._readers = threading.Semaphore(_MOST_READS)
         threading.Thread(target=self._run, name="watchdog", daemon=True).start()
@@ -40,7 +43,7 @@ class Watchdog:
         asked = 0.0
         while True:
             before = time.monotonic()
-            time.sleep(_BEAT * self.patience)
+            time.sleep(_TICK * self.patience)
             now = time.monotonic()
             if now - before > _QUIET * self.patience:  # We were frozen, which says nothing of the store.
                 self._heard = now
@@ -51,7 +54,7 @@ class Watchdog:
                 threading.Thread(target=self._read, name="watchdog's read", daemon=True).start()
             if silence > self.patience:
                 error = StoreError(f"The store has not answered for {silence:.0f} s; check it, and the network to it.")
-                self._bark(error, silence)
+                self._on_silence(error, silence)
 
     def _read(self) -> None:
         with suppress(UnbrokenError):

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 from typing import get_args
 
 from unbroken.observe.dashboard.view import Health, Standing, View
-from unbroken.observe.tally import Use
+from unbroken.observe.totals import Use
 
 
 def metrics(view: View) -> bytes:
@@ -13,7 +13,7 @@ def metrics(view: View) -> bytes:
 
 
 def _lines(view: View) -> Iterator[str]:
-    standings, tally, pace = Counter(cell.standing for cell in view.workers), view.tally, view.pace
+    standings, totals, pace = Counter(cell.standing for cell in view.workers), view.totals, view.pace
     states = {f'state="{state}"': int(state == view.health) for state in get_args(Health)}
     yield from _metric("state", "1 for the state that the run is in.", states)
     workers = {f'state="{state}"': standings[state] for state in get_args(Standing)}
@@ -30,20 +30,20 @@ def _lines(view: View) -> Iterator[str]:
     if view.unread:  # Totals that still grow with our reading would look like a burst of faults.
         return
     yield from _metric(
-        "save_age_seconds", "Since the newest save.", view.time - tally.saved_at if tally.saved else None
+        "save_age_seconds", "Since the newest save.", view.time - totals.saved_at if totals.saved else None
     )
     if pace.seconds:
         yield from _metric("step_seconds", "The mean of the last few steps.", pace.seconds / pace.steps)
         yield from _metric("tokens_per_second", "Over the last few steps.", pace.tokens / pace.seconds)
     goodput = view.seconds.get("training", 0.0) / (sum(view.seconds.values()) or 1.0)
     yield from _metric("goodput_ratio", "The share of the run's time that went to steps which count.", goodput)
-    seconds = {f'use="{use}"': tally.seconds.get(use, 0.0) for use in get_args(Use)}
+    seconds = {f'use="{use}"': totals.seconds.get(use, 0.0) for use in get_args(Use)}
     yield from _metric("time_seconds_total", "Where the time went.", seconds)
-    yield from _metric("tokens_total", "Items in the steps that count.", tally.tokens)
-    yield from _metric("evictions_total", "Workers that were evicted or crashed.", tally.evictions)
-    yield from _metric("failovers_total", "Coordinators that took over from another.", tally.failovers)
-    yield from _metric("restores_total", "Times that a fault sent the run back to a save.", tally.restores)
-    yield from _metric("pauses_total", "Times that the run waited for workers.", tally.pauses)
+    yield from _metric("tokens_total", "Items in the steps that count.", totals.tokens)
+    yield from _metric("evictions_total", "Workers that were evicted or crashed.", totals.evictions)
+    yield from _metric("failovers_total", "Coordinators that took over from another.", totals.failovers)
+    yield from _metric("restores_total", "Times that a fault sent the run back to a save.", totals.restores)
+    yield from _metric("pauses_total", "Times that the run waited for workers.", totals.pauses)
 
 
 def _metric(name: str, about: str, value: Mapping[str, float] | float | None) -> Iterator[str]:

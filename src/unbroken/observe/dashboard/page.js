@@ -59,27 +59,27 @@ function drawHealth() {
     stopped: `${step} The same command resumes it.`,
   }[view.health] ?? step;
   // Steps go on while saves fail, and that must not look healthy.
-  const since = Math.max(view.tally.saved_at, view.time - WARNING_SECONDS);
+  const since = Math.max(view.totals.saved_at, view.time - WARNING_SECONDS);
   const warning = view.health === "training" && view.notes.find(({ kind, time }) => kind === "warning" && time > since);
   const word = view.health[0].toUpperCase() + view.health.slice(1);
   banner(warning ? "warning" : view.health, word, `${lead.trim()} ${warning ? warning.text : view.detail}`.trim());
   $("name").textContent = view.name;
-  const notice = view.trouble || (view.unread ? `Reading the history, now at step ${whole(view.tally.step)}.` : "");
+  const notice = view.trouble || (view.unread ? `Reading the history, now at step ${whole(view.totals.step)}.` : "");
   $("notice").textContent = notice;
   $("notice").hidden = !notice || notice === view.detail;
 }
 
 function drawFigures() {
-  const { pace, tally } = view, elapsed = sum(Object.values(view.seconds));
+  const { pace, totals } = view, elapsed = sum(Object.values(view.seconds));
   const moving = view.health === "training" && pace.seconds > 0 && !view.unread, each = pace.seconds / pace.steps;
   const left = moving ? `, ${span((view.steps - view.step) * each)} left` : "";
   const figures = [
     ["Step", whole(view.step), `of ${whole(view.steps)}${left}`],
     ["Loss", exact(view.loss), view.held_out === null ? `gradient norm ${exact(view.grad_norm)}` : `held out ${exact(view.held_out)}, norm ${exact(view.grad_norm)}`],
     ["Tokens a second", moving ? whole(pace.tokens / pace.seconds) : "–", moving ? `${span(each)} a step` : "not stepping"],
-    ["Goodput", elapsed ? percent((view.seconds.training ?? 0) / elapsed) : "–", `${short(tally.tokens / (elapsed || 1))} tokens/s over ${span(elapsed)}`],
-    ["Last save", view.saved ? `step ${whole(view.saved)}` : "none yet", tally.saved && !view.unread ? `${span(view.time - tally.saved_at)} ago` : ""],
-    ["Evictions", whole(tally.evictions), `failovers ${whole(tally.failovers)}, restores ${whole(tally.restores)}`],
+    ["Goodput", elapsed ? percent((view.seconds.training ?? 0) / elapsed) : "–", `${short(totals.tokens / (elapsed || 1))} tokens/s over ${span(elapsed)}`],
+    ["Last save", view.saved ? `step ${whole(view.saved)}` : "none yet", totals.saved && !view.unread ? `${span(view.time - totals.saved_at)} ago` : ""],
+    ["Evictions", whole(totals.evictions), `failovers ${whole(totals.failovers)}, restores ${whole(totals.restores)}`],
   ];
   $("figures").replaceChildren(
     ...figures.map(([name, value, note]) => html("div", {}, html("dt", {}, name), html("dd", {}, value, html("small", {}, note)))),

@@ -84,7 +84,7 @@ class _Handler(BaseHTTPRequestHandler):
         """Standard error belongs to the run."""
 
 
-if __name__ == "__main__":  # As observe/beside.py starts it.
+if __name__ == "__main__":  # As observe/sidecars.py starts it.
     die_with_parent(int(sys.argv[1]))
     with Server(socket.socket(fileno=int(sys.argv[3])), sys.argv[2]) as server:
         while time.monotonic() - server.visited < _IDLE_SECONDS or threading.active_count() > 2:

@@ -1,13 +1,13 @@
-"""Checks that a run's history is one story, although several coordinators wrote it, some at the same time."""
+"""Checks that a run's history is consistent, although several coordinators wrote it, some at the same time."""
 
 from collections.abc import Iterator, Mapping, Sequence
 
 from unbroken.events import Evaluated, Event, Finished, LaidOut, Restored, Saved, Started, Stepped
 from unbroken.exact.order import DataOrder, HeldOut
-from unbroken.observe.verdict import Finding, Promise
+from unbroken.observe.promises import Finding, Promise
 
 Reign = Sequence[Event]
-"""The events of one coordinator."""
+"""The events of one coordinator, from its election to its end."""
 
 _RIVAL_SECONDS = 120.0
 """A coordinator cannot know of a save that its rival makes while it loads. This allows for that, and for clocks."""

@@ -24,7 +24,7 @@ _START_UP = 600.0
 
 @dataclass
 class Record:
-    """What an onlooker saw."""
+    """All that happened in a trial."""
 
     heard: list[events.Event] = field(default_factory=list)
     """Each event once. A host that is cut off may follow a rival coordinator, of which only the steps are kept."""
@@ -33,7 +33,7 @@ class Record:
     """A hang, a failed job, or a host that ended unasked."""
 
 
-class Ordeal:
+class Driver:
     def __init__(self, fleet: Fleet, striker: Striker, deadline: float, show: Show) -> None:
         self.record = Record(strikes=striker.log)
         self._fleet, self._striker, self._deadline, self._show = fleet, striker, deadline, show
@@ -48,7 +48,7 @@ class Ordeal:
         self._moved = self._disturbed = time.monotonic()
 
     def run(self, faults: Iterable[Fault], hold_after: float) -> None:
-        """Faults wait while the run has been stalled for `hold_after`, lest they shake it free and so hide a hang."""
+        """Faults wait while the run has been stalled for `hold_after`, as one could end a hang, and so hide it."""
         pending = iter(faults)
         fault, held_back = next(pending, None), 0.0
         while not self._finished and not self.record.troubles:
@@ -67,7 +67,7 @@ class Ordeal:
             if now - max(self._moved, self._disturbed) > self._hung_after():
                 self.record.troubles.append(self._describe_hang())
         if self._finished:
-            self._see_hosts_out()
+            self._wait_for_exits()
 
     def _hung_after(self) -> float:
         return 30 + 16 * self._deadline + 8 * self._step_seconds if self._step else _START_UP
@@ -76,7 +76,7 @@ class Ordeal:
         hang = f"The run hung after step {self._step}: no step in {self._hung_after():.0f} s without a new fault."
         return hang + (f" It needs {self._paused.need} workers, and has {self._paused.have}." if self._paused else "")
 
-    def _see_hosts_out(self) -> None:
+    def _wait_for_exits(self) -> None:
         """Even a host that slept through the end has to find that out, and exit."""
         self._striker.end_all()
         end = time.monotonic() + self._hung_after()

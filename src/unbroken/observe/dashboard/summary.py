@@ -8,7 +8,7 @@ from itertools import islice
 import msgspec
 
 from unbroken import events
-from unbroken.observe.tally import Tally
+from unbroken.observe.totals import Totals
 
 _SLICES = 600
 _RECENT_STEPS = 300
@@ -17,10 +17,10 @@ _LOST = 2000
 
 
 class Slice(msgspec.Struct):
-    """Steps in a row, and what befell the run on its way to them."""
+    """One point of the charts: consecutive steps, and the events that came with them."""
 
     step: int = 0
-    """The last."""
+    """The last of these steps."""
     steps: int = 0
     loss: float = 0.0
     """Summed, as `tokens` and `seconds` are."""
@@ -29,8 +29,9 @@ class Slice(msgspec.Struct):
     tokens: float = 0.0
     seconds: float = 0.0
     workers: int = 0
-    """The fewest."""
+    """The fewest workers that any of these steps had."""
     marks: dict[str, int] = {}
+    """How many events there were of each kind."""
     held_out: float | None = None
     """The last evaluation."""
 
@@ -54,12 +55,12 @@ class Note(msgspec.Struct, frozen=True):
     kind: str
     text: str
     more: int = 0
-    """Of its kind, at the same step."""
+    """How many further notes of this kind the same step had."""
 
 
-class Story:
+class Summary:
     def __init__(self) -> None:
-        self.tally = Tally()
+        self.totals = Totals()
         self.whole: list[Slice] = []
         self.recent: deque[Slice] = deque(maxlen=_RECENT_STEPS)
         self.notes: deque[Note] = deque(maxlen=_NOTES)
@@ -74,8 +75,8 @@ class Story:
         self._next = Slice()
 
     def take(self, event: events.Event) -> None:
-        failovers, workers = self.tally.failovers, self.tally.workers
-        if not self.tally.take(event):
+        failovers, workers = self.totals.failovers, self.totals.workers
+        if not self.totals.take(event):
             return
         match event:
             case events.Stepped():
@@ -89,10 +90,10 @@ class Story:
                     own.held_out = event.loss
             case events.LaidOut():
                 self._remember(event)
-                if self.tally.failovers > failovers:
+                if self.totals.failovers > failovers:
                     self._note(event, "failover", f"a new coordinator, on {event.coordinator.host}")
                 if len(event.workers) != workers:
-                    self._note(event, "layout", f"{len(event.workers)} workers in {self.tally.stages} stages")
+                    self._note(event, "layout", f"{len(event.workers)} workers in {self.totals.stages} stages")
             case events.Evicted():
                 self._note(event, "evicted", f"{event.worker}: {event.reason}")
             case events.Paused():
@@ -108,9 +109,9 @@ class Story:
                 self.ended = event
 
     def _step(self, event: events.Stepped) -> None:
-        elapsed, loss = self.tally.elapsed, event.loss
+        elapsed, loss = self.totals.elapsed, event.loss
         seconds, self._elapsed = elapsed - self._elapsed, elapsed
-        one = Slice(event.step, 1, loss, loss, loss, event.count, seconds, self.tally.workers, self._next.marks)
+        one = Slice(event.step, 1, loss, loss, loss, event.count, seconds, self.totals.workers, self._next.marks)
         self.last, self._next = event, Slice()
         self.evaluating = event.seconds if event.evaluated else self.evaluating
         self.recent.append(one)
@@ -133,6 +134,6 @@ class Story:
 
     def _note(self, event: events.Event, kind: str, text: str) -> None:
         self._next.mark(kind)
-        last, step = self.notes[-1] if self.notes else None, self.tally.step
+        last, step = self.notes[-1] if self.notes else None, self.totals.step
         more = self.notes.pop().more + 1 if last and (last.kind, last.step) == (kind, step) else 0
         self.notes.append(Note(event.time, step, kind, text[:500], more))

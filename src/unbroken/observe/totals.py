@@ -9,11 +9,11 @@ from unbroken import events
 Use = Literal["training", "starting", "faults", "redoing", "rearranging", "paused", "down"]
 
 
-class Tally(msgspec.Struct):
+class Totals(msgspec.Struct):
     """Small, so that a reader can put it in the store for another to go on from."""
 
     step: int = 0
-    """The furthest."""
+    """The highest step that has been reported."""
     steps: int = 0
     tokens: float = 0.0
     evaluated: int = -1
@@ -28,10 +28,11 @@ class Tally(msgspec.Struct):
     coordinator: events.Process | None = None
     generation: int = 0
     seconds: dict[Use, float] = {}
-    """From the first event to `booked`."""
+    """Where the time went, from the first event to `booked`."""
     booked: float = 0.0
+    """The Unix time up to which `seconds` is counted."""
     use: Use = "starting"
-    """What the time since then goes to."""
+    """What the time since `booked` goes to."""
     usual: float = 0.0
     """Seconds of a recent step that nothing disturbed."""
 
@@ -45,7 +46,7 @@ class Tally(msgspec.Struct):
         return self.seconds.get("training", 0.0) / (self.elapsed or 1.0)
 
     def take(self, event: events.Event) -> bool:
-        """Whether it is news. A step that is reported again is not, nor what a beaten rival did."""
+        """Counts an event. False if it adds nothing: a repeated step, or the work of a coordinator that lost."""
         self.booked = self.booked or event.time
         match event:
             case events.Stepped():

@@ -29,17 +29,18 @@ _FIRST_WAIT, _LONGEST_WAIT = 30.0, 600.0
 """Seconds between two TensorBoard files. The wait grows, so that weeks do not leave too many."""
 _LAST_WRITE_SECONDS = 30.0
 _LAST_LOOK_SECONDS = 3.5
-"""For an open page to learn how the run ended."""
+"""How long the server outlives the run, so that an open page learns how it ended."""
 
 
-class _Helper:
+class _Sidecar:
     """One process at a time, started from a thread. It dies with that thread, and so with the host."""
 
-    def __init__(self, tend: Callable[["_Helper"], None]) -> None:
+    def __init__(self, tend: Callable[["_Sidecar"], None]) -> None:
+        """`tend` is the thread's body. It calls `run` whenever the process is needed."""
         self.closed = threading.Event()
         self._starting = threading.Lock()
         self._process: subprocess.Popen[bytes] | None = None
-        self.thread = threading.Thread(target=tend, args=(self,), name="beside", daemon=True)
+        self.thread = threading.Thread(target=tend, args=(self,), name="sidecar", daemon=True)
         self.thread.start()
 
     @property
@@ -77,13 +78,13 @@ def serve_on_demand(listener: socket.socket, directory: str) -> Iterator[None]:
     """The server starts when someone connects, and ends when nobody has for a while."""
     descriptor = listener.fileno()
 
-    def tend(helper: _Helper) -> None:
+    def tend(sidecar: _Sidecar) -> None:
         visitors = select.poll()
         visitors.register(descriptor, select.POLLIN)
-        while not helper.closed.wait(1) and visitors.poll():
-            helper.run(_SERVER, directory, str(descriptor), keep=(descriptor,))
+        while not sidecar.closed.wait(1) and visitors.poll():
+            sidecar.run(_SERVER, directory, str(descriptor), keep=(descriptor,))
 
-    with _beside(tend, lambda helper: time.sleep(_LAST_LOOK_SECONDS if helper.busy else 0)):
+    with _running(tend, lambda sidecar: time.sleep(_LAST_LOOK_SECONDS if sidecar.busy else 0)):
         yield
 
 
@@ -105,32 +106,32 @@ def keep_tensorboard(directory: str, show: Show) -> Iterator[Show]:
         ours = event.coordinator.host == here if isinstance(event, LaidOut) else ours
         show(event)
 
-    def tend(helper: _Helper) -> None:
-        while not helper.closed.wait(min(_FIRST_WAIT + (time.monotonic() - began) / 20, _LONGEST_WAIT)):
+    def tend(sidecar: _Sidecar) -> None:
+        while not sidecar.closed.wait(min(_FIRST_WAIT + (time.monotonic() - began) / 20, _LONGEST_WAIT)):
             if ours:
-                helper.run(_WRITER, directory)
+                sidecar.run(_WRITER, directory)
 
-    def write_the_rest(helper: _Helper) -> None:
+    def write_the_rest(sidecar: _Sidecar) -> None:
         with suppress(UnbrokenError):  # The last coordinator may have ended the run without a layout.
             if ours or ((status := read_status(open_store(directory))) and status.host == here):
-                helper.run(_WRITER, directory, nice=0)
+                sidecar.run(_WRITER, directory, nice=0)
 
-    def finish(_: _Helper) -> None:
-        with closing(_Helper(write_the_rest)) as last:
+    def finish(_: _Sidecar) -> None:
+        with closing(_Sidecar(write_the_rest)) as last:
             last.thread.join(_LAST_WRITE_SECONDS)
 
-    with _beside(tend, finish):
+    with _running(tend, finish):
         yield note
 
 
 @contextmanager
-def _beside(tend: Callable[[_Helper], None], finish: Callable[[_Helper], None]) -> Iterator[None]:
-    """A run that failed is finished off too, but not one that was refused, or told to end at once."""
-    with closing(_Helper(tend)) as helper:
+def _running(tend: Callable[[_Sidecar], None], finish: Callable[[_Sidecar], None]) -> Iterator[None]:
+    """Runs `tend` in a thread. `finish` follows a run that ends or fails, but not a refusal or a forced stop."""
+    with closing(_Sidecar(tend)) as sidecar:
         try:
             yield
         except UnbrokenError as error:
             if not isinstance(error, Refused):
-                finish(helper)
+                finish(sidecar)
             raise
-        finish(helper)
+        finish(sidecar)

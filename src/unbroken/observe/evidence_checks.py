@@ -1,4 +1,4 @@
-"""Sets what the workers recorded themselves against each other, and against what the coordinators reported."""
+"""Compares what the workers recorded themselves with each other, and with what the coordinators reported."""
 
 import math
 from collections import defaultdict
@@ -7,19 +7,19 @@ from itertools import chain, pairwise
 
 from unbroken.events import Event, Evicted, LaidOut, Stepped
 from unbroken.exact.digests import Digests, model_hash
-from unbroken.observe.verdict import Finding, Promise
+from unbroken.observe.promises import Finding, Promise
 from unbroken.saves.logs import Evidence
 from unbroken.saves.record import RunRecord
 
 
-class Testimony:
+class EvidenceCheck:
     """Takes the evidence one record at a time, and keeps only what replicas have in common."""
 
     def __init__(self, run: RunRecord, events: Sequence[Event], steps: Mapping[int, Stepped]) -> None:
         self.after: dict[int, dict[str, Digests]] = defaultdict(dict)
-        self.votes = 0
+        self.updates = 0
         self.comparisons = 0
-        """Of a part's hashes with those that another replica recorded for the same step."""
+        """How often a part's hashes were compared with those of another replica."""
         self._run, self._steps = run, steps
         self._before: dict[tuple[int, str, Digests], str] = {}
         self._losses: dict[int, dict[int, tuple[float, float]]] = defaultdict(dict)
@@ -36,12 +36,13 @@ class Testimony:
             # A corrupt worker's last update may be the very one that it was evicted for.
             if goes_on or record.worker not in self._corrupt:
                 yield from self._take_hashes(record)
-            yield from self._take_vote(record)
+            yield from self._take_update(record)
         yield from self._check_chain()
         for step in sorted(self._steps):
             yield from self._check_report(self._steps[step])
 
     def witnessed(self) -> int:
+        """The number of steps for which the workers recorded every part and every micro-batch."""
         parts, batches = set(self._run.parts), self._run.job.order.micro_batches
         return sum(
             self.after[step].keys() == parts and len(self._losses[step]) == len(self._loaded[step]) == batches
@@ -56,8 +57,8 @@ class Testimony:
                 what = f"{record.worker} differs from another replica of part {part}"
                 yield Promise.REPLICAS, f"after step {record.step}, {what}"
 
-    def _take_vote(self, record: Evidence) -> Iterator[Finding]:
-        self.votes += 1
+    def _take_update(self, record: Evidence) -> Iterator[Finding]:
+        self.updates += 1
         who, size = f"at step {record.step}, {record.worker}", self._run.job.order.micro_batch
         for part, digests in record.before.items():
             self._before.setdefault((record.step, part, digests), record.worker)

@@ -18,7 +18,7 @@ Finding = tuple[Promise, str]
 
 
 @dataclass(frozen=True)
-class Verdict:
+class Verification:
     findings: dict[Promise, list[str]]
     """Every promise is here. One that was kept has an empty list."""
     checked: dict[Promise, str] = field(default_factory=dict)
