@@ -202,8 +202,8 @@ def test_cuts_are_found_within_the_deadline_at_any_size(crowd: int) -> None:
 @pytest.mark.parametrize("hosts", [101, 512, 1000])
 def test_a_crowd_can_elect_and_gather_before_the_silent_are_due(hosts: int) -> None:
     deputy, other = manners(hosts, 0, True, 5), manners(hosts, 0.3, True, 5)
-    assert 2 * timings.doubt_seconds(5, hosts) + deputy.rest + deputy.turn <= 2.5
-    assert timings.doubt_seconds(5, hosts) + other.rest + other.first_look < 4
+    assert 2 * timings.doubt_seconds(5, hosts) + deputy.turn <= 2.5
+    assert timings.doubt_seconds(5, hosts) + other.first_look < 4
 
 
 @pytest.mark.parametrize(("busy", "evicted"), [(1.0, True), (0.0, False)])

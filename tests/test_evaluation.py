@@ -18,7 +18,7 @@ from unbroken.errors import Refused
 from unbroken.exact.reference import build_whole, evaluate
 from unbroken.exact.survey import empty_model
 from unbroken.exact.verdict import score
-from unbroken.host.relay import Relay
+from unbroken.host.feed import Feed
 from unbroken.saves.logs import history_log
 from unbroken.saves.store import open_store
 
@@ -100,8 +100,8 @@ def test_a_host_that_was_out_of_touch_shows_the_evaluations_that_it_missed(tmp_p
     for event in story:
         log.append(event)
     log.flush()
-    relay = Relay(store, shown.append)
+    feed = Feed(store, shown.append)
     for event in (*story[:2], story[-1]):
-        relay.put(event)
-    relay.close()
+        feed.put(event)
+    feed.close()
     assert shown == [event.brief() if isinstance(event, events.Stepped) else event for event in story]

@@ -10,6 +10,7 @@ import zmq
 from tests.servers import eventually
 from tests.test_security import KEYS, network_of
 from unbroken.coordinator.audience import Audience
+from unbroken.coordinator.relays import Relays
 from unbroken.coordinator.switchboard import Switchboard
 from unbroken.events import Evicted
 from unbroken.wire import messages as m
@@ -48,8 +49,9 @@ def test_a_closed_connection_is_found_without_calling_the_others(network: Networ
         lines[worker].send(_report(worker))
         ((routes[worker], _),) = eventually(lambda: list(board.receive(1)), "the report")
     lines["a"].close()
-    eventually(lambda: board.note_hang_ups(time.monotonic()) or board.calling, "the hang-up")
-    assert eventually(lambda: list(board.receive(1)) or board.closed(time.monotonic(), m.Ping()), "a") == [routes["a"]]
+    eventually(lambda: board.lines.note_hang_ups(time.monotonic()) or board.lines.calling, "the hang-up")
+    closed = eventually(lambda: list(board.receive(1)) or board.ended(time.monotonic(), m.Ping())[0], "a")
+    assert closed == {routes["a"]}
     board.send(routes["b"], m.Dismiss())
     assert eventually(lines["b"].receive, "the next message") == [m.Dismiss()]
 
@@ -61,7 +63,8 @@ def test_a_list_of_all_workers_is_squeezed() -> None:
 
 def test_a_crowd_hears_of_many_losses_in_few_bulletins() -> None:
     sent: list[m.Bulletin] = []
-    audience = Audience(1, 5, lambda route, bulletin: sent.append(bulletin) if route == b"0" else None)
+    relays = Relays("", (), 64, 5)
+    audience = Audience(1, 5, lambda route, bulletin: sent.append(bulletin) if route == b"0" else None, relays)
     for host in range(1000):
         audience.hear(str(host).encode(), m.Watch(str(host), "", 1, 1, m.Turn(1, 0)), 0, ())
     losses = [Evicted(0, str(worker), "") for worker in range(125)]

@@ -71,9 +71,11 @@ class Leader(Process):
             worker = self.run.workers[report.peer.id]
             self.run.network.send(self, worker, worker.take, self, m.Ping())
 
-    def hang_up(self, worker: Worker) -> None:
+    def hang_up(self, worker: Worker, farewell: m.Farewell | None = None) -> None:
+        """A farewell comes over the same connection, and so before its end."""
         if self.run.network.connects(worker, self):
-            self.world.after(self.world.about(0.01), self, self._enter, self._closed, worker.name)
+            call = (self.machine.farewell, farewell) if farewell else (self._closed, worker.name)
+            self.world.after(self.world.about(0.01), self, self._enter, *call)
 
     def watched_by(self, host: "Host", workers: int) -> None:
         known = self._hosts.get(host.name)

@@ -52,7 +52,7 @@ class Worker(Process):
 
     def follow(self, leader: "Leader | None") -> None:
         if self.line is not None and self.line is not leader:
-            self.line.hang_up(self)
+            self.line.hang_up(self, leader and m.Farewell(self.name, leader.machine.charter.generation))
         self.line = leader
         self.report()
 

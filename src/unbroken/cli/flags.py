@@ -11,7 +11,7 @@ from unbroken.cli.values import at_least, cadence, duration, ports, size, steps
 from unbroken.exact.arithmetic import Arithmetic, JobFile, environment
 from unbroken.plan.layout import Schedule
 from unbroken.plan.wishes import Wishes
-from unbroken.wire.settings import KEPT, Settings, Transport
+from unbroken.wire.settings import FAN_IN, KEPT, Settings, Transport
 
 AddCommand = Callable[[str, str], ArgumentParser]
 """Adds a command with this name and description, and returns its parser."""
@@ -125,6 +125,13 @@ def add_host_flags(parser: ArgumentParser) -> None:
         metavar="LOW-HIGH",
         help="the ports that the coordinator and workers listen on (default: any free ones)",
     )
+    add(
+        "--fan-in",
+        type=at_least(2),
+        default=FAN_IN,
+        metavar="N",
+        help=f"with over 2N workers, a relay speaks for every N hosts and workers (default: {FAN_IN})",
+    )
 
 
 def _add_save_flags(parser: ArgumentParser) -> None:
@@ -191,4 +198,5 @@ def host_settings(flags: Namespace, memory: int) -> Settings:
         trace=flags.trace,
         repair=not flags.no_repair,
         keep_saves=flags.keep_saves,
+        fan_in=flags.fan_in,
     )

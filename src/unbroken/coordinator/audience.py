@@ -7,6 +7,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
+from unbroken.coordinator.relays import Relays
 from unbroken.events import Event, Stepped
 from unbroken.wire.messages import Bulletin, Turn, Watch
 from unbroken.wire.timings import slack
@@ -29,9 +30,9 @@ class _Host:
 
 class Audience:
     def __init__(
-        self, generation: int, deadline: float, send: Callable[[bytes, Bulletin], None], size: int = 0
+        self, generation: int, deadline: float, send: Callable[[bytes, Bulletin], None], relays: Relays, size: int = 0
     ) -> None:
-        self._generation, self._deadline, self._send = generation, deadline, send
+        self._generation, self._deadline, self._send, self._relays = generation, deadline, send, relays
         self._backlog: deque[Event] = deque(maxlen=_BACKLOG)
         self._count = 0
         self._unsent: list[Event] = []
@@ -71,7 +72,12 @@ class Audience:
             oldest = self._count - len(self._backlog)
             start = max(watch.seen.number if watch.seen.generation == self._generation else 0, oldest)
             missed = tuple(islice(self._backlog, start - oldest, None)) if start < self._count else ()
-        self._send(route, Bulletin(Turn(self._generation, start), missed, catching_up=True, hosts=self.size))
+        ways = self._relays.ways if watch.ways != self._relays.ways.edition else None
+        start_relay = watch.relay == "" and watch.host in self._relays.appointed
+        self._send(route, Bulletin(Turn(self._generation, start), missed, True, self.size, ways, start_relay))
+
+    def review_relays(self, now: float) -> None:
+        self._relays.review({name: (host.watch, host.heard) for name, host in self._hosts.items()}, now)
 
     def forget(self, closed: Container[bytes], now: float) -> None:
         """Those whose connections have closed, and the silent."""

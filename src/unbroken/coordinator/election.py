@@ -35,6 +35,8 @@ class Candidacy(msgspec.Struct, frozen=True):
     """Seconds for which the host has heard no coordinator."""
     hosts: int = 0
     """How many the run has, as far as this one knows."""
+    relays: tuple[str, ...] = ()
+    """The last coordinator's."""
 
 
 class Claim(msgspec.Struct, frozen=True):

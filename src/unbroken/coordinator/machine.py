@@ -109,6 +109,11 @@ class Coordinator(Phases):
         self._evict({worker: CLOSED for worker in workers if worker in self.roster.live})
         self.advance()
 
+    def farewell(self, farewell: m.Farewell) -> None:
+        """This tells us of a rival even while etcd is away."""
+        if m.reign_of(farewell.generation) > m.reign_of(self.charter.generation):
+            self.out.ask(Resign(m.term_of(farewell.generation)))
+
     def expect(self, workers: int) -> None:
         """The hosts say that they have started this many workers."""
         self.muster.expect(workers)

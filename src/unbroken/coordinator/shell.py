@@ -18,8 +18,9 @@ from unbroken.coordinator.clerk import Clerk
 from unbroken.coordinator.effects import Emit, FindSave, Resign, Seal, Send
 from unbroken.coordinator.election import Candidacy, Claim, Election
 from unbroken.coordinator.machine import Charter, Coordinator
+from unbroken.coordinator.relays import Relays
 from unbroken.coordinator.status import describe
-from unbroken.coordinator.switchboard import Route, Switchboard
+from unbroken.coordinator.switchboard import Switchboard
 from unbroken.coordinator.tenure import Tenure
 from unbroken.errors import UnbrokenError
 from unbroken.saves.logs import highest_term
@@ -29,6 +30,7 @@ from unbroken.wire import messages as m
 from unbroken.wire import timings
 from unbroken.wire.etcd import Etcd
 from unbroken.wire.inbox import Inbox
+from unbroken.wire.lines import Route
 from unbroken.wire.sockets import Keys, Network, Socket, encode
 
 _TICKS = 100
@@ -107,13 +109,15 @@ class _Shell:
         host: socket.socket,
     ) -> None:
         s = candidacy.settings
-        self._candidacy, self._address, self._tenure, self._host = candidacy, address, tenure, host
+        self._candidacy, self._tenure, self._host = candidacy, tenure, host
         self._machine = Coordinator(_charter(candidacy, generation))
         self._inbox = Inbox()
         self._clerk = Clerk(store, self._machine, self._inbox.post, s.keep_saves)
         self._switchboard = Switchboard(router)
-        self._audience = Audience(generation, s.deadline, self._switchboard.send, candidacy.hosts)
+        self._relays = Relays(address, candidacy.relays, s.fan_in, s.deadline)
+        self._audience = Audience(generation, s.deadline, self._switchboard.send, self._relays, candidacy.hosts)
         self._routes: dict[str, Route] = {}
+        self._serials: dict[str, int] = {}
         self._ordered: dict[Route, tuple[m.ToWorker, float]] = {}
         self._heard: dict[Route, float] = {}
         self._leave_at: float | None = None
@@ -124,14 +128,14 @@ class _Shell:
             self._clerk.record(candidacy.started)
 
     def run(self) -> None:
-        deadline, poller = self._machine.charter.deadline, zmq.Poller()
-        for source in (self._switchboard.router, self._switchboard.monitor, self._inbox.bell, self._host.fileno()):
+        deadline, poller, lines = self._machine.charter.deadline, zmq.Poller(), self._switchboard.lines
+        for source in (lines.router, lines.monitor, self._inbox.bell, self._host.fileno()):
             poller.register(source, zmq.POLLIN)
         self._tenure.keep(lambda term: self._inbox.post(partial(self._resign, term)))
         last, worked = time.monotonic(), time.thread_time()
         status_due = last + (0 if self._candidacy.started else _STATUS_SECONDS / 2)  # A successor knows nothing yet.
         while not self._outranked and not self._may_leave(last):
-            ready = dict(poller.poll(1 if self._switchboard.calling else math.ceil(1000 * deadline / _TICKS)))
+            ready = dict(poller.poll(1 if lines.calling else math.ceil(1000 * deadline / _TICKS)))
             now = time.monotonic()
             if now - last > deadline / 2 and (term := self._tenure.rival()):
                 return self._resign(term)  # We were frozen, and the closed connections are not deaths.
@@ -165,18 +169,38 @@ class _Shell:
     def _take_input(self, ready: dict[object, int], now: float) -> int:
         if self._inbox.bell in ready:
             self._inbox.run()
-        if self._switchboard.monitor in ready:
-            self._switchboard.note_hang_ups(now)
+        if self._switchboard.lines.monitor in ready:
+            self._switchboard.lines.note_hang_ups(now)
         messages, ping = list(self._switchboard.receive(_BATCH)), self._ping()
         for route, message in messages:
-            if isinstance(message, m.Watch):
-                self._take_watch(route, message)
-                continue
-            self._routes[message.peer.id], self._heard[route] = route, now
-            self._machine.hear(message)
-            if message.deaf > _ECHO * self._machine.charter.deadline:
-                self._switchboard.send(route, ping)
+            match message:
+                case m.Report():
+                    self._take_report(route, message, now, ping)
+                case m.Watch():
+                    self._take_watch(route, message)
+                case m.Farewell():
+                    if self._routes.get(message.worker) == route:
+                        self._forget(message.worker)
+                    self._machine.farewell(message)
         return len(messages)
+
+    def _take_report(self, route: Route, report: m.Report, now: float, ping: m.Ping) -> None:
+        worker = report.peer.id
+        if report.serial <= self._serials.get(worker, 0):
+            return  # It lay in a relay that the worker has left since.
+        if self._routes.get(worker, route) != route:
+            self._forget(worker)
+        self._routes[worker], self._serials[worker], self._heard[route] = route, report.serial, now
+        self._machine.hear(report)
+        if report.deaf > _ECHO * self._machine.charter.deadline:
+            self._switchboard.send(route, ping)
+
+    def _forget(self, worker: str) -> None:
+        """Its connection."""
+        route = self._routes.pop(worker)
+        del self._serials[worker]
+        self._heard.pop(route, None)
+        self._ordered.pop(route, None)
 
     def _take_watch(self, route: bytes, watch: m.Watch) -> None:
         machine, steps = self._machine, self._candidacy.facts.steps
@@ -198,17 +222,16 @@ class _Shell:
         for route in [route for route, heard in self._heard.items() if now - heard > _STATUS_SECONDS]:
             self._switchboard.send(route, self._ping())
         self._audience.forget((), self._machine.roster.now)
+        self._audience.review_relays(self._machine.roster.now)
         self._machine.expect(self._audience.workers)
 
     def _take_hang_ups(self, now: float) -> None:
-        if not (closed := set(self._switchboard.closed(now, self._ping()))):
+        closed, orphaned = self._switchboard.ended(now, self._ping())
+        if not closed:
             return
         gone = [worker for worker, route in self._routes.items() if route in closed]
-        for worker in gone:
-            del self._routes[worker]
-        for route in closed:
-            self._heard.pop(route, None)
-            self._ordered.pop(route, None)
+        for worker in (*gone, *[worker for worker, route in self._routes.items() if route in orphaned]):
+            self._forget(worker)
         # A rival that stood while we were frozen may win only after we wake, and take our workers then.
         unsure = now - self._woke < self._machine.charter.deadline
         if gone and (term := self._tenure.explains(unsure, self._machine.roster.out_of_touch(gone))):
@@ -238,6 +261,7 @@ class _Shell:
                     self._resign(effect.term, effect.unfit)
                     break
         self._audience.flush(now, at_once=self._outranked or self._leave_at is not None)
+        self._switchboard.flush(timings.hold(self._machine.charter.deadline, self._machine.roster.crowd))
 
     def _order(self, worker: str, message: m.ToWorker, now: float) -> None:
         """Reports that crossed an order ask for it again. In a crowd, that would double what we send."""
@@ -262,4 +286,4 @@ class _Shell:
         return now > self._leave_at and not self._machine.roster.leaving and not self._machine.owes_save()
 
     def _status(self, stopped: bool = False) -> Status:
-        return describe(self._machine, time.time(), self._address, self._candidacy.settings.etcd, stopped)
+        return describe(self._machine, time.time(), self._relays.ways, self._candidacy.settings.etcd, stopped)

@@ -1,93 +1,76 @@
-"""The coordinator's socket. With a thousand connections, nothing here may touch them all unless all need a message."""
+"""The coordinator's connections, be they its own or a relay's. Nothing here touches all unless all need a message."""
 
 from collections import defaultdict
 from collections.abc import Iterator
 
 import msgspec
-import zmq
-from zmq.utils.monitor import parse_monitor_message
 
 from unbroken.wire import messages as m
-from unbroken.wire.sockets import Codec, Socket, drain, pack
+from unbroken.wire.bundles import Packer
+from unbroken.wire.lines import Lines, Route
+from unbroken.wire.sockets import Codec, Socket, encode, pack
 
-Route = bytes
+Heard = m.Report | m.Farewell | m.Watch
 
-_ROLL_CALLS = (0.001, 0.01, 0.05, 0.25)
-"""Seconds after a connection has closed at which we ask ZeroMQ whether it has dropped the route."""
 _LONG = 1000
-_NOW, _MORE = int(zmq.NOBLOCK), int(zmq.NOBLOCK | zmq.SNDMORE)
 
 
 class Switchboard:
     def __init__(self, router: Socket) -> None:
-        self.router = router
-        self.monitor = router.get_monitor_socket(zmq.EVENT_DISCONNECTED)
-        router.router_mandatory = True
-        self._codec = Codec[m.ToCoordinator](m.ToCoordinator)
-        self._descriptors: dict[Route, int] = {}
-        self._routes: dict[int, set[Route]] = defaultdict(set)
-        """By descriptor, which is all that ZeroMQ says of a connection that has closed. They are used again."""
-        self._roll_calls: dict[int, list[float]] = {}
+        self.lines = Lines(router)
+        self._codec = Codec[m.ToCoordinator | m.Bundle](m.ToCoordinator | m.Bundle)
+        self._relayed: dict[Route, tuple[Route, Route]] = {}
+        """For a connection to a relay: the relay's route here, and the connection's there."""
+        self._packers: dict[Route, Packer] = defaultdict(Packer)
         self._closed: list[Route] = []
         self._reports: dict[Route, m.Report] = {}
         self._packed: dict[type, tuple[msgspec.Struct, bytes]] = {}
 
-    @property
-    def calling(self) -> bool:
-        return bool(self._roll_calls)
-
-    def receive(self, most: int) -> Iterator[tuple[Route, m.Report | m.Watch]]:
-        for _ in range(most):
-            try:
-                route = self.router.recv(_NOW)
-            except zmq.Again:
-                return
-            frame = last = self.router.recv(copy=False)
-            while last.more:
-                last = self.router.recv(copy=False)
-            if route not in self._descriptors:
-                descriptor = self._descriptors[route] = int(frame.get(zmq.SRCFD))
-                self._routes[descriptor].add(route)
-            if message := self._in_full(route, self._codec.decode(frame.buffer)):
-                yield route, message
+    def receive(self, most: int) -> Iterator[tuple[Route, Heard]]:
+        for route, data in self.lines.receive(most):
+            message = self._codec.decode(data)
+            for source, one in self._open(route, message) if isinstance(message, m.Bundle) else [(route, message)]:
+                if heard := self._in_full(source, one):
+                    yield source, heard
 
     def send(self, route: Route, message: msgspec.Struct) -> None:
-        """A long message is encoded once, however many get it."""
+        """A long message is encoded once, however many get it. What goes through a relay waits for `flush`."""
         known, data = self._packed.get(type(message), (None, b""))
         if known is not message and known != message and len(data := pack(message)) > _LONG:
             self._packed[type(message)] = message, data
-        try:
-            self.router.send(route, _MORE)
-            self.router.send(data, _NOW)
-        except zmq.ZMQError as error:
-            if error.errno == zmq.EHOSTUNREACH and route in self._descriptors:
-                self._routes[self._descriptors.pop(route)].remove(route)
-                self._reports.pop(route, None)
-                self._closed.append(route)
+        if way := self._relayed.get(route):
+            turn = message.turn if isinstance(message, m.Halt | m.Assign | m.Work) else None
+            self._packers[way[0]].add(way[1], data, turn)
+        else:
+            self.lines.send(route, data)
 
-    def note_hang_ups(self, now: float) -> None:
-        """Call it when the monitor is readable."""
-        for event in drain(self.monitor):
-            self._roll_calls[int(parse_monitor_message(event)["value"])] = [now + delay for delay in _ROLL_CALLS]
+    def flush(self, hold: float) -> None:
+        while self._packers:
+            relay, packer = self._packers.popitem()
+            for parcel in packer.parcels(hold):
+                self.lines.send(relay, encode(parcel))
 
-    def closed(self, now: float, ping: m.Ping) -> list[Route]:
-        """The routes that were found closed since the last call."""
-        for descriptor, times in list(self._roll_calls.items()):
-            if times[0] <= now:
-                for route in list(self._routes[descriptor]):
-                    self.send(route, ping)
-                times[:] = [due for due in times if due > now]
-                if not times:
-                    del self._roll_calls[descriptor]
-        closed, self._closed = self._closed, []
-        return closed
+    def ended(self, now: float, ping: m.Ping) -> tuple[set[Route], set[Route]]:
+        """Since the last call: the routes that have closed, and those that are gone only because their relay is."""
+        own = set(self.lines.closed(now, encode(ping)))
+        closed, self._closed = own.union(self._closed), []
+        orphaned = {route for route, (relay, _) in self._relayed.items() if relay in own} if own else set()
+        for route in closed | orphaned:
+            self._reports.pop(route, None)
+            self._relayed.pop(route, None)
+        return closed, orphaned - closed
 
-    def _in_full(self, route: Route, message: m.ToCoordinator | None) -> m.Report | m.Watch | None:
+    def _open(self, relay: Route, bundle: m.Bundle) -> Iterator[tuple[Route, object]]:
+        for route, data in bundle.letters:
+            self._relayed[relay + route] = relay, route
+            yield relay + route, self._codec.decode(data)
+        self._closed += [relay + route for route in bundle.closed]
+
+    def _in_full(self, route: Route, message: object) -> Heard | None:
+        if isinstance(message, m.Beat):
+            if (report := self._reports.get(route)) and report.serial == message.like:
+                return msgspec.structs.replace(report, serial=message.serial, deaf=message.deaf)
+            self.send(route, m.Resend())
         if isinstance(message, m.Report):
             self._reports[route] = message
-        if not isinstance(message, m.Beat):
-            return message
-        if (report := self._reports.get(route)) and report.serial == message.like:
-            return msgspec.structs.replace(report, serial=message.serial, deaf=message.deaf)
-        self.send(route, m.Resend())
-        return None
+        return message if isinstance(message, m.Report | m.Farewell | m.Watch) else None

@@ -9,8 +9,9 @@ from dataclasses import dataclass
 
 from unbroken.host.forker import Child, Forker, Worker
 from unbroken.host.rota import Rota
-from unbroken.wire.messages import Incident
+from unbroken.wire.messages import Incident, Way
 from unbroken.wire.settings import Settings
+from unbroken.wire.sockets import encode
 from unbroken.worker.board import Board
 
 _FIRST_WAIT, _LONGEST_WAIT = 0.1, 30.0
@@ -39,7 +40,7 @@ class Crew:
         self.name = f"{_plain(socket.gethostname())}-{secrets.token_hex(3)}"
         self._settings, self._forker, self._role = settings, forker, role
         self._slots = [_Slot(f"{self.name}-{index}") for index in range(settings.workers)]
-        self._coordinator = ""
+        self._way: Way | None = None
         self._restarting = True
         self._rota = Rota()
 
@@ -58,11 +59,11 @@ class Crew:
             self._rota.tend([child.pid for child in self.children], now)
         return incidents
 
-    def follow(self, coordinator: str) -> None:
-        if coordinator != self._coordinator:
-            self._coordinator = coordinator
+    def follow(self, way: Way | None) -> None:
+        if way != self._way:
+            self._way = way
             for child in self.children:
-                child.tell(coordinator.encode())
+                child.tell(encode(way))
 
     def ask_to_leave(self) -> None:
         """Repeat it: a worker that is still starting does not hear."""
@@ -88,8 +89,8 @@ class Crew:
         slot.board = Board()
         slot.child = self._forker.start(self._role(f"{slot.name}-{slot.starts}"), slot.board.descriptor)
         slot.starts, slot.started = slot.starts + 1, now
-        if self._coordinator:
-            slot.child.tell(self._coordinator.encode())
+        if self._way:
+            slot.child.tell(encode(self._way))
 
     def _watch(self, slot: _Slot, child: Child, board: Board, now: float) -> list[Incident]:
         status, call = child.poll(), board.read()

@@ -16,11 +16,12 @@ from unbroken.events import Event
 from unbroken.host.admission import refuses_connections
 from unbroken.host.forker import Candidate, Child, Forker
 from unbroken.host.manners import Manners, manners
+from unbroken.host.uplink import Uplink
 from unbroken.wire import messages as m
 from unbroken.wire import timings
 from unbroken.wire.etcd import EtcdAway
 from unbroken.wire.inbox import Inbox
-from unbroken.wire.sockets import Line, Network
+from unbroken.wire.sockets import Network
 
 # As shares of the deadline.
 _LAST_DOUBT = 0.7
@@ -38,34 +39,30 @@ _STAND_SECONDS = 0.5
 class Liaison:
     def __init__(
         self,
+        name: str,
         network: Network,
         election: Election,
         forker: Forker,
         candidacy: Candidacy,
         warn: Callable[[str], None],
     ) -> None:
-        self.address = ""
-        """Of the coordinator that has accepted this host."""
         self.seen = m.Turn(0, 0)
         self.candidates: list[Child] = []
         """Ours that still run. All but the last have been replaced, and will notice when they wake."""
         self.may_stand = True
-        self.newly_connected = False
-        self.poller = zmq.Poller()
-        self._network, self._election, self._forker, self._warn = network, election, forker, warn
+        self._election, self._forker, self._warn = election, forker, warn
         self._candidacy = candidacy
         self._deadline = candidacy.settings.deadline
         self._luck, self._lost_at = random.random(), 0.0
-        self._line: Line[m.ToHost] | None = None
+        self.uplink = Uplink(name, self._luck, network, candidacy.settings, warn)
         self._open_to = ""
-        self._own: Claim | None = None
         self._now = self._heard = self._stand_at = self._challenge_at = self._back_off = 0.0
         self._doubt = 0, 0.0
         """The revision of a doubted claim, and when we first saw it."""
         self._lost = threading.Event()
         self._lost.set()
         self._inbox = Inbox()
-        self.poller.register(self._inbox.bell, zmq.POLLIN)
+        self.uplink.poller.register(self._inbox.bell, zmq.POLLIN)
         threading.Thread(target=self._look_while_lost, name="seeker", daemon=True).start()
 
     @property
@@ -73,16 +70,13 @@ class Liaison:
         return self._now - self._heard
 
     @property
-    def rest(self) -> float:
-        return self._manners.rest
-
-    @property
     def _patience(self) -> float:
-        return timings.doubt_seconds(self._deadline, self._candidacy.hosts) + self.rest
+        return timings.doubt_seconds(self._deadline, self._candidacy.hosts)
 
     @property
     def _manners(self) -> Manners:
-        return manners(self._candidacy.hosts, self._luck, self._candidacy.settings.workers > 0, self._deadline)
+        luck = 0 if self.uplink.relaying else self._luck
+        return manners(self._candidacy.hosts, luck, self._candidacy.settings.workers > 0, self._deadline)
 
     @property
     def _has_turn(self) -> bool:
@@ -94,35 +88,30 @@ class Liaison:
         self._tend_candidates()
         if self._inbox.bell in ready:
             self._inbox.run()
-        if self._line is None:
-            return []
-        events = [event for message in self._line.receive() for event in self._take(self._line, message)]
-        if dropped := self._line.dropped():
+        uplink = self.uplink
+        events = [event for address, message in uplink.receive() for event in self._take(address, message)]
+        if dropped := uplink.dropped():
             self._open_to = ""
-        if (dropped or self.silence > self._patience) and not self._lost.is_set():
+        if uplink.is_lost(self.silence, dropped or self.silence > self._patience) and not self._lost.is_set():
             self._lost_at = now
             self._lost.set()
         return events
 
-    def send(self, watch: m.Watch) -> None:
-        if self._line is not None:
-            self._line.send(watch)
-            self.newly_connected = False
-
     def under_way(self) -> None:
         self._candidacy = msgspec.structs.replace(self._candidacy, started=None)
 
-    def _take(self, line: Line[m.ToHost], message: m.ToHost) -> tuple[Event, ...]:
+    def _take(self, address: str, message: m.Bulletin | m.Refusal) -> tuple[Event, ...]:
         if isinstance(message, m.Refusal):
             raise Refused(message.message)
-        self._heard, self._open_to = self._now, line.address
+        if not self.uplink.answered(address, message, self.silence):
+            return ()
+        self._heard, self._open_to = self._now, address
         self._count(message.hosts)
         self._lost.clear()
         if message.after != self.seen and not message.catching_up:
             return ()
         same = message.after.generation == self.seen.generation
         known = max(self.seen.number - message.after.number, 0) if same else 0
-        self.address = line.address
         self.seen = m.Turn(message.after.generation, message.after.number + max(len(message.events), known))
         return message.events[known:]
 
@@ -132,7 +121,7 @@ class Liaison:
                 claim = msgspec.msgpack.decode(data, type=Claim)
                 self._note(claim)
                 if claim.address:
-                    self._own = claim
+                    self.uplink.own = claim.address
                     self._connect(claim.address)
                 elif claim.weak:
                     self._warn("This host cannot write to the store, so it leaves the coordinator's office to another.")
@@ -153,7 +142,7 @@ class Liaison:
                 dead = self._has_turn and (self._has_died(office) or self._stays_in_doubt(office))
                 self._inbox.post(partial(self._consider, office, dead))
                 # A host that is starting may be one of a crowd that nobody has counted yet.
-                time.sleep(0 if self.address else min(4 * slowness, 1))
+                time.sleep(0 if self.uplink.way else min(4 * slowness, 1))
                 away_since, warned = None, False
             except EtcdAway as error:
                 away_since = away_since or time.monotonic()
@@ -174,8 +163,8 @@ class Liaison:
         return claim is not None and claim.address != self._open_to and refuses_connections(claim.address)
 
     def _stays_in_doubt(self, office: Office) -> bool:
-        claim, line = office.claim, self._line
-        if claim is None or line is None or claim.address != line.address or self.silence < self._patience:
+        claim = office.claim
+        if claim is None or claim.address != self.uplink.coordinator or self.silence < self._patience:
             return False
         if claim.weak and not claim.doubted and self.silence > _LAST_DOUBT * self._deadline:
             return False
@@ -192,12 +181,11 @@ class Liaison:
         claim = office.claim
         if claim is not None:
             self._note(claim)
-            if not self.address:
+            if not self.uplink.way:
                 self._count(claim.hosts)
-            if not dead and (self._line is None or claim.address != self._line.address):
+            if not dead and claim.address != self.uplink.coordinator:
                 return self._connect(claim.address)
-        ours = self._own is not None and self._line is not None and self._own.address == self._line.address
-        frozen = ours and self.silence > _OWN_FROZEN * self._deadline
+        frozen = self.uplink.coordinating and self.silence > _OWN_FROZEN * self._deadline
         if claim is None or dead or frozen:
             self._stand(office.revision)
         elif claim.weak and self.silence > self._deadline and self._now >= self._challenge_at:
@@ -212,7 +200,8 @@ class Liaison:
         if not (self.may_stand and self._has_turn) or self._now < self._stand_at:
             return
         self._stand_at = self._now + _STAND_SECONDS
-        candidacy = msgspec.structs.replace(self._candidacy, revision=revision, vacancy=self.silence)
+        relays = self.uplink.relays
+        candidacy = msgspec.structs.replace(self._candidacy, revision=revision, vacancy=self.silence, relays=relays)
         self.candidates.append(self._forker.start(Candidate(candidacy)))
 
     def _note(self, claim: Claim) -> None:
@@ -224,12 +213,6 @@ class Liaison:
             self._candidacy = msgspec.structs.replace(self._candidacy, hosts=hosts)
 
     def _connect(self, address: str) -> None:
-        if self._line is not None:
-            if self._line.address == address:
-                return
-            self.poller.unregister(self._line.socket)
-            self._line.close()
-            self._open_to = ""
-        self._line, self._heard = Line(self._network, address, m.ToHost), self._now
-        self.poller.register(self._line.socket, zmq.POLLIN)
-        self.newly_connected, self._lost_at = True, self._now
+        if address != self.uplink.coordinator:
+            self.uplink.connect(address)
+            self._open_to, self._heard, self._lost_at = "", self._now, self._now

@@ -1,12 +1,10 @@
 """How a host that has lost the coordinator behaves in a crowd.
 
-If a thousand asked etcd at once and stood for election, the winner could not renew its claim. So a few deputies hold
-the election, and the rest take turns to ask how it went.
+If a thousand asked etcd at once and stood for election, the winner could not renew its claim. So the relays and a few
+other deputies hold the election, and the rest take turns to ask how it went.
 """
 
 from dataclasses import dataclass
-
-from unbroken.wire.timings import slack
 
 _FEW = 100
 """So many hosts need no manners."""
@@ -25,8 +23,6 @@ class Manners:
     between_looks: float = 0.0
     turn: float = 0.0
     """From the loss until it may doubt the coordinator, or stand."""
-    rest: float = 0.0
-    """Added to the time between its heartbeats, and so to the silence that it takes for a loss."""
 
 
 def manners(hosts: int, luck: float, works: bool, deadline: float) -> Manners:
@@ -36,4 +32,4 @@ def manners(hosts: int, luck: float, works: bool, deadline: float) -> Manners:
     if luck * hosts < _DEPUTIES:
         return Manners(_ELECTION_SECONDS, 0.1, _ELECTION_SECONDS)
     round_ = hosts / _LOOKS
-    return Manners(2 * _ELECTION_SECONDS + luck * round_, round_, deadline, (min(slack(hosts), 2) - 1) * deadline / 10)
+    return Manners(2 * _ELECTION_SECONDS + luck * round_, round_, deadline)

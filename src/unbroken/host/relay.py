@@ -1,77 +1,93 @@
-"""Passes events to the display on a thread of its own, so that a blocked terminal cannot stall the host."""
+"""A thread that stands between the coordinator and some other hosts, and combines what they and their workers say.
 
-import queue
+It keeps nothing that matters. If it stalls or dies, they turn to their second relay: see ways.py.
+"""
+
+import math
 import threading
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from functools import partial
 
-from unbroken.errors import UnbrokenError
-from unbroken.events import Evaluated, Event, Finished, Restored, Saved, Stepped, Warned, is_overtaken
-from unbroken.saves.logs import read_backwards, read_steps
-from unbroken.saves.store import Store
+import zmq
 
-_TRIES = 6
-"""A step reaches the store within a second or two of being reported."""
+from unbroken.errors import vital
+from unbroken.wire import messages as m
+from unbroken.wire.bundles import Bundler
+from unbroken.wire.inbox import Inbox
+from unbroken.wire.lines import Lines
+from unbroken.wire.sockets import Codec, Line, Network, encode
+
+_BATCH = 256
+_RESEND = encode(m.Resend())
+# As shares of the deadline.
+_TICK = 0.05
+_PAUSE, _BACKLOG = 0.15, 0.02
+"""After a pause so long, what arrives for so long may be as old as the pause."""
 
 
 class Relay:
-    def __init__(self, store: Store, show: Callable[[Event], None]) -> None:
-        self._store, self._show = store, show
-        self._events: queue.SimpleQueue[Event | None] = queue.SimpleQueue()
-        self._step: int | None = None
-        self._saved: Saved | None = None
-        self._evaluated = -1
-        self._thread = threading.Thread(target=self._run, name="relay", daemon=True)
-        self._thread.start()
+    def __init__(self, network: Network, deadline: float) -> None:
+        router, self.address = network.listen(zmq.ROUTER)
+        self._lines, self._bundler, self._inbox = Lines(router), Bundler(), Inbox()
+        self._network, self._deadline = network, deadline
+        self._codec = Codec[m.ToCoordinator](m.ToCoordinator)
+        self._way: m.Way | None = None
+        self._trunk: Line[m.Parcel] | None = None
+        self._poller = zmq.Poller()
+        for source in (router, self._lines.monitor, self._inbox.bell):
+            self._poller.register(source, zmq.POLLIN)
+        threading.Thread(target=vital, args=(self._serve,), name="relay", daemon=True).start()
 
-    def put(self, event: Event) -> None:
-        self._events.put(event)
+    @property
+    def in_use(self) -> bool:
+        return len(self._lines) > 0
 
-    def warn(self, message: str) -> None:
-        self.put(Warned(time.time(), message))
+    def follow(self, way: m.Way | None) -> None:
+        """Never another relay, so that no message can go round in a circle."""
+        if way != self._way:
+            self._way = way
+            self._inbox.post(partial(self._dial, way))
 
-    def close(self) -> None:
-        self._events.put(None)
-        self._thread.join()
+    def _serve(self) -> None:
+        now = stale_until = time.monotonic()
+        while True:
+            wait = 0.001 if self._lines.calling else min(max(self._bundler.due - now, 0), _TICK * self._deadline)
+            ready = dict(self._poller.poll(math.ceil(1000 * wait)))
+            if self._inbox.bell in ready:
+                self._inbox.run()
+            self._pass_down()
+            if self._lines.monitor in ready:
+                self._lines.note_hang_ups(time.monotonic())
+            self._gather(time.monotonic())
+            before, now = now, time.monotonic()
+            if now - before > _PAUSE * self._deadline:
+                stale_until = now + _BACKLOG * self._deadline
+            if now < stale_until:
+                self._bundler.forget_reports()
+            if (bundle := self._bundler.bundle(now)) and self._trunk:
+                self._trunk.send(bundle)
 
-    def _run(self) -> None:
-        while event := self._events.get():
-            if is_overtaken(event, self._saved):
-                continue
-            if isinstance(event, Saved):
-                self._saved = event
-            if isinstance(event, Stepped | Evaluated | Restored | Finished):
-                if self._step is not None:
-                    self._fill(range(self._step + 1, event.step + (not isinstance(event, Stepped))))
-                self._step = max(self._step or 0, event.step)
-            if isinstance(event, Finished) and 0 <= self._evaluated < event.step:
-                self._fill_last_evaluation(event.step)
-            self._pass_on(event)
+    def _pass_down(self) -> None:
+        for parcel in self._trunk.receive() if self._trunk else ():
+            self._bundler.note(parcel)
+            for letter in parcel.letters:
+                for route in letter.routes:
+                    self._lines.send(route, letter.data)
 
-    def _pass_on(self, event: Event) -> None:
-        if isinstance(event, Evaluated):
-            self._evaluated = max(self._evaluated, event.step)
-        elif isinstance(event, Stepped) and event.evaluated and event.evaluated.step > self._evaluated:
-            self._pass_on(event.evaluated)
-        self._show(event.brief() if isinstance(event, Stepped) else event)
+    def _gather(self, now: float) -> None:
+        for route, data in self._lines.receive(_BATCH):
+            if message := self._codec.decode(data):
+                self._bundler.take(route, message, data, now)
+        for route in self._lines.closed(now, _RESEND):
+            self._bundler.close(route, now)
 
-    def _fill_last_evaluation(self, step: int) -> None:
-        """No step carries it. It was in the store before the last save was."""
-        with suppress(UnbrokenError):
-            if event := next(
-                (e for e in read_backwards(self._store) if isinstance(e, Evaluated) and e.step == step), None
-            ):
-                self._pass_on(event)
-
-    def _fill(self, missed: range) -> None:
-        """Shows the steps that were reported while this host was out of touch."""
-        found: list[Stepped] = []
-        for _ in range(_TRIES if missed else 0):
-            with suppress(UnbrokenError):
-                found = read_steps(self._store, missed)
-            if len(found) == len(missed):
-                break
-            time.sleep(0.5)
-        for event in found:
-            self._pass_on(event)
+    def _dial(self, way: m.Way | None) -> None:
+        if self._trunk:
+            self._poller.unregister(self._trunk.socket)
+            self._trunk.close()
+        self._trunk = Line(self._network, way.address, m.Parcel) if way else None
+        if self._trunk:
+            self._poller.register(self._trunk.socket, zmq.POLLIN)
+            self._bundler.start_anew()
+            for route in self._lines:
+                self._lines.send(route, _RESEND)

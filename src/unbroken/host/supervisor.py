@@ -18,10 +18,10 @@ from unbroken.errors import Refused, UnbrokenError, error_for
 from unbroken.host import admission
 from unbroken.host.crew import Crew
 from unbroken.host.etcd_server import EtcdServer
+from unbroken.host.feed import Feed
 from unbroken.host.forker import Forker, Worker
 from unbroken.host.liaison import Liaison
 from unbroken.host.linux import adopt_orphans, allow_many_descriptors
-from unbroken.host.relay import Relay
 from unbroken.plan.planner import Planner
 from unbroken.saves.catalogue import check_save_exists, saved_steps
 from unbroken.saves.logs import highest_term
@@ -37,6 +37,8 @@ _SETTLE = 0.5
 """Seconds for which a new cluster waits for more hosts before its first layout."""
 _BEATS, _TICKS = 10, 100
 """In a deadline."""
+_LAST_RELAYING = 0.3
+"""The share of the deadline for which a host that ends stays for those that it relays for."""
 
 
 class _Signals:
@@ -75,11 +77,11 @@ def host(
         settings, server = _set_up(settings, held)
         etcd = Etcd(settings.etcd, timeout=max(0.5, settings.deadline / 5))
         store = open_store(settings.directory)
-        relay = Relay(store, show)
-        held.callback(relay.close)
+        feed = Feed(store, show)
+        held.callback(feed.close)
         survey = admission.survey_job(forker, settings)
         Planner(survey.facts, settings.wishes).check(settings.memory)
-        patiently = partial(admission.patiently, deadline=settings.deadline, warn=relay.warn)
+        patiently = partial(admission.patiently, deadline=settings.deadline, warn=feed.warn)
         admission.claim_directory(store, settings.directory, held, alone=local)
         run = patiently(lambda: enrol(store, survey, computes=settings.workers > 0))
         started = _started(settings, survey.facts.steps, patiently(lambda: saved_steps(store)), dashboard)
@@ -91,15 +93,15 @@ def host(
         admission.check_ports(settings)
         network = Network(keys, settings)
         network.listen(zmq.PULL)[0].close()  # Refuses a bad --bind here, and not in each worker.
-        relay.put(started)
-        _warn_of_risks(settings, etcd, relay, local)
+        feed.put(started)
+        _warn_of_risks(settings, etcd, feed, local)
         agreed = f"{settings.deadline} {settings.exchange}"
         term, settle = patiently(lambda: highest_term(store)), 0 if local else _SETTLE
         candidacy = Candidacy(settings, membership, survey.facts, agreed, 0, term, started, settle, owns_etcd=local)
-        liaison = Liaison(network, election, forker, candidacy, relay.warn)
         crew = Crew(settings, forker, partial(Worker, settings, membership, survey))
+        liaison = Liaison(crew.name, network, election, forker, candidacy, feed.warn)
         signals.patient = True
-        return _Host(candidacy, crew, liaison, relay, signals, server).run()
+        return _Host(candidacy, crew, liaison, feed, signals, server).run()
 
 
 def _set_up(settings: Settings, held: ExitStack) -> tuple[Settings, EtcdServer | None]:
@@ -128,15 +130,15 @@ def _addressed(settings: Settings) -> Settings:
     return msgspec.structs.replace(settings, bind=settings.bind or address, advertise=address)
 
 
-def _warn_of_risks(settings: Settings, etcd: Etcd, relay: Relay, local: bool) -> None:
+def _warn_of_risks(settings: Settings, etcd: Etcd, feed: Feed, local: bool) -> None:
     if settings.exchange != "zeromq":
-        relay.warn(
+        feed.warn(
             f"--exchange {settings.exchange} sends gradients without encryption or authentication. Use it only on a "
             "network that you trust, or use --exchange zeromq (see SECURITY.md)."
         )
     with suppress(EtcdAway):
         if not local and (version := etcd.version()) in ("3.5.0", "3.5.1", "3.5.2"):
-            relay.warn(f"etcd {version} can lose writes in a crash. That costs an election here, but do upgrade it.")
+            feed.warn(f"etcd {version} can lose writes in a crash. That costs an election here, but do upgrade it.")
 
 
 class _Host:
@@ -145,12 +147,12 @@ class _Host:
         candidacy: Candidacy,
         crew: Crew,
         liaison: Liaison,
-        relay: Relay,
+        feed: Feed,
         signals: _Signals,
         server: EtcdServer | None,
     ) -> None:
         self._candidacy, self._crew, self._liaison = candidacy, crew, liaison
-        self._relay, self._signals, self._server = relay, signals, server
+        self._feed, self._signals, self._server = feed, signals, server
         self._deadline = candidacy.settings.deadline
         self._clock = Stopwatch(self._deadline)
         self._ended: events.Finished | events.Failed | None = None
@@ -158,6 +160,7 @@ class _Host:
 
     def run(self) -> int:
         self._until(lambda: bool(self._ended or self._signals.received))
+        self._liaison.uplink.may_relay = False
         if not self._ended:
             self._hand_over()
         self._liaison.may_stand = False
@@ -165,6 +168,7 @@ class _Host:
         self._crew.kill_frozen()
         self._until(lambda: not self._crew.children, 1.2 * self._deadline)
         self._retire_coordinator()
+        self._until(lambda: not self._liaison.uplink.in_use, _LAST_RELAYING * self._deadline)
         if isinstance(self._ended, events.Failed):
             raise error_for(self._ended.status, self._ended.message)
         return 0 if self._ended else 128 + self._signals.received
@@ -180,7 +184,7 @@ class _Host:
             return bool(self._ended) or not self._crew.children or self._liaison.silence > 2 * self._deadline
 
         if not self._until(done, self._candidacy.settings.stop_timeout):
-            self._relay.warn("Stopping without a hand-over or a save, which took longer than --stop-timeout.")
+            self._feed.warn("Stopping without a hand-over or a save, which took longer than --stop-timeout.")
         self._until(lambda: False, 0.1)  # For the last events.
 
     def _retire_coordinator(self) -> None:
@@ -200,7 +204,7 @@ class _Host:
 
     def _tick(self) -> None:
         liaison = self._liaison
-        ready = dict(liaison.poller.poll(min(math.ceil(1000 * self._deadline / _TICKS), 50)))
+        ready = dict(liaison.uplink.poller.poll(min(math.ceil(1000 * self._deadline / _TICKS), 50)))
         now = self._clock.advance(time.monotonic())
         if self._server is not None:
             self._server.revive()
@@ -210,21 +214,22 @@ class _Host:
         incidents = self._crew.tend(now)
         for event in liaison.tend(now, ready):
             self._take(event)
-        self._crew.follow(liaison.address)
-        if incidents or now >= self._beat or liaison.newly_connected:
+        self._crew.follow(liaison.uplink.way)
+        if incidents or now >= self._beat or liaison.uplink.impatient:
             self._send_watch(now, incidents)
 
     def _take(self, event: events.Event) -> None:
         if self._ended or (self._signals.received and isinstance(event, events.Paused)):
             return  # A host that is leaving waits for nobody.
-        self._relay.put(event)
+        self._feed.put(event)
         if isinstance(event, events.LaidOut):
             self._liaison.under_way()
         if isinstance(event, events.Finished | events.Failed):
             self._ended, self._beat = event, 0.0
 
     def _send_watch(self, now: float, incidents: list[Incident]) -> None:
-        self._beat = now + self._deadline / _BEATS + self._liaison.rest
+        self._beat = now + self._deadline / _BEATS
         crew, candidacy = self._crew, self._candidacy
         steps, seen = candidacy.facts.steps, self._liaison.seen
-        self._liaison.send(Watch(crew.name, candidacy.job, steps, len(crew.children), seen, tuple(incidents)))
+        watch = Watch(crew.name, candidacy.job, steps, len(crew.children), seen, tuple(incidents))
+        self._liaison.uplink.send(watch, now, self._liaison.silence)

@@ -36,6 +36,7 @@ class Report(msgspec.Struct, frozen=True):
     etcd: str
     evaluated: Evaluated | None = None
     """The latest."""
+    relays: tuple[str, ...] = ()
 
 
 def status(directory: str) -> Report:
@@ -57,9 +58,8 @@ def status(directory: str) -> Report:
     detail = why if dead else now.detail
     saved, live = max(saved_steps(store), default=0), now.live and not dead
     evaluated = next((e for e in read_backwards(store) if isinstance(e, Evaluated)), None) if run.job.held_out else None
-    return Report(
-        state, live, detail, step, now.steps, loss, saved, now.layout, now.slow, now.missing, now.etcd, evaluated
-    )
+    workers = now.layout, now.slow, now.missing
+    return Report(state, live, detail, step, now.steps, loss, saved, *workers, now.etcd, evaluated, now.relays)
 
 
 def describe(report: Report) -> str:
@@ -76,6 +76,8 @@ def _rows(report: Report) -> Iterator[tuple[str, str]]:
     yield "last save", f"step {report.saved}" if report.saved else "none yet"
     if report.live and report.etcd:
         yield "etcd", report.etcd
+    if report.live and report.relays:
+        yield "relays", ", ".join(report.relays)
     if layout := report.layout:
         coordinator = f"coordinated by process {layout.coordinator.pid} on {layout.coordinator.host}"
         yield "layout", f"{layout.schedule}, {coordinator}" + ("" if report.live else " (the last that it had)")

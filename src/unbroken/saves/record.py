@@ -50,6 +50,8 @@ class Status(msgspec.Struct, frozen=True):
     etcd: str
     joining: tuple[str, ...] = ()
     """Workers that are alive and not in the layout: they are catching up, or there is no use for them."""
+    relays: tuple[str, ...] = ()
+    """Their addresses."""
 
     @property
     def live(self) -> bool:

@@ -194,7 +194,7 @@ class Ping(_Message, frozen=True):
 
 
 class Resend(_Message, frozen=True):
-    """Your `Beat` is like a report that did not come over this connection."""
+    """Say it all, and now. Your `Beat` is like a report that did not come this way, or the coordinator is new."""
 
 
 class Dismiss(_Message, frozen=True):
@@ -313,6 +313,23 @@ class Beat(_Message, frozen=True):
     deaf: float
 
 
+class Way(msgspec.Struct, frozen=True):
+    """From a host to its workers."""
+
+    address: str
+    """Of the coordinator, or of a relay."""
+    generation: int
+    """The coordinator's first."""
+
+
+class Farewell(_Message, frozen=True):
+    """A worker's last word on a connection. When that closes, the worker has not died."""
+
+    worker: str
+    generation: int
+    """The first of the coordinator that it follows from now on."""
+
+
 class Incident(msgspec.Struct, frozen=True):
     """A host saw a call into the user's code crash or overrun."""
 
@@ -337,6 +354,18 @@ class Watch(_Message, frozen=True):
     seen: Turn
     """The last `Bulletin` that it took."""
     incidents: tuple[Incident, ...] = ()
+    relay: str | None = None
+    """The address of its relay. Empty if it has none yet, and None if it is not to have one."""
+    ways: int = 0
+    """The edition of `Ways` that it has."""
+
+
+class Ways(msgspec.Struct, frozen=True):
+    """The addresses through which the coordinator can be reached."""
+
+    edition: int = 0
+    coordinator: str = ""
+    relays: tuple[str, ...] = ()
 
 
 class Bulletin(_Message, frozen=True):
@@ -348,12 +377,37 @@ class Bulletin(_Message, frozen=True):
     catching_up: bool = False
     """These follow whatever the host saw last."""
     hosts: int = 0
+    ways: Ways | None = None
+    """If they are news to this host."""
+    start_relay: bool = False
 
 
 class Refusal(_Message, frozen=True):
     message: str
 
 
-ToCoordinator = Report | Beat | Watch
+class Bundle(_Message, frozen=True):
+    """From a relay: what has come in on each of its connections, and then which of them have closed."""
+
+    letters: tuple[tuple[bytes, bytes], ...]
+    closed: tuple[bytes, ...]
+
+
+class Letter(msgspec.Struct, frozen=True, array_like=True):
+    data: bytes
+    turn: Turn | None
+    """Set for an order whose answers are of use only together."""
+    routes: tuple[bytes, ...]
+
+
+class Parcel(_Message, frozen=True):
+    """To a relay: what it is to send on."""
+
+    letters: tuple[Letter, ...]
+    hold: float
+    """Seconds for which it may keep what is on its way up."""
+
+
+ToCoordinator = Report | Beat | Farewell | Watch
 ToWorker = Halt | Assign | Work | Learn | Probe | Ping | Resend | Dismiss
-ToHost = Bulletin | Refusal
+ToHost = Bulletin | Refusal | Resend

@@ -10,6 +10,8 @@ from unbroken.plan.wishes import Wishes
 Transport = Literal["zeromq", "torch", "torch-grid"]
 KEPT = 3
 """The fewest saves that are kept."""
+FAN_IN = 64
+"""Connections for each relay. Every host and every worker has one."""
 
 
 class Cadence(msgspec.Struct, frozen=True):
@@ -44,6 +46,7 @@ class Settings(msgspec.Struct, frozen=True):
     folder: str = ""
     """Private to this host's processes, for the sockets between its own workers."""
     keep_saves: int = KEPT
+    fan_in: int = FAN_IN
 
 
 class Membership(msgspec.Struct, frozen=True):

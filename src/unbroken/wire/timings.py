@@ -14,6 +14,11 @@ def heartbeat(deadline: float, crowd: int) -> float:
     return deadline / 40 if crowd <= 128 else deadline / 20 * max(slack(crowd), 2)
 
 
+def hold(deadline: float, crowd: int) -> float:
+    """Seconds for which a relay may keep a heartbeat. An eviction may come that much later."""
+    return min(heartbeat(deadline, crowd) / 2, deadline / 20)
+
+
 def doubt_seconds(deadline: float, hosts: int = 0) -> float:
     """Silence after which a host doubts the claim, and then again how long the coordinator has to clear the doubt.
 

@@ -44,7 +44,7 @@ def work(
     host: socket.socket,
     board: int,
 ) -> None:
-    """`host` sends the coordinator's address whenever it changes."""
+    """`host` sends the `Way` to the coordinator whenever it changes."""
     network = Network(Keys(membership.token, membership.run), settings)
     mail = Mail(network, name, settings.deadline)
     peer = m.Peer(name, socket.gethostname(), os.getpid(), mail.address, settings.memory, _machine())
@@ -136,7 +136,7 @@ class _Shell:
         if self._signalled in ready and signal.SIGTERM in os.read(self._signalled, 64):
             self.member.leaving = True
         if self._host.fileno() in ready:
-            self._follow(self._host.recv(1024).decode() or self._exit())
+            self._follow(msgspec.msgpack.decode(self._host.recv(1024) or self._exit(), type=m.Way))
         return any(isinstance(source, int) for source in ready)
 
     def _take_orders(self, now: float) -> bool:
@@ -160,11 +160,14 @@ class _Shell:
                     answered |= not tasks and message.turn == self.member.turn
         return answered
 
-    def _follow(self, address: str) -> None:
+    def _follow(self, way: m.Way) -> None:
+        self._said = None
         if self._line is not None:
+            if self._line.address == way.address:
+                return
             self._poller.unregister(self._line.socket)
-            self._line.close()
-        self._line, self._said, self._told_crowd = Line(self._network, address, m.ToWorker), None, 0
+            self._line.close(m.Farewell(self._mail.me, way.generation))
+        self._line, self._told_crowd = Line(self._network, way.address, m.ToWorker), 0
         self._poller.register(self._line.socket, zmq.POLLIN)
 
     def _exit(self) -> NoReturn:

@@ -1,0 +1,131 @@
+"""A host's connections towards the coordinator: straight, or through relays. It may also run a relay for others."""
+
+from collections.abc import Callable, Iterator
+
+import msgspec
+import zmq
+
+from unbroken.errors import Refused
+from unbroken.host.relay import Relay
+from unbroken.host.ways import Ways
+from unbroken.wire import messages as m
+from unbroken.wire.settings import Settings
+from unbroken.wire.sockets import Line, Network
+
+
+class Uplink:
+    def __init__(
+        self, host: str, luck: float, network: Network, settings: Settings, warn: Callable[[str], None]
+    ) -> None:
+        self.poller = zmq.Poller()
+        self.coordinator = ""
+        """The address that we have dialled straight. Empty while relays carry everything."""
+        self.own = ""
+        """Of the last coordinator that this host has put up."""
+        self.may_relay = True
+        self.impatient = False
+        """Whether the next heartbeat should go at once."""
+        self._network, self._settings, self._warn = network, settings, warn
+        self._ways = Ways(host, luck, settings.deadline)
+        self._lines: dict[str, Line[m.ToHost]] = {}
+        self._relay: Relay | None = None
+        self._overdue = False
+
+    @property
+    def way(self) -> m.Way | None:
+        """For our workers, once a coordinator has accepted this host."""
+        return self._ways.taken
+
+    @property
+    def relays(self) -> tuple[str, ...]:
+        return self._ways.known.relays
+
+    @property
+    def relaying(self) -> bool:
+        return self._relay is not None and self._relay.address in self.relays
+
+    @property
+    def in_use(self) -> bool:
+        return self._relay is not None and self._relay.in_use
+
+    @property
+    def coordinating(self) -> bool:
+        return self.own == self.coordinator != ""
+
+    def connect(self, coordinator: str) -> None:
+        self.coordinator, self.impatient = coordinator, True
+        self._dial()
+
+    def send(self, watch: m.Watch, now: float, silence: float) -> None:
+        ways, self.impatient = self._ways, False
+        offer = None if self.coordinating or not self.may_relay else self._relay.address if self._relay else ""
+        watch = msgspec.structs.replace(watch, relay=offer, ways=ways.known.edition)
+        targets = {self.coordinator, *ways.to_try(now, silence), ways.taken.address if ways.taken else ""}
+        for address in targets & self._lines.keys():
+            self._lines[address].send(watch)
+
+    def receive(self) -> Iterator[tuple[str, m.Bulletin | m.Refusal]]:
+        for address, line in list(self._lines.items()):
+            for message in line.receive() if address in self._lines else ():
+                if isinstance(message, m.Resend):
+                    self.impatient = True
+                elif address in self._lines:
+                    yield address, message
+
+    def answered(self, address: str, bulletin: m.Bulletin, silence: float) -> bool:
+        """False if this bulletin does not count."""
+        ways, way, straight = self._ways, m.Way(address, bulletin.after.generation), address == self.coordinator
+        if ways.is_outdated(way, straight):
+            return False
+        if bulletin.ways:
+            ways.choose(bulletin.ways, self._goes_straight(bulletin.ways))
+            self.impatient |= bool(ways.relays)
+        ways.answered(way, straight, silence)
+        if ways.taken == way and not straight and not ways.stranded(0):
+            self.coordinator = ""
+        if bulletin.start_relay and self._relay is None:
+            self._start_relay()
+        if self._relay:
+            self._relay.follow(ways.taken if ways.straight else None)
+        self._dial()
+        return True
+
+    def dropped(self) -> bool:
+        """Whether the straight connection has closed since the last call."""
+        dropped = [address for address, line in self._lines.items() if line.dropped()]
+        for address in dropped:
+            self._ways.dropped(address)
+        return self.coordinator in dropped
+
+    def is_lost(self, silence: float, if_straight: bool) -> bool:
+        """Whether to ask etcd who coordinates. Behind relays that is their business, for as long as they last."""
+        ways = self._ways
+        was, self._overdue = self._overdue, ways.overdue(silence)
+        self.impatient |= self._overdue and not was
+        if ways.straight:
+            return if_straight
+        if ways.stranded(silence) and not self.coordinator:
+            self.connect(ways.known.coordinator)
+        return ways.stranded(silence)
+
+    def _goes_straight(self, ways: m.Ways) -> bool:
+        """Those that are to elect the next coordinator must be the first to miss this one."""
+        relaying = self._relay is not None and self._relay.address in ways.relays
+        return relaying or ways.coordinator == self.own or not self._settings.workers
+
+    def _start_relay(self) -> None:
+        try:
+            self._relay, self.impatient = Relay(self._network, self._settings.deadline), True
+        except Refused as error:
+            self.may_relay = False
+            self._warn(f"This host cannot relay for others, so another will. {error}")
+
+    def _dial(self) -> None:
+        ways = self._ways
+        wanted = {self.coordinator, *ways.relays, "" if ways.straight or not ways.taken else ways.taken.address} - {""}
+        for address in self._lines.keys() - wanted:
+            self.poller.unregister((line := self._lines.pop(address)).socket)
+            line.close()
+        for address in wanted - self._lines.keys():
+            line = self._lines[address] = Line(self._network, address, m.ToHost)
+            self.poller.register(line.socket, zmq.POLLIN)
