@@ -1,4 +1,4 @@
-"""The one door to the user's code: each call is seeded by what it is, watched, and named if it fails."""
+"""Every call into the user's code goes through here, to be seeded, watched for hangs, and named if it fails."""
 
 import random
 from collections.abc import Callable

@@ -11,13 +11,13 @@ class Digests(msgspec.Struct, frozen=True, array_like=True):
     """The hashes of one part of the model."""
 
     weights: str
-    """Of its parameters."""
+    """The hash of its parameters."""
     state: str
-    """Of everything that later steps depend on: parameters, buffers, optimizer state and grids."""
+    """The hash of all that later steps depend on: parameters, buffers, optimizer state and grids."""
 
 
 def digest(data: Any) -> str:
-    """Of anything that exposes a contiguous buffer."""
+    """The hash of anything that exposes a contiguous buffer."""
     return xxhash.xxh3_128_hexdigest(data)
 
 

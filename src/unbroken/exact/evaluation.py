@@ -11,7 +11,7 @@ from torch import nn
 
 from unbroken.exact.batches import load_held_out
 from unbroken.exact.model import Model
-from unbroken.exact.step import checked_loss, checked_outputs
+from unbroken.exact.outputs import checked_loss, checked_outputs
 from unbroken.exact.tensors import Tensors, dense
 from unbroken.exact.verdict import Losses
 

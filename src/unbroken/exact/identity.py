@@ -17,7 +17,7 @@ FORMAT = 1
 
 
 class JobIdentity(msgspec.Struct, frozen=True):
-    """The half that is the same on every processor."""
+    """What must be the same on every host, whatever its processor."""
 
     format: int
     arithmetic: Arithmetic
@@ -50,7 +50,7 @@ class Survey(msgspec.Struct, frozen=True):
     sources: dict[str, str]
     """Hashes of the job file and of the neighbours that it imported."""
     code: frozenset[tuple[str, int]] = frozenset()
-    """See host/code.py."""
+    """The pages of the libraries that the layers ran. See host/code.py."""
     file: JobFile | None = None
 
 

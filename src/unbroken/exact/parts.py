@@ -6,7 +6,7 @@ Parts are the same in every layout, so no optimizer can tell how the model was c
 import json
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any
 
 import torch
@@ -29,7 +29,7 @@ class Trainable:
     name: str
     parameter: nn.Parameter
     rows: int = 0
-    """If its gradient may be sparse: a count of gradients for each row, and a last one of the dense gradients."""
+    """Extra cells, if its gradient may be sparse: one counts the gradients of each row, and the last the dense ones."""
     grid: int = grid.FIRST_GRID
 
     @property
@@ -47,10 +47,11 @@ class Part:
     optimizer: Optimizer | None
     uses: int = 1
     """How many layers contribute to its gradient."""
-    _notes: str = field(init=False)
 
-    def __post_init__(self) -> None:
-        self._notes = f"{EXTRA}{self.name}"
+    @property
+    def _notes(self) -> str:
+        """The name of a tensor of JSON bytes, which holds all of the state that is no tensor."""
+        return f"{EXTRA}{self.name}"
 
     def state(self) -> State:
         """The live tensors, not copies."""

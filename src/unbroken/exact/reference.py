@@ -21,26 +21,28 @@ def build_whole(model: Model) -> None:
 def train(model: Model, from_step: int = 0) -> Iterator[tuple[Step, dict[str, Digests], dict[str, Digests], Verdict]]:
     """Builds the layers that the model lacks, and yields after each update, with the hashes before and after."""
     build_whole(model)
-    job = model.job
-    layers = range(len(job.layers))
-    micro_batches = data_order(job).micro_batches
-    bucket = Bucket(list(model.parts.values()), micro_batches, model.device)
+    bucket = Bucket(list(model.parts.values()), data_order(model.job).micro_batches, model.device)
     after = model.digests()
-    for number in range(from_step + 1, job.steps + 1):
-        for regrid in (False, True):
-            step = Step(model, [bucket], number, regrid)
-            for micro_batch in range(micro_batches):
-                step.forward(layers, micro_batch)
-                step.backward(layers, micro_batch)
-            bucket.settle(bucket.local_peaks())
-            if verdict := judge(number, [step.tally()], job.clip_norm):
-                _check_unchanged(model, after, number)
-                step.apply(verdict)
-                before, after = after, model.digests()
-                yield step, before, after, verdict
-                break
-        else:
-            raise unrepeatable(number)
+    for number in range(from_step + 1, model.job.steps + 1):
+        step, verdict = _compute(model, bucket, number)
+        _check_unchanged(model, after, number)
+        step.apply(verdict)
+        before, after = after, model.digests()
+        yield step, before, after, verdict
+
+
+def _compute(model: Model, bucket: Bucket, number: int) -> tuple[Step, Verdict]:
+    """One step up to its update. It is computed a second time if its gradients did not fit their grids."""
+    layers = range(len(model.job.layers))
+    for regrid in (False, True):
+        step = Step(model, [bucket], number, regrid)
+        for micro_batch in range(data_order(model.job).micro_batches):
+            step.forward(layers, micro_batch)
+            step.backward(layers, micro_batch)
+        bucket.settle(bucket.local_peaks())
+        if verdict := judge(number, [step.tally()], model.job.clip_norm):
+            return step, verdict
+    raise unrepeatable(number)
 
 
 def evaluate(model: Model, step: int, micro_batches: int) -> tuple[float | None, int | float]:

@@ -1,5 +1,7 @@
 """The arithmetic of one step, for the layers that a process holds. The reference and the workers both use it.
 
+In order: `forward` and `backward` for each micro-batch, an exchange of the buckets, `tally`, and `apply`.
+
 Each layer has its own autograd graph and gets fresh copies of its inputs, so it cannot tell whether a cut lies
 next to it.
 """
@@ -11,16 +13,14 @@ from collections import defaultdict
 from collections.abc import Container, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
-from typing import Any
 
-import numpy
 import torch
 from torch import Tensor
 
-from unbroken.errors import Refused
 from unbroken.exact import grid
 from unbroken.exact.batches import Batch, data_order, load_batch
 from unbroken.exact.model import Model, describe_part
+from unbroken.exact.outputs import checked_loss, checked_outputs
 from unbroken.exact.split import Postponed, backward, first_half
 from unbroken.exact.summation import Bucket, Slot
 from unbroken.exact.tensors import Tensors, dense
@@ -35,7 +35,7 @@ class _Graph:
 
 class Step:
     def __init__(self, model: Model, buckets: Sequence[Bucket], number: int, regrid: bool = False) -> None:
-        """With `regrid`, the buckets still hold this step's last attempt, whose peaks choose the grids."""
+        """`regrid` is for a second try, after gradients did not fit their grids: the first try's peaks choose anew."""
         self.number = number
         self.buckets = buckets
         self._model = model
@@ -52,10 +52,11 @@ class Step:
         self.summing = 0.0
         """Seconds spent on adding gradients to their sums."""
         self._times: dict[tuple[int, bool], list[float]] = defaultdict(list)
-        """Of each layer's forward passes, and of its whole backward passes."""
+        """Seconds of each pass, by layer and by whether it was backward. Split passes are left out."""
         self.losses: dict[int, tuple[float, float]] = {}
         self.examples: dict[int, tuple[int, ...]] = {}
-        self._checksums: dict[tuple[int, int], Tensor] = {}
+        self._output_sums: dict[tuple[int, int], Tensor] = {}
+        """By layer and micro-batch. They serve only to name the first layer whose output was not finite."""
         for bucket in buckets:
             bucket.clear(regrid)
         for parameter in self._slots:
@@ -85,6 +86,7 @@ class Step:
         return gradients
 
     def second_half(self, layers: range, micro_batch: int) -> None:
+        """Computes the weights' gradients that a split backward pass put off."""
         for index in layers:
             if postponed := self._postponed.pop((index, micro_batch), None):
                 with self._backward_call(index, micro_batch):
@@ -108,7 +110,7 @@ class Step:
         return [self._slots[trainable.parameter] for trainable in self._model.parts[part].trainables]
 
     def tally(self) -> Tally:
-        """Call it once the buckets have been exchanged."""
+        """What this process knows of the step, for `judge`. Call it once the buckets have been exchanged."""
         slots = self._slots.values()
         finite = all(slot.peak != grid.NOT_FINITE for slot in slots)
         finite &= all(math.isfinite(loss) for loss, _ in self.losses.values())
@@ -117,6 +119,7 @@ class Step:
         return Tally(self.losses, self.examples, norms, fits, finite, self._trouble(finite))
 
     def apply(self, verdict: Verdict, only: Container[str] | None = None) -> None:
+        """Turns the sums into gradients, and steps the optimizer of every part, or of `only` those named."""
         model, where = self._model, f"at step {self.number}"
         rate = None
         if model.job.learning_rate is not None:
@@ -147,7 +150,7 @@ class Step:
             output = model.layers[index](*arguments)
         first = output[0] if isinstance(output, tuple) and output else output
         if isinstance(first, Tensor) and first.is_floating_point():
-            self._checksums[index, micro_batch] = first.detach().sum(dtype=torch.float32)
+            self._output_sums[index, micro_batch] = first.detach().sum(dtype=torch.float32)
         if index == self._last and batch is not None:
             with model.calls("the loss", where, "loss", *key):
                 result = model.job.loss(output, batch.target)
@@ -193,13 +196,13 @@ class Step:
         return f"at step {self.number}, on micro-batch {micro_batch}"
 
     def _trouble(self, finite: bool) -> Trouble | None:
-        """Ranked in the order of computation: outputs from the first layer on, the loss, then gradients."""
+        """The first number that was not finite, in the order of computation: outputs, the loss, then gradients."""
         found = []
-        if self._checksums and not torch.stack(list(self._checksums.values())).isfinite().all():
+        if self._output_sums and not torch.stack(list(self._output_sums.values())).isfinite().all():
             found += [
                 (index, f"the output of {self._model.name(index)}", micro_batch)
-                for (index, micro_batch), checksum in self._checksums.items()
-                if not checksum.isfinite()
+                for (index, micro_batch), total in self._output_sums.items()
+                if not total.isfinite()
             ]
         found += [(self._last + 1, "the loss", m) for m, (x, _) in self.losses.items() if not math.isfinite(x)]
         found += [
@@ -216,37 +219,3 @@ class Step:
         rank, what, micro_batch = min(found)
         examples = [self._order.example(p) for p in self._order.positions(self.number, micro_batch)]
         return Trouble(rank, f"{what}, on examples {examples}")
-
-
-def checked_outputs(output: Any, layer: str) -> Tensors:
-    outputs = tuple(output) if isinstance(output, tuple | list) else (output,)
-    for item in outputs:
-        plain = isinstance(item, Tensor) and item.layout == torch.strided and not item.is_nested
-        if output is None or not (plain or item is None):
-            what = "a sparse or nested tensor" if isinstance(item, Tensor) else type(item).__name__
-            raise Refused(f"{layer} returned {what}. A layer must return a dense tensor or a tuple of them.")
-    return outputs
-
-
-def checked_loss(result: Any) -> tuple[Tensor, float]:
-    match result:
-        case (Tensor() as loss, Tensor() | int() | float() as count) if loss.numel() == 1:
-            single = not isinstance(count, Tensor) or count.numel() == 1
-            if loss.is_floating_point() and single:
-                number = float(count.detach() if isinstance(count, Tensor) else count)
-                if 0 <= number < math.inf:
-                    return loss, number
-        case (loss, numpy.number() as count):
-            return checked_loss((loss, count.item()))
-        case (int() | float() as loss, Tensor() | int() | float() as count) if loss == 0:  # The sum of nothing.
-            return checked_loss((torch.zeros(()), count))
-    raise Refused(
-        "loss must return a pair: the sum of the losses as a floating-point tensor of one element, and the "
-        f"count of the items summed, which is a number of zero or more. It returned {_outline(result)}."
-    )
-
-
-def _outline(value: Any) -> str:
-    if isinstance(value, tuple | list):
-        return f"({', '.join(map(_outline, value))})"
-    return f"a tensor of shape {list(value.shape)}" if isinstance(value, Tensor) else repr(value)[:40]

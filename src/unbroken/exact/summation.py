@@ -11,27 +11,29 @@ from torch import Tensor, nn
 from unbroken.exact import grid
 from unbroken.exact.parts import Part, Trainable
 
-_BLOCK = 1 << 18
-"""Elements converted at a time, which keeps temporaries small. Norms are summed by block, so it affects bits."""
-
-
 try:
     from unbroken.exact._fused import add as fused_add
 except ImportError:  # It was installed without a C compiler.
     fused_add = None  # type: ignore[assignment]
 
+_BLOCK = 1 << 18
+"""Elements converted at a time, which keeps temporaries small. Norms are summed by block, so it affects bits."""
 _WIDEST_SHIFT = 120
 """2**this is within the range of float32."""
 
 
 class Slot:
-    """One parameter's share of a bucket."""
+    """One parameter's share of a bucket.
+
+    `add` rounds a gradient into `cells`. An exchange then fills `totals` with the sum of all holders' cells,
+    `settle` takes their norm, and `gradient` turns them back into floats.
+    """
 
     def __init__(self, trainable: Trainable, cells: Tensor, totals: Tensor, contributions: int) -> None:
         self.trainable = trainable
         self.grid = trainable.grid
         self.peak = grid.NO_GRADIENT
-        """Over all holders, once the bucket has been exchanged."""
+        """The largest exponent that any holder saw, once the bucket has been exchanged."""
         self.norm = 0.0
         self._contributions = contributions
         self._size = cells.numel() - trainable.rows
@@ -48,6 +50,7 @@ class Slot:
         self._scale = 0.0
         """Set for each step in which gradients can go straight to the fused kernel."""
         self._magnitudes: list[tuple[Tensor | float, int, int]] = []
+        """The largest magnitude of each gradient that was added, with its layer and micro-batch."""
 
     def clear(self, regrid: bool) -> None:
         if not regrid:
@@ -66,7 +69,7 @@ class Slot:
             self._magnitudes.append((self._add_any(gradient), layer, micro_batch))
 
     def _add_any(self, gradient: Tensor) -> Tensor | float:
-        """Returns the gradient's largest magnitude."""
+        """The slower way, for any type and layout. Returns the gradient's largest magnitude."""
         if gradient.is_sparse:
             gradient = gradient.coalesce()
             if self.trainable.rows:
@@ -140,7 +143,7 @@ class Bucket:
     """The sums of some parts in one buffer, which is exchanged among their holders as a whole."""
 
     def __init__(self, parts: Sequence[Part], micro_batches: int, device: torch.device, apart: bool = False) -> None:
-        """With the totals `apart`, an exchange leaves our own sums as they are, and so can be done again."""
+        """With `apart`, the totals have a buffer of their own, so an exchange that fails leaves our sums whole."""
         trainables = [(part, trainable) for part in parts for trainable in part.trainables]
         sizes = [trainable.cells for _, trainable in trainables]
         wide = any(trainable.parameter.dtype.to_real() == torch.float64 for _, trainable in trainables)
@@ -160,7 +163,7 @@ class Bucket:
         return [slot.local_peak() for slot in self.slots]
 
     def settle(self, peaks: Sequence[int]) -> None:
-        """Takes the peaks over all holders, once `totals` is the sum over all holders."""
+        """Call it once `totals` is the sum over all holders, with each slot's largest peak among them."""
         for slot, peak in zip(self.slots, peaks, strict=True):
             slot.settle(peak)
 

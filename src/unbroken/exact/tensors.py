@@ -39,7 +39,7 @@ def memory_of(tensor: Tensor) -> Any:
 
 
 def tensor_digest(tensor: Tensor) -> str:
-    """Of the elements in row-major order, which is how a save holds them."""
+    """The hash of the elements in row-major order, which is how a save holds them."""
     return digest(tensor.numpy(force=True) if _is_plain(tensor) else memory_of(dense(tensor).contiguous()))
 
 

@@ -12,7 +12,7 @@ Losses = dict[int, tuple[float, float]]
 
 
 class Trouble(msgspec.Struct, frozen=True, order=True):
-    """A number that was not finite. The least of them is the closest to the cause."""
+    """Where a number was not finite. The lowest rank was computed first, and so is closest to the cause."""
 
     rank: int
     text: str
@@ -25,25 +25,27 @@ class Tally(msgspec.Struct, frozen=True):
     examples: dict[int, tuple[int, ...]]
     """The indices that were loaded, by micro-batch."""
     norms: dict[str, float]
-    """Of each part's summed gradient, before the division by the count."""
+    """The norm of each part's summed gradient, before the division by the count."""
     fits: bool
-    """If not, the step has to be computed again on new grids."""
+    """Whether every gradient fitted its grid. If not, the step has to be computed again on new grids."""
     finite: bool
     trouble: Trouble | None
 
 
 class Verdict(msgspec.Struct, frozen=True):
+    """The result of a step, which is all that a holder needs to apply it."""
+
     step: int
     loss: float
     count: int | float
     grad_norm: float
     factor: float
-    """What the summed gradient is multiplied by: the clipping over the count."""
+    """What the summed gradient is multiplied by: the clipping factor, divided by the count."""
     examples: tuple[int, ...]
 
 
 def judge(step: int, tallies: Sequence[Tally], clip_norm: float | None) -> Verdict | None:
-    """None asks for the step again, on new grids."""
+    """Combines the tallies of all holders. None means that the step must be computed again, on new grids."""
     if not all(tally.finite for tally in tallies):
         causes = sorted(tally.trouble for tally in tallies if tally.trouble)
         detail = f" First seen in {causes[0].text}." if causes else ""

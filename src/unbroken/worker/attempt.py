@@ -14,7 +14,7 @@ class Attempt:
     def __init__(self, step: Step, layout: Layout, generation: int, repairable: bool) -> None:
         self.step = step
         self.generation = generation
-        """The last in which the coordinator counted these passes as ours."""
+        """The last generation in which the coordinator counted these passes as ours."""
         self.done: set[Pass] = set()
         self.halves: list[Pass] = []
         """Second halves of backward passes, still to run."""
@@ -25,12 +25,13 @@ class Attempt:
         tensors from a lost worker that are not what its replacement computed."""
         self._layout, self._repairable = layout, repairable
         self._forwards: dict[Pass, tuple[Tensors, int]] = {}
-        """The inputs of those that wait for their backward pass, and what each added to the balance."""
+        """For each forward pass that waits for its backward pass: its inputs, and what it added to the balance."""
 
     def run(self, one: Pass, inputs: Tensors, split: Container[int] | None) -> tuple[Pass, Tensors] | None:
-        """Returns the pass that waits for this one, and its inputs.
+        """Runs a pass. Returns the pass that waits for it, and the inputs for that one.
 
-        `split` is None for a whole pass. It can be empty, since each host measures for itself what is worth splitting.
+        `split` has the layers whose backward pass is split in two, or is None if the schedule wants the pass whole. It
+        can be empty, since each host measures for itself what is worth splitting.
         """
         layers = self._layout.spans[one.span].layers
         if one.kind == Kind.WEIGHTS:
@@ -66,6 +67,7 @@ class Attempt:
         return inputs
 
     def progress(self) -> Progress | None:
+        """What a repair of this step could keep."""
         if not self._repairable:
             return None
         return Progress(self.step.number, self.generation, self._layout.cuts, tuple(sorted(self.done)))

@@ -21,6 +21,8 @@ _WINDOW = 2
 
 @dataclass
 class _Lane:
+    """Our micro-batches in one span."""
+
     span: int
     left: deque[int]
     unreceipted: list[int] = field(default_factory=list)

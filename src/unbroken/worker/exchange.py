@@ -19,7 +19,7 @@ _PEAKS = msgspec.msgpack.Decoder(list[int])
 
 
 class Exchange:
-    """Over ZeroMQ, along a butterfly."""
+    """The default exchange: letters, along the butterfly of plan/butterfly.py."""
 
     def __init__(self, mail: Mail, generation: int, name: str, members: Sequence[str], bucket: Bucket) -> None:
         self.bucket = bucket
@@ -40,6 +40,7 @@ class Exchange:
         pass
 
     def run(self, turn: int) -> Iterator[Key]:
+        """When it ends, the bucket has the totals and the peaks of all members."""
         self._peaks = self.bucket.local_peaks()
         yield from self._sum(turn)
         self.bucket.settle(self._peaks)
@@ -49,6 +50,7 @@ class Exchange:
             yield from self._butterfly((turn, self._name, number), cells, way)
 
     def _butterfly(self, key: Key, cells: range, way: Sequence[Hop]) -> Iterator[Key]:
+        """On the way in each member sums one slice, and on the way out all get every slice. Letters carry the peaks."""
         bucket = self.bucket
         sums, offset = bucket.cells[cells.start : cells.stop], cells.start
         for depth, hop in enumerate(way):

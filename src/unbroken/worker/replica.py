@@ -6,7 +6,7 @@ from unbroken.exact.facts import Facts
 from unbroken.exact.model import Model, describe_part
 from unbroken.wire.messages import Holding
 from unbroken.worker.heap import trim_after
-from unbroken.worker.transfer import Kept
+from unbroken.worker.transfer import KeptUpdates
 
 
 class Corrupt(Exception):
@@ -17,15 +17,16 @@ class Replica:
     def __init__(self, model: Model, facts: Facts) -> None:
         self.model, self.facts = model, facts
         self.holding = Holding()
-        self.kept = Kept()
+        self.kept = KeptUpdates()
 
     def check(self) -> None:
+        """Hashes the state again, to find bits that have flipped since `vouch`."""
         for name, digests in self.holding.digests.items():
             if self.model.parts[name].digests() != digests:
                 raise Corrupt(f"the state of {describe_part(name)} changed between two updates")
 
     def vouch(self, step: int) -> None:
-        """Takes the model as it is now for the state after `step`."""
+        """Hashes the model as it is now, and records that as the state after `step`."""
         self.holding = Holding(step, self.model.digests())
 
     def keep(self, parts: list[str], also: Sequence[str] = ()) -> None:
@@ -36,5 +37,5 @@ class Replica:
         trim_after(self.facts.state_bytes(dropped))
 
     def forget(self) -> None:
-        self.holding, self.kept = Holding(), Kept()
+        self.holding, self.kept = Holding(), KeptUpdates()
         self.model.keep(())

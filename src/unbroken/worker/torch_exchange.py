@@ -24,7 +24,7 @@ _GROUP_PATIENCE = 12
 class _Groups:
     each: tuple[Group, ...] = ()
     formed_in: int = 0
-    """A generation."""
+    """The generation in which they were formed."""
 
     def close(self) -> None:
         for group in self.each:
@@ -32,28 +32,32 @@ class _Groups:
 
 
 class Shelf:
-    """Groups that were idle when their generation ended. The next may have the same members, and use them again."""
+    """Keeps a pool's groups from one generation to the next, which can use them again if it has the same members."""
 
     def __init__(self) -> None:
-        self._groups: dict[Key, _Groups] = {}
+        self._members: Sequence[str] = ()
+        self._groups = _Groups()
 
-    def put(self, key: Key, groups: _Groups) -> None:
-        self.take(key).close()
-        self._groups[key] = groups
+    def put(self, members: Sequence[str], groups: _Groups) -> None:
+        self.clear()
+        self._members, self._groups = members, groups
 
-    def take(self, key: Key) -> _Groups:
-        return self._groups.pop(key, _Groups())
+    def take(self, members: Sequence[str]) -> _Groups:
+        if members != self._members:
+            self.clear()
+        groups, self._groups = self._groups, _Groups()
+        return groups
 
     def clear(self) -> None:
-        while self._groups:
-            self._groups.popitem()[1].close()
+        self._groups.close()
+        self._groups = _Groups()
 
 
 class TorchExchange(Exchange):
     """The stock all-reduce, in one group of all members.
 
-    Exchanges with the same members share their groups, which the first of them owns. A group's calls must come in
-    one order everywhere, so each waits for the one `before` it.
+    A worker has one exchange for each of its spans. They share the pool's groups, which the first of them owns. A
+    group's calls must come in one order everywhere, so each exchange waits for the one `_before` it.
     """
 
     def __init__(
@@ -130,6 +134,7 @@ class TorchExchange(Exchange):
             self._mail.send(self._generation, self._mail.me, (turn, self._name, "done"))
 
     def _form(self) -> None:
+        """Forms new groups. Their members' addresses travel as letters, so the wait ends with the generation."""
         mail, rosters = self._mail, self._rosters()
         host, groups = mail.address.rpartition(":")[0], []
         awaited: dict[Key, Group | None] = {}
@@ -157,6 +162,7 @@ class TorchExchange(Exchange):
         call.result()
 
     def _announce(self, future: Future[None], key: Key) -> Key:
+        """Sends us a letter when the future is done, so that one wait serves for Gloo and for the mail."""
         future.add_done_callback(lambda _: self._mail.send(self._generation, self._mail.me, key))
         return key
 
@@ -212,7 +218,7 @@ def make_exchange(
     bucket: Bucket,
     earlier: Sequence[Exchange] = (),
 ) -> Exchange:
-    """`earlier` are the worker's others, so far. They should be the ones that can start first in a step."""
+    """`earlier` has the exchanges that this worker has made so far. Make them in the order in which they can start."""
     if settings.exchange == "zeromq":
         return Exchange(mail, generation, name, members, bucket)
     kind = TorchExchange if settings.exchange == "torch" else TorchGridExchange

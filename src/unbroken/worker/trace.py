@@ -1,4 +1,4 @@
-"""Where a worker's time goes in the steps that `--trace` names."""
+"""Where a worker's time goes. It is noted in every step, and written for those that `--trace` names."""
 
 import time
 from collections.abc import Iterator

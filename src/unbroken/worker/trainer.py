@@ -1,4 +1,8 @@
-"""Carries out a worker's tasks on real tensors. All of it runs on the training thread."""
+"""Carries out a worker's tasks on real tensors. All of it runs on the training thread.
+
+A step is two tasks. `_compute` runs our passes, sums the gradients with the other holders, and ends in a vote. Once
+the coordinator has every vote, `_commit` applies the update. member.py turns the coordinator's orders into tasks.
+"""
 
 import time
 
@@ -35,7 +39,7 @@ from unbroken.worker.transfer import Courier, update_of
 from unbroken.worker.writer import Writer
 
 _BLOCK = 16 << 20
-"""Small enough for malloc to keep it when it is freed."""
+"""Bytes that `_touch_memory` takes at a time: few enough for malloc to keep them when they are freed."""
 
 
 class Trainer:
@@ -58,11 +62,11 @@ class Trainer:
         self._seat: Seat | None = None
         self._shelf = Shelf()
         self._attempt: Attempt | None = None
-        """At the step after the one that we hold."""
+        """Our work so far on the next step."""
         self._applied: Step | None = None
-        """Until the next is begun, its totals can be passed to pupils."""
+        """The step that we have just applied. Until the next is begun, its totals can be passed to pupils."""
         self._trace = Trace()
-        self._voted, self._stage = 0.0, 0
+        self._voted_at, self._stage = 0.0, 0
         self._taught = -1
         """The last generation in which our spare memory went to pupils. A save's copy cannot have it too."""
 
@@ -118,20 +122,20 @@ class Trainer:
     def _compute(self, seat: Seat, task: Compute) -> m.Vote:
         self._replica.keep(self._facts.parts(seat.layout.layers_of(seat.stage)))
         self._applied = None
-        if task.quotas:
+        if task.quotas:  # The micro-batches are dealt anew, in the same layout.
             seat.deal(task.quotas)
             self._replica.kept.fit(seat.allowance.room)
             self._mail.watch(task.turn.generation, seat.peers())
         try:
             busy = seat.compute(task.turn, self._replica.holding.step + 1, task.regrid, self._trace)
         finally:
-            self._attempt = seat.attempt
+            self._attempt = seat.attempt  # Also after a fault, so that the step can be repaired.
         assert self._attempt is not None
         held_out = self._evaluate(seat, task) if task.evaluate else {}
         with self._trace("commit", "check"):
             tally = self._attempt.step.tally()
             self._replica.check()  # Last, so that no gradient computed from a corrupt state gets a vote.
-        self._voted = time.time()
+        self._voted_at = time.time()
         return m.Vote(tally, busy, self._attempt.balance % 2**64, held_out, self._attempt.step.layer_seconds())
 
     def _evaluate(self, seat: Seat, task: Compute) -> Losses:
@@ -141,7 +145,7 @@ class Trainer:
             return evaluating.run(self._facts.held_out.micro_batches)
 
     def _commit(self, step: Step, decision: m.Decision) -> None:
-        self._trace.add("commit", "wait", self._voted, time.time() - self._voted)
+        self._trace.add("commit", "wait", self._voted_at, time.time() - self._voted_at)
         before, generation = self._replica.holding.digests, decision.attempt.generation
         with self._trace("update"):
             self._apply(step, decision.verdict)
@@ -166,6 +170,7 @@ class Trainer:
         self._replica.vouch(step.number)
 
     def _snapshot(self, seat: Seat, task: Snapshot) -> None:
+        """Hands our share of a save to the writer, which copies it."""
         ours: dict[str, State] = {}
         for share in seat.shares:
             states = {name: self._model.parts[name].state() for name in share.parts}
@@ -178,6 +183,7 @@ class Trainer:
     # A new layout, and newcomers.
 
     def _load(self, order: m.Assign) -> None:
+        """Takes our place in a new layout: gets its parts, and connects to its peers."""
         mail, generation = self._mail, order.turn.generation
         mail.check(generation)
         if self._attempt and order.repair and mail.me in order.repair.keepers:
@@ -195,6 +201,7 @@ class Trainer:
         self._shelf.clear()
 
     def _teach(self, task: Teach) -> None:
+        """Sends a new pupil the state of our parts, and the others the update that we have just applied."""
         courier = Courier(self._model, self._mail, task.turn.generation)
         for pupil in task.pupils:
             for part in (part for part, giver in pupil.givers.items() if giver == self._mail.me):
@@ -207,16 +214,11 @@ class Trainer:
                     courier.give_update(part, pupil.id, self._applied.number, update_of(part, self._applied))
 
     def _catch_up(self, order: m.Learn) -> None:
-        parts, courier = self._facts.parts(order.layers), Courier(self._model, self._mail, order.turn.generation)
+        """A pupil's first order builds its layers, the second brings their state, and each later one an update."""
         if order.state is None:
-            self._mail.connect(order.turn.generation, order.givers, order.givers)
-            self._stand_up()
-            self._attempt, self._replica.holding = None, m.Holding()
-            self._model.keep(parts)  # Their values are out of date, but they need not be built again.
-            for index in (index for index in order.layers if index not in self._model.layers):
-                self._model.build(index, at_start=False)
-            self._touch_memory(order.activations, order.turn.generation)
+            self._build_as_pupil(order)
             return
+        parts, courier = self._facts.parts(order.layers), Courier(self._model, self._mail, order.turn.generation)
         if order.verdict is None:
             for part in parts:
                 courier.take_state(part)
@@ -226,6 +228,16 @@ class Trainer:
             self._apply(courier.take_update(parts, order.verdict, self._facts.order.micro_batches), order.verdict)
         if self._replica.holding != order.state:
             raise Corrupt("its state did not have the agreed hash as it caught up")
+
+    def _build_as_pupil(self, order: m.Learn) -> None:
+        self._mail.connect(order.turn.generation, order.givers, order.givers)
+        self._stand_up()
+        self._attempt, self._replica.holding = None, m.Holding()
+        # What we hold is out of date, but need not be built again.
+        self._model.keep(self._facts.parts(order.layers))
+        for index in (index for index in order.layers if index not in self._model.layers):
+            self._model.build(index, at_start=False)
+        self._touch_memory(order.activations, order.turn.generation)
 
     def _touch_memory(self, size: int, generation: int) -> None:
         """On a virtual machine, a page's first use is so slow that our first step would hold up everyone."""
@@ -237,16 +249,19 @@ class Trainer:
     # For all tasks.
 
     def _stand_up(self) -> None:
+        """Leaves our place in the layout, and keeps the state."""
         if self._seat is not None:
             self._seat.close()
         self._seat = self._applied = None
 
     def _forget(self) -> None:
+        """Drops all state, which can no longer be trusted."""
         self._stand_up()
         self._attempt = None
         self._replica.forget()
 
     def _announce(self, call: str) -> None:
+        """Runs before each call into the user's code, and with "" after it."""
         if call:
             self._mail.give_way()
         # A pass is not cut short, so that what it has done still counts if the step is repaired.

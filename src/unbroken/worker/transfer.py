@@ -23,7 +23,7 @@ def update_of(part: str, step: Step) -> Letter:
     return Letter(tuple(slot.copy_of_totals() for slot in slots), grids)
 
 
-class Kept:
+class KeptUpdates:
     """The last updates of the parts that an absent worker also holds, as far as there is room."""
 
     def __init__(self) -> None:
@@ -49,11 +49,13 @@ class Kept:
 
 
 class Courier:
+    """Sends and receives state and updates, within one generation."""
+
     def __init__(self, model: Model, mail: Mail, generation: int) -> None:
         self._model, self._mail, self._generation = model, mail, generation
 
     def give_state(self, part: str, taker: str, copy: bool = False) -> None:
-        """It needs a `copy` if we may update the part before the taker has it."""
+        """Pass `copy` if we may update the part before the taker has it."""
         state = self._model.parts[part].state()
         tensors = tuple(tensor.clone() if copy else tensor for tensor in state.values())
         self._mail.send(self._generation, taker, ("state", part), tensors, msgspec.msgpack.encode(list(state)))

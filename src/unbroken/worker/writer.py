@@ -39,7 +39,7 @@ class Writer:
     def __init__(self, store: Store, worker: str, tell: Callable[[Writing], None], deadline: float) -> None:
         self._store, self._worker, self._tell = store, worker, tell
         self.slack = 1.0
-        """A crowd shares one store, so each of its workers writes less often."""
+        """Above 1 in a run of hundreds of workers, which share one store and so must write less often."""
         self._log = evidence_log(store, worker)
         self._changed = threading.Condition()
         self._evidence: list[Evidence] = []
@@ -52,6 +52,7 @@ class Writer:
         self._thread.start()
 
     def testify(self, evidence: Evidence) -> None:
+        """Queues our own record of a step, for `unbroken verify`."""
         with self._changed:
             self._evidence.append(evidence)
 
@@ -99,7 +100,7 @@ class Writer:
                 self._flush_evidence()
 
     def _write(self, copy: _Copy) -> None:
-        """Tries until it succeeds, or a later save takes its place. Our trouble spares us later ones meanwhile."""
+        """Tries until it succeeds, or a later save takes its place. Told of our trouble, others write our share."""
         while not (self._next or self._closing):
             try:
                 if not copy.unwritten:

@@ -25,7 +25,7 @@ def install() -> None:
     choice = os.environ.get(_VARIABLE) or "auto"
     if choice not in ("auto", "own", "stock"):
         raise Refused(f"{_VARIABLE} is {choice!r}. Set it to auto, own or stock.")
-    if choice == "stock" or (choice == "auto" and not _is_neglected()):
+    if choice == "stock" or (choice == "auto" and not _mkl_is_slow_here()):
         return
     width = torch.backends.cpu.get_cpu_capability()
     done = _native is not None and width in ("AVX2", "AVX512") and _native.install(width == "AVX512")
@@ -42,5 +42,5 @@ def describe() -> str:
     return f", Unbroken's matrix product ({_VARIABLE}=stock turns it off)" if ours else ""
 
 
-def _is_neglected() -> bool:
+def _mkl_is_slow_here() -> bool:
     return bool(torch.backends.mkl.is_available()) and "GenuineIntel" not in Path("/proc/cpuinfo").read_text()
