@@ -106,6 +106,36 @@ of five or six members. The storm keeps no list of descriptors, so we counted th
 
 So the change of layout accounts for it, and we found no leak. Two workers lived through all 144 s of that run, and passed.
 
+### Only a pool forms groups
+
+A weight that is tied across stages is now summed by letters, whatever `--exchange` says. The worker had those
+connections already, for the barrier before each all-reduce. The other way was to sum it in each pool's group and then
+across stages by letters. That needs letters too, and a second round, so we did not build it.
+
+The same job with six workers and `--exchange torch`, and the same hash in every run:
+
+| layout | descriptors before | after |
+|---|---|---|
+| one stage | 48 | 48 |
+| two stages, `zb-v` | 42 to 45 | 42 to 45 |
+| two stages, `zb-h1` | 54 | 45 |
+| three stages, `zb-h1` | 44 to 51 | 44 |
+| five stages, `zb-h1` | 30 to 38 | 30 to 38 |
+
+The storm's three runs with a tied weight and Gloo then passed, at the first try and with the check unchanged:
+
+| seed | faults | most descriptors that a worker gained |
+|---|---|---|
+| 3 | 36 | none |
+| 9 | 47 | 4 |
+| 15 | 41 | 1 |
+
+A seed fixes the faults but not the layouts, so the first table is the better evidence.
+
+**The cost** on one machine is below the noise of a busy one. In five alternating pairs with `zb-h1`, a step took 1.08 times as
+long as before (0.59 to 1.38) in that job, and 0.92 times (0.79 to 1.15) at width 256. Between hosts letters are encrypted, which
+[about doubles](exchange.md#the-exchange-alone) the CPU time of a large sum. We did not measure a large tied weight there.
+
 ## Still open
 
 - With a 1 s deadline, replacing a frozen or cut-off coordinator takes longer than the deadline. Under 5 s the check
@@ -113,6 +143,6 @@ So the change of layout accounts for it, and we found no leak. Two workers lived
 - In the first storm, one healthy worker was still evicted just after a cut healed, and two were late for a new coordinator.
   Each was back within 0.2 s.
 - Growth is watched for under five minutes, which would miss a slow leak.
-- A worker needs more descriptors when it has more peers: 30 to 62 in these runs. One that has few peers for the first
-  half of its life and many at the end still fails the check, as in the last storm. So would one that goes from no group
-  to two. The check should compare a worker with itself in like layouts.
+- A worker needs three descriptors for each peer, and its pool's group needs four and one a member. One that is alone in its
+  stage for all the first half of its life, and in a pool of six at the end, would gain up to 18 and fail the check with no leak.
+  Only holding descriptors that it does not need could prevent that.
