@@ -45,7 +45,7 @@ def integer_sum(gradients: list[Tensor], stale: int) -> tuple[Tensor, float]:
     for gradient in gradients:
         bucket.slots[0].add(gradient.clone(), 0, 0)
     bucket.settle(bucket.local_peaks())
-    norm, total = bucket.slots[0].norm(), bucket.slots[0].gradient(1.0)
+    norm, total = bucket.slots[0].norm, bucket.slots[0].gradient(1.0)
     assert total is not None
     return total, norm
 
@@ -61,7 +61,8 @@ def error() -> None:
     for name, results in ways.items():
         relative = (torch.cat([total.flatten() for total, _ in results]) / truth - 1).abs()[truth != 0]
         norm = sum(norm**2 for _, norm in results) ** 0.5 / truth.norm().item()
-        print(f"{name:36} {relative.median():.1e} {relative.quantile(0.99):.1e} {abs(norm - 1):.1e}")
+        of_norm = f"{abs(norm - 1):.1e}" if norm else "none: the step would be redone"
+        print(f"{name:36} {relative.median():.1e} {relative.quantile(0.99):.1e} {of_norm}")
 
 
 def moves(job: Job) -> None:

@@ -10,7 +10,7 @@ on any layout, and never hold training up for the store. Damage must be told fro
 Only the first was measured. The others were settled by the case that breaks the alternative.
 
 **Who writes, and what training waits for.** Training waits for a copy, since the next update changes the tensors in
-place. `python benchmarks/saves.py`, for a stage of 256 MiB, on a Xeon virtual machine that was busy with other work
+place. `benchmarks/saves.py` (in the tree until c4676d6), for a stage of 256 MiB, on a Xeon virtual machine that was busy with other work
 (load about 60; milliseconds, median of 5, with the range):
 
 | replicas sharing the save | copy, CPU time (training waits) | hash and write to disk, wall time (it does not) |

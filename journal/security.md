@@ -50,7 +50,7 @@ eviction, no lost process, and the reference's bits. Gloo's port is deaf once it
 
 ## What CURVE costs
 
-`python benchmarks/curve.py`, with the workers' settings for malloc (`MALLOC_TRIM_THRESHOLD_=67108864
+`benchmarks/curve.py` (in the tree until c4676d6), with the workers' settings for malloc (`MALLOC_TRIM_THRESHOLD_=67108864
 MALLOC_MMAP_THRESHOLD_=16777216`). CPU time of both ends together, over loopback, on a Xeon that was busy with other
 work. Median and range of 5 rounds, in ns a byte.
 
