@@ -1,5 +1,7 @@
 """What the simulation found, as transcripts. Unlike a seed, they outlive a change to the simulation."""
 
+from collections.abc import Sequence
+
 import pytest
 
 from tests.simulation.etcd import Ballot, Etcd
@@ -56,7 +58,7 @@ class Desk:
         self.machine.hear(m.Report(peer, self._serial, turn, answer, holding, None, self.writing, (), (), "", False))
         self.effects += self.machine.effects()
 
-    def arrive(self, worker: str, holding: m.Holding, team: str = "") -> None:
+    def arrive(self, worker: str, holding: m.Holding, team: Sequence[str] = "") -> None:
         earlier = [Candidate(name, _MEMORY) for name in team]
         layout = Planner(_SHAPE.facts(9), _WISHES).plan(earlier).layout if team else None
         self.say(worker, m.Inventory(None, None, m.News(), layout), holding)
@@ -293,4 +295,18 @@ def test_the_silence_of_the_absent_counts_from_when_the_last_coordinator_s_began
         if tick == 10:
             assert events.Evicted not in desk.events()
             assert isinstance(desk.machine.order, m.Assign) == whole
+    assert desk.events().count(events.Evicted) == 1
+
+
+def test_an_absent_worker_is_evicted_as_soon_as_its_replacement_reports() -> None:
+    desk, team = Desk(vacancy=2.0), ["h-0-0", "h-1-0", "h-2-0"]
+    for tick in range(10):
+        desk.machine.tick(tick / 10, 0)
+        for worker, part in zip(team, "01", strict=False):
+            if desk.machine.team.halted:
+                desk.arrive(worker, _state(3, part), team=team)
+    assert isinstance(desk.machine.order, m.Assign) and events.Evicted not in desk.events()
+    desk.say("h-2-1", None, m.Holding(), deaf=True)
+    desk.machine.tick(1.1, 0)
+    desk.effects += desk.machine.effects()
     assert desk.events().count(events.Evicted) == 1

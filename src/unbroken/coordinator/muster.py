@@ -68,6 +68,10 @@ class Muster:
         return slack(self._roster.crowd) > 1
 
     def overdue(self) -> set[str]:
+        """Those of the absent to evict now. A host starts a slot's next worker only when the last one has died."""
+        return self._out_of_time() | {worker for worker in self.absent if _next_in_slot(worker) in self._roster.live}
+
+    def _out_of_time(self) -> set[str]:
         """Those of the absent whose time is up.
 
         A crowd takes seconds to find us. One that its peers hear has not stalled, and cannot have been cut off from
@@ -117,3 +121,9 @@ class Muster:
         if all_here and (whole or all(reasons.get(worker) == CLOSED for worker in absent)):
             return min(_STRAGGLERS * deadline, _FINDING_SECONDS)
         return deadline * (_STRAGGLERS if whole else 0.5)
+
+
+def _next_in_slot(worker: str) -> str | None:
+    """A worker's id ends in the number of earlier starts in its slot."""
+    slot, _, starts = worker.rpartition("-")
+    return f"{slot}-{int(starts) + 1}" if starts.isdecimal() else None
