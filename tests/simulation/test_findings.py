@@ -241,6 +241,20 @@ def test_the_only_witness_of_an_unchecked_update_is_not_set_aside(decided: bool)
     assert desk.machine.roster.aside == (set() if decided else {"d"})
 
 
+@pytest.mark.parametrize("pause", range(10, 60, 3))
+def test_reports_that_wait_while_the_coordinator_plans_are_not_taken_for_silence(pause: int) -> None:
+    """In hundredths of a second. The workers take turns to report, each at the slowest pace that is healthy."""
+    desk, parts = _working_pools_of_two()
+    order, waiting = desk.machine.order, []
+    for time in range(200):
+        waiting += [worker for turn, worker in enumerate(parts) if time % 17 == 4 * turn]
+        if not 50 < time < 50 + pause:
+            desk.machine.tick(time / 100, 0)
+            while waiting:
+                desk.say(worker := waiting.pop(), None, _state(2, parts[worker]))
+    assert desk.machine.order is order
+
+
 def test_a_long_save_outlasts_a_quiet_writer_but_not_an_evicted_one() -> None:
     desk, parts = _working_pools_of_two()
     save = desk.machine.saving.save

@@ -11,7 +11,7 @@ from unbroken import events
 from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.effects import Effect, Resign
 from unbroken.coordinator.phases import Phases
-from unbroken.coordinator.roster import CLOSED
+from unbroken.coordinator.roster import CLOSED, least_patience
 from unbroken.coordinator.saving import spare, unable, unanswered
 from unbroken.errors import JobFailed, UnbrokenError
 from unbroken.saves.manifest import Manifest, manifest_path
@@ -63,6 +63,8 @@ class Coordinator(Phases):
         now = self._clock.advance(reading, busy)
         if now - before > _LATE_TICK * deadline:
             self.muster.overslept(max(now - before - busy, 0))
+        # Reports wait unread while we plan, and that comes on top of the usual time between two.
+        if now - before > min(_LATE_TICK * deadline, least_patience(self.placement.heartbeat()) / 3):
             self.roster.woke = now
         self.roster.now, self.out.wall = now, wall
         if self.ended or now - self._checked < _CHECKS * deadline * min(timings.slack(self.roster.crowd), 2):

@@ -29,6 +29,11 @@ _MEMORY = 60
 _MISSED_BEATS, _LEAST_QUIET_SECONDS = 3.5, 0.3
 
 
+def least_patience(heartbeat: float) -> float:
+    """The silence after which a worker counts as quiet, unless there have been false alarms."""
+    return max(_MISSED_BEATS * heartbeat, _LEAST_QUIET_SECONDS)
+
+
 @dataclass
 class _Entry:
     report: Report
@@ -156,7 +161,7 @@ class Roster:
     def quiet(self, workers: Iterable[str], heartbeat: float) -> set[str]:
         """Those that have missed a few heartbeats. If false alarms are common, it takes more."""
         self._hiccups = [then for then in self._hiccups if self.now - then < _HICCUPS * self._deadline]
-        patience = max(_MISSED_BEATS * heartbeat, _LEAST_QUIET_SECONDS) * 2 ** min(len(self._hiccups) // 3, 8)
+        patience = least_patience(heartbeat) * 2 ** min(len(self._hiccups) // 3, 8)
         return {worker for worker in workers if self.now - max(self._entries[worker].heard, self.woke) > patience}
 
     def cut_off(self, team: Collection[str], spare: Callable[[str], int]) -> dict[str, str]:
