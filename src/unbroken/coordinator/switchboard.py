@@ -8,7 +8,7 @@ import msgspec
 from unbroken.wire import messages as m
 from unbroken.wire.bundles import Packer
 from unbroken.wire.lines import Lines, Route
-from unbroken.wire.sockets import Codec, Socket, encode, pack
+from unbroken.wire.sockets import Codec, encode, pack
 
 Heard = m.Report | m.Farewell | m.Watch
 
@@ -16,8 +16,8 @@ _LONG = 1000
 
 
 class Switchboard:
-    def __init__(self, router: Socket) -> None:
-        self.lines = Lines(router)
+    def __init__(self, lines: Lines) -> None:
+        self.lines = lines
         self._codec = Codec[m.ToCoordinator | m.Bundle](m.ToCoordinator | m.Bundle)
         self._relayed: dict[Route, tuple[Route, Route]] = {}
         """For a connection to a relay: the relay's route here, and the connection's there."""

@@ -21,7 +21,6 @@ from unbroken.wire import messages as m
 from unbroken.wire import timings
 from unbroken.wire.etcd import EtcdAway
 from unbroken.wire.inbox import Inbox
-from unbroken.wire.sockets import Network
 
 # As shares of the deadline.
 _LAST_DOUBT = 0.7
@@ -38,14 +37,9 @@ _STAND_SECONDS = 0.5
 
 class Liaison:
     def __init__(
-        self,
-        name: str,
-        network: Network,
-        election: Election,
-        forker: Forker,
-        candidacy: Candidacy,
-        warn: Callable[[str], None],
+        self, uplink: Uplink, election: Election, forker: Forker, candidacy: Candidacy, warn: Callable[[str], None]
     ) -> None:
+        self.uplink = uplink
         self.seen = m.Turn(0, 0)
         self.candidates: list[Child] = []
         """Ours that still run. All but the last have been replaced, and will notice when they wake."""
@@ -53,17 +47,13 @@ class Liaison:
         self._election, self._forker, self._warn = election, forker, warn
         self._candidacy = candidacy
         self._deadline = candidacy.settings.deadline
-        self._luck, self._lost_at = random.random(), 0.0
-        self.uplink = Uplink(name, self._luck, network, candidacy.settings, warn)
         self._open_to = ""
-        self._now = self._heard = self._stand_at = self._challenge_at = self._back_off = 0.0
+        self._now = self._heard = self._lost_at = self._stand_at = self._challenge_at = self._back_off = 0.0
         self._doubt = 0, 0.0
         """The revision of a doubted claim, and when we first saw it."""
         self._lost = threading.Event()
         self._lost.set()
-        self._inbox = Inbox()
-        self.uplink.poller.register(self._inbox.bell, zmq.POLLIN)
-        threading.Thread(target=self._look_while_lost, name="seeker", daemon=True).start()
+        self._inbox = self._start_seeker()
 
     @property
     def silence(self) -> float:
@@ -75,7 +65,7 @@ class Liaison:
 
     @property
     def _manners(self) -> Manners:
-        luck = 0 if self.uplink.relaying else self._luck
+        luck = 0 if self.uplink.relaying else self.uplink.luck
         return manners(self._candidacy.hosts, luck, self._candidacy.settings.workers > 0, self._deadline)
 
     @property
@@ -129,7 +119,13 @@ class Liaison:
             if child.poll() is not None:
                 self.candidates.remove(child)
 
-    def _look_while_lost(self) -> None:
+    def _start_seeker(self) -> Inbox:
+        inbox = Inbox()
+        self.uplink.poller.register(inbox.bell, zmq.POLLIN)
+        threading.Thread(target=self._look_while_lost, args=(inbox,), name="seeker", daemon=True).start()
+        return inbox
+
+    def _look_while_lost(self, inbox: Inbox) -> None:
         away_since, warned = None, False
         while True:
             self._wait_until_lost()
@@ -139,8 +135,7 @@ class Liaison:
             try:
                 began, office = time.monotonic(), self._election.look()
                 slowness = time.monotonic() - began
-                dead = self._has_turn and (self._has_died(office) or self._stays_in_doubt(office))
-                self._inbox.post(partial(self._consider, office, dead))
+                inbox.post(partial(self._consider, office, self._is_dead(office)))
                 # A host that is starting may be one of a crowd that nobody has counted yet.
                 time.sleep(0 if self.uplink.way else min(4 * slowness, 1))
                 away_since, warned = None, False
@@ -157,10 +152,16 @@ class Liaison:
                 with suppress(EtcdAway):
                     self._election.look()
 
+    def _is_dead(self, office: Office) -> bool:
+        return self._has_turn and (self._has_died(office) or self._stays_in_doubt(office))
+
     def _has_died(self, office: Office) -> bool:
         """A death would have closed our connection, and asking a machine that is cut off takes a timeout."""
         claim = office.claim
-        return claim is not None and claim.address != self._open_to and refuses_connections(claim.address)
+        return claim is not None and claim.address != self._open_to and self._refuses(claim.address)
+
+    def _refuses(self, address: str) -> bool:
+        return refuses_connections(address)
 
     def _stays_in_doubt(self, office: Office) -> bool:
         claim = office.claim

@@ -6,6 +6,7 @@ It keeps nothing that matters. If it stalls or dies, they turn to their second r
 import math
 import threading
 import time
+from collections.abc import Callable
 from functools import partial
 
 import zmq
@@ -25,18 +26,23 @@ _PAUSE, _BACKLOG = 0.15, 0.02
 """After a pause so long, what arrives for so long may be as old as the pause."""
 
 
+def start_relay(network: Network, deadline: float) -> "Relay":
+    router, address = network.listen(zmq.ROUTER)
+    relay = Relay(Lines(router), address, network, Inbox(), deadline)
+    threading.Thread(target=vital, args=(relay.serve,), name="relay", daemon=True).start()
+    return relay
+
+
 class Relay:
-    def __init__(self, network: Network, deadline: float) -> None:
-        router, self.address = network.listen(zmq.ROUTER)
-        self._lines, self._bundler, self._inbox = Lines(router), Bundler(), Inbox()
+    def __init__(self, lines: Lines, address: str, network: Network, inbox: Inbox, deadline: float) -> None:
+        self.address = address
+        self._lines, self._bundler, self._inbox = lines, Bundler(), inbox
         self._network, self._deadline = network, deadline
         self._codec = Codec[m.ToCoordinator](m.ToCoordinator)
         self._way: m.Way | None = None
         self._trunk: Line[m.Parcel] | None = None
         self._poller = zmq.Poller()
-        for source in (router, self._lines.monitor, self._inbox.bell):
-            self._poller.register(source, zmq.POLLIN)
-        threading.Thread(target=vital, args=(self._serve,), name="relay", daemon=True).start()
+        self._now = self._stale_until = 0.0
 
     @property
     def in_use(self) -> bool:
@@ -48,24 +54,32 @@ class Relay:
             self._way = way
             self._inbox.post(partial(self._dial, way))
 
-    def _serve(self) -> None:
-        now = stale_until = time.monotonic()
+    def serve(self) -> None:
+        for source in (self._lines.router, self._lines.monitor, self._inbox.bell):
+            self._poller.register(source, zmq.POLLIN)
         while True:
-            wait = 0.001 if self._lines.calling else min(max(self._bundler.due - now, 0), _TICK * self._deadline)
-            ready = dict(self._poller.poll(math.ceil(1000 * wait)))
+            ready = dict(self._poller.poll(math.ceil(1000 * (0.001 if self._lines.calling else self.wait))))
             if self._inbox.bell in ready:
                 self._inbox.run()
-            self._pass_down()
             if self._lines.monitor in ready:
                 self._lines.note_hang_ups(time.monotonic())
-            self._gather(time.monotonic())
-            before, now = now, time.monotonic()
-            if now - before > _PAUSE * self._deadline:
-                stale_until = now + _BACKLOG * self._deadline
-            if now < stale_until:
-                self._bundler.forget_reports()
-            if (bundle := self._bundler.bundle(now)) and self._trunk:
-                self._trunk.send(bundle)
+            self.turn(time.monotonic)
+
+    @property
+    def wait(self) -> float:
+        """Seconds from the last turn to the next, if nothing arrives."""
+        return min(max(self._bundler.due - self._now, 0), _TICK * self._deadline)
+
+    def turn(self, clock: Callable[[], float]) -> None:
+        self._pass_down()
+        self._gather(clock())
+        before, self._now = self._now, clock()
+        if before and self._now - before > _PAUSE * self._deadline:
+            self._stale_until = self._now + _BACKLOG * self._deadline
+        if self._now < self._stale_until:
+            self._bundler.forget_reports()
+        if (bundle := self._bundler.bundle(self._now)) and self._trunk:
+            self._trunk.send(bundle)
 
     def _pass_down(self) -> None:
         for parcel in self._trunk.receive() if self._trunk else ():
@@ -85,7 +99,7 @@ class Relay:
         if self._trunk:
             self._poller.unregister(self._trunk.socket)
             self._trunk.close()
-        self._trunk = Line(self._network, way.address, m.Parcel) if way else None
+        self._trunk = self._network.line(way.address, m.Parcel) if way else None
         if self._trunk:
             self._poller.register(self._trunk.socket, zmq.POLLIN)
             self._bundler.start_anew()

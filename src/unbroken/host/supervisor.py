@@ -1,6 +1,7 @@
 """`unbroken run` and `unbroken join`: one host, from its start to its exit status."""
 
 import math
+import random
 import signal
 import tempfile
 import time
@@ -22,6 +23,7 @@ from unbroken.host.feed import Feed
 from unbroken.host.forker import Forker, Worker
 from unbroken.host.liaison import Liaison
 from unbroken.host.linux import adopt_orphans, allow_many_descriptors
+from unbroken.host.uplink import Uplink
 from unbroken.plan.planner import Planner
 from unbroken.saves.catalogue import check_save_exists, saved_steps
 from unbroken.saves.logs import highest_term
@@ -99,7 +101,8 @@ def host(
         term, settle = patiently(lambda: highest_term(store)), 0 if local else _SETTLE
         candidacy = Candidacy(settings, membership, survey.facts, agreed, 0, term, started, settle, owns_etcd=local)
         crew = Crew(settings, forker, partial(Worker, settings, membership, survey))
-        liaison = Liaison(crew.name, network, election, forker, candidacy, feed.warn)
+        uplink = Uplink(crew.name, random.random(), network, settings, feed.warn)
+        liaison = Liaison(uplink, election, forker, candidacy, feed.warn)
         signals.patient = True
         return _Host(candidacy, crew, liaison, feed, signals, server).run()
 

@@ -6,7 +6,7 @@ import msgspec
 import zmq
 
 from unbroken.errors import Refused
-from unbroken.host.relay import Relay
+from unbroken.host.relay import Relay, start_relay
 from unbroken.host.ways import Ways
 from unbroken.wire import messages as m
 from unbroken.wire.settings import Settings
@@ -15,8 +15,16 @@ from unbroken.wire.sockets import Line, Network
 
 class Uplink:
     def __init__(
-        self, host: str, luck: float, network: Network, settings: Settings, warn: Callable[[str], None]
+        self,
+        host: str,
+        luck: float,
+        network: Network,
+        settings: Settings,
+        warn: Callable[[str], None],
+        start: Callable[[Network, float], Relay] = start_relay,
     ) -> None:
+        self.luck = luck
+        """From 0 to 1. It keeps a crowd's hosts from all doing the same at once."""
         self.poller = zmq.Poller()
         self.coordinator = ""
         """The address that we have dialled straight. Empty while relays carry everything."""
@@ -25,7 +33,7 @@ class Uplink:
         self.may_relay = True
         self.impatient = False
         """Whether the next heartbeat should go at once."""
-        self._network, self._settings, self._warn = network, settings, warn
+        self._network, self._settings, self._warn, self._start = network, settings, warn, start
         self._ways = Ways(host, luck, settings.deadline)
         self._lines: dict[str, Line[m.ToHost]] = {}
         self._relay: Relay | None = None
@@ -115,7 +123,7 @@ class Uplink:
 
     def _start_relay(self) -> None:
         try:
-            self._relay, self.impatient = Relay(self._network, self._settings.deadline), True
+            self._relay, self.impatient = self._start(self._network, self._settings.deadline), True
         except Refused as error:
             self.may_relay = False
             self._warn(f"This host cannot relay for others, so another will. {error}")
@@ -127,5 +135,5 @@ class Uplink:
             self.poller.unregister((line := self._lines.pop(address)).socket)
             line.close()
         for address in wanted - self._lines.keys():
-            line = self._lines[address] = Line(self._network, address, m.ToHost)
+            line = self._lines[address] = self._network.line(address, m.ToHost)
             self.poller.register(line.socket, zmq.POLLIN)

@@ -113,6 +113,9 @@ class Network:
             raise
         return socket
 
+    def line(self, address: str, incoming: Any) -> "Line[Any]":
+        return Line(self, address, incoming)
+
     def _socket(self, kind: int) -> Socket:
         socket = self.context.socket(kind)
         socket.linger, socket.maxmsgsize, socket.rcvhwm, socket.sndhwm = 0, LARGEST_FRAME, 0, 0

@@ -24,10 +24,11 @@ from unbroken.wire import timings
 from unbroken.wire.clock import Stopwatch
 from unbroken.wire.inbox import Inbox
 from unbroken.wire.settings import Membership, Settings
-from unbroken.wire.sockets import Keys, Line, Network
+from unbroken.wire.sockets import Keys, Network
 from unbroken.worker.board import Board
 from unbroken.worker.mail import Mail
 from unbroken.worker.member import Member, Task
+from unbroken.worker.tether import Tether
 from unbroken.worker.trainer import Trainer
 from unbroken.worker.writer import Writer
 
@@ -87,14 +88,10 @@ class _Shell:
             self.store, peer.id, lambda writing: self.inbox.post(partial(self.member.wrote, writing)), settings.deadline
         )
         self._signalled, self.signals = os.pipe2(os.O_NONBLOCK)
-        self._deadline, self._network, self._mail = settings.deadline, network, mail
+        self._deadline, self._mail = settings.deadline, mail
         self._host, self._board = host, board
-        self._line: Line[m.ToWorker] | None = None
-        self._heard = 0.0
-        self._told_crowd = 0
-        self._said: m.Report | None = None
-        """The last report that went in full."""
         self._poller = zmq.Poller()
+        self._tether = Tether(peer.id, network, self._poller)
         for source in (self.inbox.bell, self._signalled, host.fileno()):
             self._poller.register(source, zmq.POLLIN)
 
@@ -116,19 +113,12 @@ class _Shell:
                 self._mail.ping()
             if now >= beat:
                 beat, changed = now + timings.heartbeat(self._deadline, self._crowd()), True
-            if self._line and (changed or health != was):
+            if self._tether.line and (changed or self._tether.asked or health != was):
                 hears = self._mail.hears() if self.member.is_witness else ()
-                self._line.send(self._abridged(self.member.report(*health[:3], now - self._heard, hears)))
+                self._tether.send(self.member.report(*health[:3], now - self._tether.heard, hears))
 
     def _crowd(self) -> int:
-        return max(self._told_crowd, m.size_of(self.member.layout))
-
-    def _abridged(self, report: m.Report) -> m.Report | m.Beat:
-        said = self._said
-        if said and msgspec.structs.replace(report, serial=said.serial, deaf=said.deaf) == said:
-            return m.Beat(said.serial, report.serial, report.deaf)
-        self._said = report
-        return report
+        return max(self._tether.crowd, m.size_of(self.member.layout))
 
     def _take_local(self, ready: dict[object, int]) -> bool:
         if self.inbox.bell in ready:
@@ -136,20 +126,15 @@ class _Shell:
         if self._signalled in ready and signal.SIGTERM in os.read(self._signalled, 64):
             self.member.leaving = True
         if self._host.fileno() in ready:
-            self._follow(msgspec.msgpack.decode(self._host.recv(1024) or self._exit(), type=m.Way))
+            self._tether.follow(msgspec.msgpack.decode(self._host.recv(1024) or self._exit(), type=m.Way))
         return any(isinstance(source, int) for source in ready)
 
     def _take_orders(self, now: float) -> bool:
         answered = False
-        for message in self._line.receive() if self._line else ():
-            self._heard = now
+        for message in self._tether.receive(now):
             match message:
                 case m.Dismiss():
                     self._exit()
-                case m.Ping():
-                    self._told_crowd = message.crowd
-                case m.Resend():
-                    self._said, answered = None, True
                 case m.Probe():
                     self._mail.probe(message.peers)
                 case m.Halt() | m.Assign() | m.Work() | m.Learn():
@@ -159,16 +144,6 @@ class _Shell:
                         self.tasks.put(task)
                     answered |= not tasks and message.turn == self.member.turn
         return answered
-
-    def _follow(self, way: m.Way) -> None:
-        self._said = None
-        if self._line is not None:
-            if self._line.address == way.address:
-                return
-            self._poller.unregister(self._line.socket)
-            self._line.close(m.Farewell(self._mail.me, way.generation))
-        self._line, self._told_crowd = Line(self._network, way.address, m.ToWorker), 0
-        self._poller.register(self._line.socket, zmq.POLLIN)
 
     def _exit(self) -> NoReturn:
         self.writer.close(self._deadline)

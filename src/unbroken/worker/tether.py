@@ -1,0 +1,50 @@
+"""A worker's one connection towards the coordinator: straight, or through a relay. Its host says which."""
+
+import msgspec
+import zmq
+
+from unbroken.wire import messages as m
+from unbroken.wire.sockets import Line, Network
+
+
+class Tether:
+    def __init__(self, worker: str, network: Network, poller: zmq.Poller) -> None:
+        self.line: Line[m.ToWorker] | None = None
+        self.heard = 0.0
+        self.crowd = 0
+        """As the coordinator has told it."""
+        self.asked = False
+        """Whether the next report should go at once."""
+        self._worker, self._network, self._poller = worker, network, poller
+        self._said: m.Report | None = None
+        """The last report that went in full."""
+
+    def follow(self, way: m.Way) -> None:
+        self._said = None
+        if self.line is not None:
+            if self.line.address == way.address:
+                return
+            self._poller.unregister(self.line.socket)
+            self.line.close(m.Farewell(self._worker, way.generation))
+        self.line, self.crowd = self._network.line(way.address, m.ToWorker), 0
+        self._poller.register(self.line.socket, zmq.POLLIN)
+
+    def receive(self, now: float) -> list[m.ToWorker]:
+        messages = self.line.receive() if self.line else []
+        for message in messages:
+            self.heard = now
+            if isinstance(message, m.Ping):
+                self.crowd = message.crowd
+            elif isinstance(message, m.Resend):
+                self._said, self.asked = None, True
+        return messages
+
+    def send(self, report: m.Report) -> None:
+        said, self.asked = self._said, False
+        if self.line is None:
+            return
+        if said and msgspec.structs.replace(report, serial=said.serial, deaf=said.deaf) == said:
+            self.line.send(m.Beat(said.serial, report.serial, report.deaf))
+        else:
+            self._said = report
+            self.line.send(report)
