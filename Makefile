@@ -3,8 +3,8 @@ BIN := .venv/bin
 READY := .venv/.ready
 PEERS := build/peers/.ready
 BENCH ?= desk
-# A test starts up to a dozen processes, so a test for every core would starve them.
-JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+# Three tests for every eight cores. Each starts up to a dozen processes, but mostly waits, and must pass on two cores.
+JOBS ?= $(shell echo $$(( ($$(nproc) * 3 + 5) / 8 )))
 
 .PHONY: bench bench-setup report setup demo storm crowd simulate slurm test lint format
 

@@ -115,3 +115,12 @@ default length every 15 s, a deadline of 5 s, and 50 steps. Easing them had
 hidden failures instead of mending them. The restored form has not been rerun,
 and we expect `make crowd` to fail: the cause of the evictions on a slow store
 is not mended. The crowd's recorded passes all belong to the eased form.
+
+## What two cores showed
+
+**Nobody else has checked these yet.**
+
+| change | why |
+|---|---|
+| `test_deaths_before_the_first_step_and_in_the_last_save` asks for `zb-h1`. | Its first fault strikes as a tied weight arrives. On two busy cores the planner chose `zb-v`, which sends none, so the test waited for a fault that could not strike. No assertion changed. |
+| The search for a planted bug begins with the seed that caught it last. | It is the same set of seeds in another order. Four such tests took 224 s, and now take under 4 s each. |

@@ -160,7 +160,8 @@ def test_a_worker_is_restarted_only_as_often_as_allowed(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("victim", ["worker", "coordinator"])
 def test_deaths_before_the_first_step_and_in_the_last_save(tmp_path: Path, victim: str) -> None:
-    with Trial(tmp_path, *TWO_STAGES, "--save-every", "1h") as trial:
+    """The first fault strikes as the tied weight arrives. Under zb-v one stage has both uses, so it is not sent."""
+    with Trial(tmp_path, *TWO_STAGES, "--schedule", "zb-h1", "--save-every", "1h") as trial:
         trap = trial.arm("joining", "kill" if victim == "worker" else "freeze")
         run = trial.run(4)
         early = trap.fired().pid

@@ -100,10 +100,20 @@ def test_a_seed_gives_one_transcript_whatever_the_order_of_sets() -> None:
     assert same
 
 
+_TRIED_FIRST = {
+    "new quotas ignore the memory for repairs": 9791,
+    "the balance is not checked": 387,
+    "no self-check between vote and update": 238,
+    "a silent fall back to an older save": 1139,
+}
+"""The seeds that caught the rarest bugs last time. If one no longer does, the search only takes longer."""
+
+
 @pytest.mark.parametrize("name", BUGS)
 def test_a_planted_bug_is_caught(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
     bug = BUGS[name]
     bug.plant(monkeypatch.setattr)
-    seeds = (seed for seed in (RESTLESS[:3000] if bug.needs in ERRANDS else range(3000)) if workers_for(seed) < 12)
+    sample = RESTLESS[:3000] if bug.needs in ERRANDS else range(3000)
+    seeds = (seed for seed in sorted(sample, key=lambda seed: seed != _TRIED_FIRST.get(name)) if workers_for(seed) < 12)
     seeds = (seed for seed in seeds if not bug.needs or bug.needs in scenario_for(seed, random.Random(seed)).kinds)
     assert bug.caught_by in (simulate(seed).check for seed in seeds)
