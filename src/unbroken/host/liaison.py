@@ -82,7 +82,7 @@ class Liaison:
         events = [event for address, message in uplink.receive() for event in self._take(address, message)]
         if dropped := uplink.dropped():
             self._open_to = ""
-        if uplink.is_lost(self.silence, dropped or self.silence > self._patience) and not self._lost.is_set():
+        if uplink.is_lost(now, dropped or self.silence > self._patience) and not self._lost.is_set():
             self._lost_at = now
             self._lost.set()
         return events
@@ -93,7 +93,7 @@ class Liaison:
     def _take(self, address: str, message: m.Bulletin | m.Refusal) -> tuple[Event, ...]:
         if isinstance(message, m.Refusal):
             raise Refused(message.message)
-        if not self.uplink.answered(address, message, self.silence):
+        if not self.uplink.answered(address, message, self._now):
             return ()
         self._heard, self._open_to = self._now, address
         self._count(message.hosts)

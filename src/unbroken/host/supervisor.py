@@ -235,4 +235,4 @@ class _Host:
         crew, candidacy = self._crew, self._candidacy
         steps, seen = candidacy.facts.steps, self._liaison.seen
         watch = Watch(crew.name, candidacy.job, steps, len(crew.children), seen, tuple(incidents))
-        self._liaison.uplink.send(watch, now, self._liaison.silence)
+        self._liaison.uplink.send(watch, now)

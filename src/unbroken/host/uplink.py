@@ -38,6 +38,8 @@ class Uplink:
         self._lines: dict[str, Line[m.ToHost]] = {}
         self._relay: Relay | None = None
         self._overdue = False
+        self._answered = 0.0
+        """When a heartbeat was last answered by the way taken. Events prove only that some way down is open."""
 
     @property
     def way(self) -> m.Way | None:
@@ -64,12 +66,12 @@ class Uplink:
         self.coordinator, self.impatient = coordinator, True
         self._dial()
 
-    def send(self, watch: m.Watch, now: float, silence: float) -> None:
+    def send(self, watch: m.Watch, now: float) -> None:
         ways, self.impatient = self._ways, False
         offer = None if self.coordinating or not self.may_relay else self._relay.address if self._relay else ""
         watch = msgspec.structs.replace(watch, relay=offer, ways=ways.known.edition)
-        targets = {self.coordinator, *ways.to_try(now, silence), ways.taken.address if ways.taken else ""}
-        for address in targets & self._lines.keys():
+        targets = {self.coordinator, *ways.to_try(now, now - self._answered), ways.taken.address if ways.taken else ""}
+        for address in sorted(targets & self._lines.keys()):
             self._lines[address].send(watch)
 
     def receive(self) -> Iterator[tuple[str, m.Bulletin | m.Refusal]]:
@@ -80,15 +82,18 @@ class Uplink:
                 elif address in self._lines:
                     yield address, message
 
-    def answered(self, address: str, bulletin: m.Bulletin, silence: float) -> bool:
+    def answered(self, address: str, bulletin: m.Bulletin, now: float) -> bool:
         """False if this bulletin does not count."""
         ways, way, straight = self._ways, m.Way(address, bulletin.after.generation), address == self.coordinator
         if ways.is_outdated(way, straight):
             return False
+        if not bulletin.catching_up:
+            return True
         if bulletin.ways:
             ways.choose(bulletin.ways, self._goes_straight(bulletin.ways))
             self.impatient |= bool(ways.relays)
-        ways.answered(way, straight, silence)
+        ways.answered(way, straight, now - self._answered)
+        self._answered = now if ways.taken == way else self._answered
         if ways.taken == way and not straight and not ways.stranded(0):
             self.coordinator = ""
         if bulletin.start_relay and self._relay is None:
@@ -105,9 +110,9 @@ class Uplink:
             self._ways.dropped(address)
         return self.coordinator in dropped
 
-    def is_lost(self, silence: float, if_straight: bool) -> bool:
+    def is_lost(self, now: float, if_straight: bool) -> bool:
         """Whether to ask etcd who coordinates. Behind relays that is their business, for as long as they last."""
-        ways = self._ways
+        ways, silence = self._ways, now - self._answered
         was, self._overdue = self._overdue, ways.overdue(silence)
         self.impatient |= self._overdue and not was
         if ways.straight:
@@ -131,9 +136,9 @@ class Uplink:
     def _dial(self) -> None:
         ways = self._ways
         wanted = {self.coordinator, *ways.relays, "" if ways.straight or not ways.taken else ways.taken.address} - {""}
-        for address in self._lines.keys() - wanted:
+        for address in sorted(self._lines.keys() - wanted):
             self.poller.unregister((line := self._lines.pop(address)).socket)
             line.close()
-        for address in wanted - self._lines.keys():
+        for address in sorted(wanted - self._lines.keys()):
             line = self._lines[address] = self._network.line(address, m.ToHost)
             self.poller.register(line.socket, zmq.POLLIN)
