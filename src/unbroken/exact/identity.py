@@ -52,6 +52,8 @@ class Survey(msgspec.Struct, frozen=True):
     code: frozenset[tuple[str, int]] = frozenset()
     """The pages of the libraries that the layers ran. See host/code.py."""
     file: JobFile | None = None
+    compiler: bool = False
+    """Whether the job imports PyTorch's compiler."""
 
 
 def job_differences(run: JobIdentity, ours: JobIdentity) -> Iterator[str]:

@@ -82,7 +82,9 @@ def probe_layer(model: Model, index: int, samples: Samples, earlier: Sequence[Pr
     first, skipped = _first_pass(model, bucket, index, inputs)
     passes = [first]
     _refuse_changes(model, index, initial)
-    other_outputs, other_digest = _other_forward(model, index, other_inputs)
+    # Further on, any second input will do, and ours is the output of a layer like this one.
+    passes_on = typical and earlier[-1].make == make and _forms(first.outputs) == _forms(inputs)
+    other_outputs, other_digest = (other_inputs, "") if passes_on else _other_forward(model, index, other_inputs)
     if not typical:
         split = _split_pass(model, bucket, index, inputs, skipped)
         for _ in range(1 if first.forward + first.backward > _LONG_PASS else 2):
@@ -140,8 +142,12 @@ def recipe(builder: object) -> str:
 def _make(model: Model, index: int, inputs: Tensors) -> str:
     parts, ends = list(model.parts.values()), (index == 0, index == len(model.job.layers) - 1)
     weights = [[_form(t) for t in (part.parameters | part.buffers()).values()] for part in parts]
-    taken = [None if t is None else (_form(t), t.requires_grad) for t in inputs]
+    taken = _forms(inputs)
     return digest(repr((recipe(model.job.layers[index]), ends, taken, weights, describe_optimizer(parts))).encode())
+
+
+def _forms(tensors: Tensors) -> list[tuple[str, bool] | None]:
+    return [None if t is None else (_form(t), t.requires_grad) for t in tensors]
 
 
 def _examine_fresh(model: Model, index: int, other_inputs: Tensors) -> str:

@@ -1,5 +1,9 @@
-"""Surveys a job with each layer in a short-lived process of its own, so that no process holds two."""
+"""Surveys a job in short-lived processes, so that no layer leans on another and no process holds two.
 
+Small layers from one builder take turns in one process. Faulting its pages in anew would cost more than they do.
+"""
+
+import gc
 import os
 import resource
 import signal
@@ -7,6 +11,7 @@ import sys
 import traceback
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import partial
 from itertools import islice
 from multiprocessing.connection import Connection, Pipe
 
@@ -20,8 +25,10 @@ from unbroken.exact.batches import data_order, held_out
 from unbroken.exact.calls import open_job
 from unbroken.exact.identity import Survey, bits_differences, job_differences, sampled
 from unbroken.exact.kernels import probe_kernels
-from unbroken.exact.probe import Probe, probe_layer
+from unbroken.exact.model import Model
+from unbroken.exact.probe import Probe, probe_layer, recipe
 from unbroken.exact.survey import SAMPLING_SECONDS, assemble, empty_model, sample_examples, source_digest
+from unbroken.host import compiler
 from unbroken.host.code import BLOCK, Block, map_code, resident_code
 from unbroken.host.linux import die_with_parent
 from unbroken.job import Job
@@ -33,6 +40,8 @@ _RESERVED = 96 << 20
 """The same with the threads' stacks, which are mapped but hardly touched."""
 _ALLOCATION_FAILED = ("can't allocate memory", "std::bad_alloc")
 """PyTorch raises these as RuntimeError."""
+_SMALL = 0.125
+"""Of a worker's memory. A process that has grown by more takes no further layer."""
 _RESAMPLED = 8
 """A restarted worker loads one in so many of the survey's examples again."""
 
@@ -44,6 +53,7 @@ class _Probed(msgspec.Struct, frozen=True):
     """Bytes of mapped files, mostly PyTorch's code, that running the layer brought into memory."""
     code: frozenset[Block]
     """Left out if an earlier layer was of the same make."""
+    compiler: bool
 
 
 class _Failure(msgspec.Struct, frozen=True):
@@ -54,36 +64,57 @@ class _Failure(msgspec.Struct, frozen=True):
 def survey(file: JobFile, patience: float, memory: int) -> Survey:
     """`patience` is how long one layer may take, and `memory` is what one worker may use."""
     model = empty_model(open_job(file, threads=False))
-    loaded = psutil.Process().memory_info()
-    resident, reserved, libraries = loaded.rss - loaded.shared + _RUNTIME, _reserved(memory), loaded.shared
+    loaded, compiles = psutil.Process().memory_info(), False
 
-    def apart(what: str, produce: Callable[[], Iterator[object]], seconds: float = patience) -> Iterator[bytes]:
+    def apart(what: Callable[[], str], produce: Callable[[], Iterator[object]], seconds: float) -> Iterator[bytes]:
         return _apart(what, produce, file.arithmetic.threads, seconds)
 
-    def probed(index: int, before: _Probed | None) -> Iterator[_Probed]:
-        _limit_growth(2 * memory + _RESERVED)  # A layer that is far too big must not take the host down.
-        first, second = [frames.unpack(*sample, model.device) for sample in before.samples] if before else ((), ())
-        probe, outputs = probe_layer(model, index, (first, second), probes)
-        samples = [(forms, [bytes(frame) for frame in data]) for forms, data in map(frames.pack, outputs)]
-        known = any(other.make == probe.make for other in probes)
-        yield _Probed(probe, samples, psutil.Process().memory_info().shared, frozenset() if known else resident_code())
-
     probes: list[Probe] = []
-    last, code, most_code = None, frozenset[Block](), 0
-    for index in range(len(model.job.layers)):
-        (answer,) = apart(f"layer {index}", lambda: probed(index, last))  # noqa: B023
-        last = msgspec.msgpack.decode(answer, type=_Probed)
-        probes.append(last.probe)
-        libraries = max(libraries, last.libraries)
-        code, most_code = code | last.code, max(most_code, len(last.code))
-    (kernels,) = apart("PyTorch", lambda: iter([probe_kernels()]))
+    last, code, most_code, libraries = None, frozenset[Block](), 0, loaded.shared
+    while len(probes) < len(model.job.layers):
+        alike = partial(_probe_alike, model, probes, last, memory)
+        for answer in apart(lambda: f"layer {len(probes)}", alike, patience):
+            last = msgspec.msgpack.decode(answer, type=_Probed)
+            probes.append(last.probe)
+            libraries = max(libraries, last.libraries)
+            code, most_code = code | last.code, max(most_code, len(last.code))
+        if last and last.compiler and not compiles:
+            compiler.load()  # Or each further process would.
+            loaded, compiles = psutil.Process().memory_info(), True
+    (kernels,) = apart(lambda: "PyTorch", lambda: iter([probe_kernels()]), patience)
     examples: dict[int, str] = {}
     with suppress(JobFailed):  # An example that hangs or crashes is left for its step to report.
-        for answer in apart("the data set", lambda: sample_examples(model), 8 * SAMPLING_SECONDS):
+        for answer in apart(lambda: "the data set", lambda: sample_examples(model), 8 * SAMPLING_SECONDS):
             examples.update([msgspec.msgpack.decode(answer, type=tuple[int, str])])
-    footprint = max(resident + libraries + (len(code) - most_code) * BLOCK, reserved)
+    resident = loaded.rss - loaded.shared + _RUNTIME + libraries + (len(code) - most_code) * BLOCK
+    footprint = max(resident, _reserved(memory, loaded.data, loaded.vms))
     surveyed = assemble(model, file, probes, msgspec.msgpack.decode(kernels), examples, footprint)
-    return msgspec.structs.replace(surveyed, code=code)
+    return msgspec.structs.replace(surveyed, code=code, compiler=compiles)
+
+
+def _probe_alike(model: Model, probes: list[Probe], before: _Probed | None, memory: int) -> Iterator[_Probed]:
+    """The layer after `probes`, and those that follow it from the same builder. They are added to `probes`."""
+    _limit_growth(2 * memory + _RESERVED)  # A layer that is far too big must not take the host down.
+    gc.freeze()  # So that collecting looks only at what the layers leave.
+    builders, process, begin = model.job.layers, psutil.Process(), len(probes)
+    most = _private(process) + _SMALL * memory
+    first, second = [frames.unpack(*sample, model.device) for sample in before.samples] if before else ((), ())
+    for index in range(begin, len(builders)):
+        if recipe(builders[index]) != recipe(builders[begin]) or _private(process) > most:
+            return
+        model.keep(())
+        gc.collect()
+        probe, (first, second) = probe_layer(model, index, (first, second), probes)
+        samples = [(forms, [bytes(frame) for frame in data]) for forms, data in map(frames.pack, (first, second))]
+        known = any(other.make == probe.make for other in probes)
+        code = frozenset() if known else resident_code()
+        yield _Probed(probe, samples, process.memory_info().shared, code, compiler.is_needed())
+        probes.append(probe)
+
+
+def _private(process: psutil.Process) -> int:
+    used = process.memory_info()
+    return int(used.rss - used.shared)
 
 
 def open_surveyed(file: JobFile, surveyed: Survey, patience: float, memory: int, restarted: bool) -> Job:
@@ -107,12 +138,11 @@ def open_surveyed(file: JobFile, surveyed: Survey, patience: float, memory: int,
     return job
 
 
-def _reserved(memory: int) -> int:
+def _reserved(memory: int, data: int, addresses: int) -> int:
     """How much of `memory` the system's limits leave no room for. They also count what is mapped and untouched."""
-    used = psutil.Process().memory_info()
     limits = (
-        (resource.getrlimit(resource.RLIMIT_DATA)[0], used.data),
-        (resource.getrlimit(resource.RLIMIT_AS)[0], used.vms),
+        (resource.getrlimit(resource.RLIMIT_DATA)[0], data),
+        (resource.getrlimit(resource.RLIMIT_AS)[0], addresses),
     )
     rooms = [limit - mapped - _RESERVED for limit, mapped in limits if limit != resource.RLIM_INFINITY]
     return memory - min([memory, *rooms])
@@ -125,8 +155,10 @@ def _limit_growth(size: int) -> None:
         resource.setrlimit(resource.RLIMIT_DATA, (limit, hard))
 
 
-def _apart(what: str, produce: Callable[[], Iterator[object]], threads: int, patience: float) -> Iterator[bytes]:
-    """What `produce` yields in a child process, encoded."""
+def _apart(
+    what: Callable[[], str], produce: Callable[[], Iterator[object]], threads: int, patience: float
+) -> Iterator[bytes]:
+    """What `produce` yields in a child process, encoded. `what` names the one that is due."""
     (ours, theirs), parent = Pipe(duplex=False), os.getpid()
     if (child := os.fork()) == 0:
         die_with_parent(parent)
@@ -141,16 +173,16 @@ def _apart(what: str, produce: Callable[[], Iterator[object]], threads: int, pat
                 failure = msgspec.msgpack.decode(answer[1:], type=_Failure)
                 raise error_for(failure.status, failure.message)
             yield answer[1:]
-        raise JobFailed(f"The job failed at step 1: {what} gave no result in {patience:g} s. Is --deadline too short?")
+        raise JobFailed(f"The job failed at step 1: {what()} gave no result in {patience:g} s. Is --deadline too short?")
     except EOFError:
-        raise JobFailed(f"The job failed at step 1: {what} crashed its process, or ran out of memory.") from None
+        raise JobFailed(f"The job failed at step 1: {what()} crashed its process, or ran out of memory.") from None
     finally:
         ours.close()
         os.kill(child, signal.SIGKILL)
         os.waitpid(child, 0)
 
 
-def _produce(what: str, produce: Callable[[], Iterator[object]], pipe: Connection) -> None:
+def _produce(what: Callable[[], str], produce: Callable[[], Iterator[object]], pipe: Connection) -> None:
     try:
         try:
             for item in produce():
@@ -159,7 +191,7 @@ def _produce(what: str, produce: Callable[[], Iterator[object]], pipe: Connectio
         except Exception as error:
             if isinstance(error, MemoryError) or any(text in str(error) for text in _ALLOCATION_FAILED):
                 remedy = "Raise --memory, split the layer, or lower micro_batch."
-                ending = _failure(Refused(f"A worker has too little memory even for {what} alone. {remedy}"))
+                ending = _failure(Refused(f"A worker has too little memory even for {what()} alone. {remedy}"))
             elif isinstance(error, UnbrokenError):
                 ending = _failure(error)
             else:

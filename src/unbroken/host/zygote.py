@@ -15,6 +15,8 @@ import torch
 
 from unbroken.coordinator.shell import stand
 from unbroken.errors import UnbrokenError
+from unbroken.exact.split import backward
+from unbroken.host import compiler
 from unbroken.host.forker import Candidate, Role, Surveyed, Surveyor, Worker
 from unbroken.host.linux import die_with_parent
 from unbroken.host.surveyor import open_surveyed, survey
@@ -31,6 +33,12 @@ def main() -> None:
 def serve(host: int, requests: socket.socket) -> None:
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
     while descriptors := socket.recv_fds(requests, 1, 8)[1]:
+        request, *rest = descriptors
+        role = msgspec.msgpack.decode(os.pread(request, os.fstat(request).st_size, 0), type=Role)
+        os.close(request)
+        if isinstance(role, Worker) and role.survey.compiler:
+            compiler.load()  # Once for all workers, and not within a layer's deadline.
+            gc.freeze()
         # Forked twice, so that the child becomes the host's, and outlives us.
         if (middle := os.fork()) == 0:
             middle = os.getpid()
@@ -41,31 +49,29 @@ def serve(host: int, requests: socket.socket) -> None:
             die_with_parent(host)
             requests.send(str(os.getpid()).encode())
             requests.close()
-            _become(descriptors)
+            _become(role, rest)
         if os.waitpid(middle, 0)[1]:
             requests.send(b"0")
-        for descriptor in descriptors:
+        for descriptor in rest:
             os.close(descriptor)
 
 
 def warm_up() -> None:
     """Triggers the imports that PyTorch leaves until the first backward pass and the first update."""
+    compiler.do_without()
     with warnings.catch_warnings(action="ignore"):
         weight = torch.nn.Parameter(torch.ones(2))
-        torch.autograd.backward([weight * 2], [torch.ones(2)])
+        backward([weight * 2], [torch.ones(2)])
         torch.optim.AdamW([weight]).step()
     gc.freeze()  # Otherwise each child's collector would copy every page.
     gc.enable()
 
 
-def _become(descriptors: list[int]) -> NoReturn:
+def _become(role: Role, descriptors: list[int]) -> NoReturn:
     status = 1
     try:
-        request, *rest = descriptors
-        role = msgspec.msgpack.decode(os.pread(request, os.fstat(request).st_size, 0), type=Role)
-        os.close(request)
         Path("/proc/self/comm").write_text(f"ub-{type(role).__name__.lower()}")
-        _play(role, socket.socket(fileno=rest[0]), rest[1:])
+        _play(role, socket.socket(fileno=descriptors[0]), descriptors[1:])
         status = 0
     except UnbrokenError as error:
         print(error, file=sys.stderr)
