@@ -99,6 +99,7 @@ class Checks:
             for decision in order.decisions if isinstance(order, m.Halt) else filter(None, [order.decision]):
                 self._decision(decision)
         elif isinstance(effect, Send) and isinstance(effect.message, m.Assign):
+            self._paths["restore with more readers"] += leader.machine.restore.readers > 1
             self._assigned(effect.message)
 
     def _assigned(self, order: m.Assign) -> None:

@@ -47,7 +47,10 @@ class Leader(Process):
         scenario, process = run.scenario, events.Process(home.name, len(run.leaders))
         self.run, self.home = run, home
         terms = (scenario.wishes, scenario.cadence, DEADLINE, scenario.memory, generation, process)
-        self.machine = Coordinator(Charter(run.facts, *terms, settle=0.5, vacancy=vacancy))
+        last = None if home.followed else next(reversed(run.leaders.values()), None)  # It wrote the status.
+        speeds = last.machine.placement.host_speeds() if last else {}
+        self.world.paths["start from remembered speeds"] += bool(speeds)
+        self.machine = Coordinator(Charter(run.facts, *terms, settle=0.5, vacancy=vacancy, speeds=speeds))
         self.machine.placement.planner = _planner(scenario.shape, scenario.wishes)
         self.tenure = Tenure(Ballot(run.etcd, self), Claim(generation, self.name), DEADLINE)
         self.vigil = Vigil(self)

@@ -1,6 +1,7 @@
 """What a coordinator is given when it is elected."""
 
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 
 from unbroken.events import Process
 from unbroken.exact.facts import Facts
@@ -23,3 +24,5 @@ class Charter:
     """Seconds to wait for more hosts at a cold start."""
     vacancy: float = 0.0
     """Seconds for which the last coordinator had been silent."""
+    speeds: Mapping[str, Sequence[float]] = field(default_factory=dict)
+    """By host, those of the workers that the run had when all its processes were lost. They are only a hint."""

@@ -241,6 +241,8 @@ class Coordinator(Phases):
             self.warn("groups", f"torch.distributed keeps failing, {advice}. Worker {worker} says: {problem.message}")
         else:
             self.warn("broken", f"A step was interrupted. Worker {worker} says: {problem.message}")
+            if not self.team.halted:
+                self.restore.interrupted(len(self.team.members))
         if not self.team.halted:
             self.halt()
 

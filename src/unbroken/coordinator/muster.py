@@ -19,6 +19,8 @@ _FEW = 0.25
 """Of a crowd. To go on without more would cost more than to wait."""
 _MISSED_STEPS = 6
 """What a latecomer's absence is reckoned to cost, in ideal steps. journal/starting.md has the reasoning."""
+_MOST = 0.9
+"""Of the workers that a run had when it lost all. The rest are the slowest, and add less than a wait for them costs."""
 _FINDING_SECONDS = 0.7
 """A live host finds a new coordinator within this time of the others, whatever the deadline."""
 
@@ -32,6 +34,7 @@ class Muster:
         """When the last came that had been in the run before. Only that is a sign that more of them are near."""
         self._charter, self._roster = charter, roster
         self._expected = 0
+        self._remembered = sum(map(len, charter.speeds.values()))
         self._overslept = 0.0
         self.absent: set[str] = set()
         """Workers of an earlier coordinator that have not reported. The run goes on, but they are not evicted yet."""
@@ -98,6 +101,8 @@ class Muster:
 
     def _for_strangers(self, workers: int) -> float:
         """More hosts spread their starts more widely. But all wait for the next, and it adds only one to them."""
+        if _CROWD < _MOST * self._remembered <= workers:
+            return 0
         facts, settle = self._charter.facts, self._charter.settle
         step = facts.order.micro_batches * sum(layer.seconds for layer in facts.layers) / workers
         return max(settle, min(settle * workers / _CROWD, _MISSED_STEPS * step / workers))

@@ -1,5 +1,7 @@
 """Who goes where: the layout after a halt, and between halts, whether a better one is worth stopping for."""
 
+import statistics
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence, Set
 
 import msgspec
@@ -31,6 +33,8 @@ _DEALING_GAIN = 0.02
 """What other quotas must take off the time of a pool's last worker. They need no halt."""
 _URGENT_CHANGE = 0.3
 """Of a speed. Then a new layout is planned at once, and not while the next step runs."""
+_SLOWEST, _FASTEST = 0.5, 2.0
+"""Of a remembered speed. A host that was slower may have been about to fail, and must get work to show how it is."""
 
 
 class Placement:
@@ -38,7 +42,7 @@ class Placement:
         self.layout: Layout | None = None
         """The last that stood, under any coordinator."""
         self.planner = Planner(charter.facts, charter.wishes)
-        self.speeds = Speeds(charter.facts, charter.deadline)
+        self.speeds = Speeds(charter.facts, charter.deadline, self._hunch)
         self.school = School(charter.facts)
         self.absences = Absences()
         self.halt_wanted = False
@@ -57,6 +61,8 @@ class Placement:
         """The last step that was given up for newcomers, and for how many workers."""
         self._rebalanced: list[int] = []
         """The steps of recent layouts that had the same workers as the one before."""
+        self._timed: dict[str, str] = {}
+        """The workers of the last step, with their hosts."""
 
     def usable(self, workers: Iterable[str]) -> list[str]:
         """Those to lay out. None, if they are too few for a pipeline."""
@@ -73,6 +79,13 @@ class Placement:
         """Workers that are ready to take part, and do not."""
         others = self._roster.live.keys() - team - self._roster.aside
         return others - self._roster.quiet(others, self.heartbeat())
+
+    def host_speeds(self) -> dict[str, tuple[float, ...]]:
+        """As in `Charter.speeds`. Until a step has been timed, those still stand."""
+        speeds = defaultdict(list)
+        for worker, host in self._timed.items():
+            speeds[host].append(round(self.speeds.of(worker), 2))
+        return {host: tuple(own) for host, own in (speeds or self._charter.speeds).items()}
 
     # At a halt.
 
@@ -126,9 +139,10 @@ class Placement:
         """Takes a step's times. True if they call for a new layout at once."""
         assert self.layout is not None
         busy, times = {w: vote.busy for w, vote in votes.items()}, {w: vote.layer_seconds for w, vote in votes.items()}
+        self._timed = {worker: self._roster.live[worker].peer.host for worker in votes}
         local = len({self._candidate(worker).host for worker in votes}) == 1
         if facts := self._calibration.observe(times, max(busy.values()), local):
-            self.speeds = Speeds(facts, self._charter.deadline)
+            self.speeds = Speeds(facts, self._charter.deadline, self._hunch)
             self._facts, self.planner, self._stale = facts, Planner(facts, self._charter.wishes), True
         change = self.speeds.observe(self.layout, busy, self._roster.now, local)
         self._stale, self._step_seconds = self._stale or change > 0, max(busy.values())
@@ -224,6 +238,11 @@ class Placement:
     def _has_most(self, parts: Set[str], layout: Layout, worker: str) -> bool:
         needed = self._facts.parts(layout.layers_of(layout.stage_of(worker)))
         return 2 * sum(part in parts for part in needed) >= len(needed)
+
+    def _hunch(self, worker: str) -> float:
+        report = self._roster.live.get(worker)
+        remembered = report and self._charter.speeds.get(report.peer.host)
+        return min(max(statistics.median(remembered), _SLOWEST), _FASTEST) if remembered else 1.0
 
     def _candidate(self, worker: str, parts: frozenset[str] = frozenset()) -> Candidate:
         peer = self._roster.live[worker].peer

@@ -12,6 +12,8 @@ class Restore:
         """Whether the run waits for the answer. A damaged save ends it only then."""
         self.step: int | None = None
         """Of the save that was last chosen, until a layout stands."""
+        self.readers = 1
+        """In each pool. They pass the save on to the rest."""
         self._ledger, self._out = ledger, out
         self._go_back_to = from_save
         self._asked, self._polled = False, 0.0
@@ -54,5 +56,11 @@ class Restore:
         self.step = self._found.step
         return self._found
 
+    def interrupted(self, workers: int) -> None:
+        """A reader may have no way to the store. Others that have one will then be holders at the next try."""
+        if self.step is not None:
+            self.readers = min(2 * self.readers, workers)
+
     def finish(self) -> None:
         self.step = self._go_back_to = None
+        self.readers = 1

@@ -6,8 +6,10 @@ import secrets
 import socket
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from typing import TypeVar
 
 import zmq
 from msgspec.structs import replace
@@ -22,7 +24,7 @@ from unbroken.coordinator.status import describe
 from unbroken.coordinator.tenure import Tenure
 from unbroken.errors import UnbrokenError
 from unbroken.saves.logs import highest_term
-from unbroken.saves.record import Status
+from unbroken.saves.record import Status, read_status
 from unbroken.saves.store import Store, open_store
 from unbroken.wire import messages as m
 from unbroken.wire import timings
@@ -30,6 +32,8 @@ from unbroken.wire.etcd import Etcd
 from unbroken.wire.inbox import Inbox
 from unbroken.wire.lines import Lines
 from unbroken.wire.sockets import Keys, Network, Socket, encode
+
+T = TypeVar("T")
 
 _TICKS = 100
 """In a deadline."""
@@ -48,7 +52,8 @@ def stand(candidacy: Candidacy, host: socket.socket) -> None:
     keys = Keys(membership.token, membership.run)
     router, address = Network(keys, settings).listen(zmq.ROUTER)
     store = open_store(settings.directory)
-    term = max(candidacy.term, _stored_term(store, settings.deadline / 10)) + 1
+    # 0 is safe: a worker that has seen a later term makes us resign.
+    term = max(candidacy.term, _or_else(0, partial(highest_term, store), settings.deadline / 10)) + 1
     generation = m.first_generation(term, secrets.randbits(32))
     election = Election(Etcd(settings.etcd, timeout=max(1.0, settings.deadline / 5)), membership.run, keys)
     tenure = Tenure(election, Claim(generation, address), settings.deadline)
@@ -60,22 +65,23 @@ def stand(candidacy: Candidacy, host: socket.socket) -> None:
         tenure.give_up()
 
 
-def _stored_term(store: Store, patience: float) -> int:
-    """0 if the store is away. That is safe: a worker that has seen a later term makes us resign."""
-    found = [0]
+def _or_else(default: T, ask: Callable[[], T], patience: float) -> T:
+    """The store's answer, unless it is away."""
+    found = [default]
 
     def read() -> None:
         with suppress(UnbrokenError):
-            found.append(highest_term(store))
+            found.append(ask())
 
     thread = threading.Thread(target=read, daemon=True)
     thread.start()
     thread.join(patience)
-    return max(found)
+    return found[-1]
 
 
-def _charter(candidacy: Candidacy, generation: int) -> Charter:
+def _charter(candidacy: Candidacy, generation: int, store: Store) -> Charter:
     s = candidacy.settings
+    last = _or_else(None, partial(read_status, store), s.deadline / 10) if candidacy.started else None
     return Charter(
         facts=candidacy.facts,
         wishes=s.wishes,
@@ -87,6 +93,7 @@ def _charter(candidacy: Candidacy, generation: int) -> Charter:
         from_save=s.from_save if candidacy.started else None,
         settle=candidacy.settle,
         vacancy=candidacy.vacancy,
+        speeds=last.speeds if last and last.live else {},
     )
 
 
@@ -103,7 +110,7 @@ class _Shell:
     ) -> None:
         s = candidacy.settings
         self._candidacy, self._tenure, self._host = candidacy, tenure, host
-        self._machine = Coordinator(_charter(candidacy, generation))
+        self._machine = Coordinator(_charter(candidacy, generation, store))
         self._inbox = Inbox()
         self._clerk = Clerk(store, self._machine, self._inbox.post, s.keep_saves)
         self._lines = Lines(router)

@@ -7,7 +7,7 @@ sample, as far as samples have been seen to foretell the next.
 import math
 import statistics
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 from unbroken.exact.facts import Facts
@@ -38,7 +38,9 @@ class _Record:
 
 
 class Speeds:
-    def __init__(self, facts: Facts, deadline: float) -> None:
+    def __init__(self, facts: Facts, deadline: float, hunch: Callable[[str], float] = lambda _: 1.0) -> None:
+        """`hunch` is the speed of a worker that has not been timed."""
+        self._hunch = hunch
         self._seconds, self._deadline = [layer.seconds for layer in facts.layers], deadline
         self._records: dict[str, _Record] = {}
         self._work: dict[str, float] = {}
@@ -46,7 +48,7 @@ class Speeds:
         self._products = self._squares = self._pairs = 0.0
 
     def of(self, worker: str) -> float:
-        return math.exp(self._records[worker].believed) if worker in self._records else 1.0
+        return math.exp(self._records[worker].believed) if worker in self._records else self._hunch(worker)
 
     def next_of(self, worker: str) -> float:
         """The best guess for the next step."""
@@ -112,7 +114,7 @@ class Speeds:
         return max(map(abs, errors)) * (1 - noise / spread)
 
     def _sample(self, worker: str, speed: float, now: float) -> float:
-        record = self._records.setdefault(worker, _Record(now))
+        record = self._records.setdefault(worker, _Record(now, math.log(self.of(worker))))
         record.sampled = now
         record.samples.append(speed)
         errors = [sample - record.believed for sample in record.samples]

@@ -29,6 +29,7 @@ def describe(machine: Coordinator, time: float, ways: Ways, etcd: str, stopped: 
         etcd=etcd,
         joining=tuple(sorted(roster.live.keys() - placed - roster.aside - roster.leaving)),
         relays=ways.relays,
+        speeds=machine.placement.host_speeds(),
     )
 
 

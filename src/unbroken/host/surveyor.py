@@ -173,7 +173,9 @@ def _apart(
                 failure = msgspec.msgpack.decode(answer[1:], type=_Failure)
                 raise error_for(failure.status, failure.message)
             yield answer[1:]
-        raise JobFailed(f"The job failed at step 1: {what()} gave no result in {patience:g} s. Is --deadline too short?")
+        raise JobFailed(
+            f"The job failed at step 1: {what()} gave no result in {patience:g} s. Is --deadline too short?"
+        )
     except EOFError:
         raise JobFailed(f"The job failed at step 1: {what()} crashed its process, or ran out of memory.") from None
     finally:

@@ -29,7 +29,7 @@ class RunRecord(msgspec.Struct, frozen=True):
 
 
 class Status(msgspec.Struct, frozen=True):
-    """Rewritten by the coordinator every few seconds. It is for people, and nothing depends on it."""
+    """Rewritten by the coordinator every few seconds. It is for people, and no promise depends on it."""
 
     time: float
     state: RunState
@@ -52,6 +52,8 @@ class Status(msgspec.Struct, frozen=True):
     """Workers that are alive and not in the layout: they are catching up, or there is no use for them."""
     relays: tuple[str, ...] = ()
     """Their addresses."""
+    speeds: dict[str, tuple[float, ...]] = {}
+    """By host, those of the workers of the last step. A run that lost all its processes starts out from them."""
 
     @property
     def live(self) -> bool:
