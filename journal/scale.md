@@ -101,7 +101,7 @@ cut between workers stopped no step, so it cannot have met a link in use.
 
 ## Not done
 
-- **A restore from a save** still has every worker read its whole stage from the store.
+- **A restore from a save** had every worker read its whole stage from the store. [Now one of each pool does](starting.md#reading-the-save), which we have not run at this size.
 - **Peers.** A layout gives a worker about 25, of which 21 are its pool's exchange. But one had 362 sockets open, two for
   each peer, since new quotas and layouts bring new neighbours and an idle connection stays for four deadlines.
 - **A coordinator that gets no core** cannot tell that from a freeze, and discounts it. Its evictions then come late.

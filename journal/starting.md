@@ -2,7 +2,7 @@
 
 **The problem.** After all 64 hosts of [rack](rack.md) were killed, the first layout took 31 s, where the target is 15.
 Every host that returns from a crash pays most of that too. We timed `unbroken run` with rack's model and a batch of
-two, pinned to one core of a shared machine. Those virtual machines were slower, and **we have not repeated it on them**.
+two, pinned to one core of a shared machine. Those virtual machines were slower. This took two rounds, and here is the first.
 
 | seconds | before | after |
 |---|---|---|
@@ -34,7 +34,7 @@ before step 1. One that changes a weight or a buffer still is.
 
 Python's collector took a fifth of their time, so it is off until they are done, which leaves 6 MB of garbage. Half of
 the rest is `torch._dynamo` and SymPy, which PyTorch imports for any optimizer. We found no way round that short of
-patching it.
+patching it, which the second round does.
 
 ## Waiting for more hosts
 
@@ -44,7 +44,61 @@ takes nearly twice the ideal. So with `n` workers a wait pays while `n` times th
 six, since one pause says little about the next. On rack that gives 2 s at 32 hosts, and the least, 0.5 s, at 64. This is
 reckoned, not measured.
 
+## The second round
+
+On rack the first layout now came 16 and 19 s after the hosts' return, with 42 and 53 of the 64 workers, and its step
+took 9.3 and 8.0 s where the usual one takes 5.4. A first start, which reads no save, had its layout after 12 to 16 s.
+
+We resumed rack's model from a save as before, three versions in turn, six times each after a warm-up. The machine was
+busy, so these are medians, with the range. The hashes of the steps were the same in all.
+
+| | to the first layout, s | to the first step, s | page faults until the layout |
+|---|---|---|---|
+| after the first round | 5.7 (5.2 to 8.0) | 8.3 (7.3 to 11.8) | 231,000 |
+| like layers surveyed in one process | 4.4 (3.9 to 9.0) | 6.9 (6.3 to 13.1) | 86,000 |
+| and no compiler imported | 3.4 (3.3 to 4.8) | 5.9 (5.3 to 8.9) | 67,000 |
+
+**One process for like layers.** Each of 34 processes faulted in its own heap and its own view of PyTorch's code. Now
+layers that follow each other from one builder share a process, until it has grown by an eighth of a worker's memory.
+Another builder still gets a fresh one, so a layer that works only after another kind has been built still fails before
+step 1. A layer that is only hashed also skips its forward pass on the second micro-batch, which went into no hash.
+Every host still computes and compares every hash. Seven tenths of the survey's 1.7 s are now passes.
+
+**No compiler.** An optimizer imports `torch._dynamo` only to mark what must not be compiled. `host/compiler.py` goes
+round the marks in PyTorch 2.13, for as long as nobody has imported it. If the survey sees a job import it, as with
+activation checkpoints, it is imported before the workers are forked. Such a job pays for the import up to three times
+at a host's start, where it paid once.
+
+| not built | why |
+|---|---|
+| A stand-in for `torch._dynamo` that imports it on first use. | It would change the order of PyTorch's circular imports for every job that needs them. |
+| Take the layers' times from the store, and examine no layer. | It would spare about 0.4 s, and a job that was edited into an inexact one with the same hashes would get in. |
+| Check only a worker's own layers, or check while the first step runs. | The first is less strict. The second would let an unchecked host's tensors into the step, for 0.9 s of passes at most. |
+| Touch a worker's memory while it waits for the first layout. | Here the first step took 0 to 0.9 s more than the second on a quiet core. But the slowest hosts, for which all wait, have no idle time. |
+
+## Reading the save
+
+Every replica read its whole stage, which is 640 MB on rack and 10 GB at 1,000 hosts, from one server. Now one worker of
+a pool reads, and each that has a part passes it on to two more. Of 16 workers in two pools, all used to read 24 MB of
+files up to the first layout. Now two read 25 MB, and the others 4, none of it from the save. If a load fails, twice as
+many read at the next try, so a reader that cannot reach the store does not stop the run.
+
+We did not have each replica read a share. A shard holds tensors of every layer of the stage that wrote it, so shares
+would fit only the layout of that time.
+
+## What the last run knew
+
+The status now lists the workers' speeds by host, and a coordinator that starts after a crash of all hosts reads it.
+
+- The first steps are dealt by those speeds, held between 0.5 and 2. Rack's hosts differ by a factor of 2.1, and its
+  steps after the two restores took 6.3 to 7.0 s with all 64 workers, until the speeds were known again.
+- It waits for no more hosts once nine tenths of that many workers are back, which spares the last pause of 0.5 s.
+
+Both are reckoned, not measured: one machine has neither unlike hosts nor a crowd.
+
 ## Wrong guesses
 
-- That loading the save mattered. It added about 0.1 s.
+- That loading the save mattered, which on one machine added about 0.1 s. And then that it did not: on rack, layouts
+  came some 3 to 5 s later with a save than layouts of that size without.
 - That phases could overlap. On one core, the imports and the survey leave it no idle time.
+- That the survey's time went into its tests. Much of it went into forking.
