@@ -1,5 +1,7 @@
 """Hosts in network namespaces of their own, between which packets really vanish."""
 
+import os
+import signal
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -10,7 +12,7 @@ from time import time
 import pytest
 
 from tests.harness import Command, Event
-from tests.trial import DEADLINE, Trial, evicted_in_time, evictions, pids, settled
+from tests.trial import DEADLINE, Trial, boss, evicted_in_time, evictions, pids, settled
 from unbroken.chaos.network import Network, why_no_cuts
 from unbroken.host.etcd_server import etcd_binary
 
@@ -124,7 +126,20 @@ def test_a_coordinator_that_reaches_etcd_but_few_workers_is_replaced(tmp_path: P
         c.network.cut([0], [1, 2])
         layout = settled(c.hosts[1], 2, without=[c.layout["coordinator"]["pid"]])
         print(f"laid out after {layout['time'] - struck:.3f} s")
+        if own:
+            evicted_in_time(c.hosts[1], c.pid(0), struck)
         stays_as_it_is(c.hosts[1], 2)
+        c.whole_again()
+
+
+def test_a_host_that_wins_an_election_while_it_is_cut_off_does_not_keep_the_others_waiting(tmp_path: Path) -> None:
+    with cluster(tmp_path, [1, 1, 1], "--max-stages", 1) as c:
+        c.network.cut([0, 1], [3])
+        c.network.cut([0, 1], [2])
+        os.kill(boss(c.layout), signal.SIGKILL)
+        alone = settled(c.hosts[2], 1)
+        c.network.mend([0, 1], [3])
+        settled(c.hosts[0], 2, without=[boss(c.layout), boss(alone)])
         c.whole_again()
 
 

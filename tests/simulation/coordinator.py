@@ -121,7 +121,7 @@ class Leader(Process):
         if not self.alive:
             return None
         self.vigil.tick()
-        self.tenure.weak = self.machine.paused is not None or self.machine.roster.outnumbered()
+        self.tenure.weak, self.tenure.yielding = self.machine.weak, self.machine.roster.losing_touch()
         if self.world.now >= self._renew_at:
             self._renew_at = self.world.now + 0.99 * self.tenure.pause
             if term := self.tenure.rival():

@@ -37,6 +37,8 @@ class Candidacy(msgspec.Struct, frozen=True):
     """How many the run has, as far as this one knows."""
     relays: tuple[str, ...] = ()
     """The last coordinator's."""
+    made: float = 0.0
+    """By the machine's monotonic clock."""
 
 
 class Claim(msgspec.Struct, frozen=True):

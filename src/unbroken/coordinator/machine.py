@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from unbroken import events
 from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.effects import Effect, Resign
+from unbroken.coordinator.muster import ABSENT
 from unbroken.coordinator.phases import Phases
 from unbroken.coordinator.roster import CLOSED, least_patience
 from unbroken.coordinator.saving import spare, unable, unanswered
@@ -50,6 +51,11 @@ class Coordinator(Phases):
         return self.out.ended
 
     @property
+    def weak(self) -> bool:
+        """Whether a host that cannot reach us might coordinate more workers than we do."""
+        return self.paused is not None or self.roster.outnumbered(list(self.out.missing.values()).count(ABSENT))
+
+    @property
     def _resting(self) -> bool:
         return isinstance(self.order, m.Work) and not self.order.compute
 
@@ -57,7 +63,7 @@ class Coordinator(Phases):
         return self.out.collect()
 
     def tick(self, reading: float, wall: float, busy: float = 0.0) -> None:
-        """Call it before other inputs, and twenty times a deadline. `busy` is our processor time since the last."""
+        """Call it before other inputs, and twenty times a deadline. So much of the time since was `busy`, no pause."""
         before, deadline = self.roster.now, self.charter.deadline
         busy = min(busy, _LONGEST_TASK * deadline)
         now = self._clock.advance(reading, busy)

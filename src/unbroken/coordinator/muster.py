@@ -8,6 +8,8 @@ from unbroken.plan.layout import Layout
 from unbroken.wire.messages import Report
 from unbroken.wire.timings import doubt_seconds, slack
 
+ABSENT = "it did not report to the new coordinator"
+
 _STRAGGLERS = 0.25
 """The share of the deadline for which the last few are waited for, when the rest hold the whole state."""
 _VOUCHED = 0.9
@@ -111,8 +113,7 @@ class Muster:
         """Its hosts find us in turns, and when all dial one machine, some get through only after seconds."""
         if not self.crowded or not (absent := set(layout.workers) - team):
             return 0
-        few = len(absent) <= _FEW * len(layout.workers) and self.absent.isdisjoint(self._roster.vouched_for())
-        return self._charter.deadline * (_STRAGGLERS if few else 1)
+        return self._charter.deadline * (_STRAGGLERS if len(absent) <= _FEW * len(layout.workers) else 1)
 
     def _patience(self, team: Set[str], layout: Layout | None, whole: bool) -> float:
         deadline, all_here = self._charter.deadline, len(team) >= self._expected

@@ -15,7 +15,7 @@ from unbroken import events
 from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.effects import Outbox, Seal
 from unbroken.coordinator.ledger import Ledger
-from unbroken.coordinator.muster import Muster
+from unbroken.coordinator.muster import ABSENT, Muster
 from unbroken.coordinator.placement import Placement
 from unbroken.coordinator.recovery import agree, relays, transfers
 from unbroken.coordinator.restore import Restore
@@ -123,7 +123,7 @@ class Phases:
 
     def evict_absent(self, workers: Iterable[str]) -> None:
         for worker in sorted(workers):
-            self.out.announce_loss(worker, "it did not report to the new coordinator")
+            self.out.announce_loss(worker, ABSENT)
             self.muster.absent.remove(worker)
 
     def _open_if_short(self, whole: bool) -> bool:

@@ -59,8 +59,10 @@ class Reception:
         if not closed:
             return 0
         gone = [worker for worker, route in self._routes.items() if route in closed]
-        for worker in (*gone, *[worker for worker, route in self._routes.items() if route in orphaned]):
+        orphans = [worker for worker, route in self._routes.items() if route in orphaned]
+        for worker in (*gone, *orphans):
             self._forget(worker)
+        self._machine.roster.orphaned(orphans)
         term = self._tenure.explains(unsure, self._machine.roster.out_of_touch(gone)) if gone else 0
         if not term:
             self._machine.closed(gone)

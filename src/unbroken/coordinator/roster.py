@@ -19,6 +19,8 @@ _QUIET = 0.4
 """A worker that we have not heard for so long either is not cut off from one peer, but gone."""
 _HEARING = 0.2
 """How long complaints are gathered before anyone is evicted for a cut."""
+_DETOUR = 0.12
+"""How long it takes to turn to another relay when one has died."""
 _HICCUPS = 12
 """For how long a worker that went quiet and came back makes us more patient."""
 _FIRST_WAIT = 0.04
@@ -43,6 +45,7 @@ class _Entry:
     """Why it is out. Empty while it is in."""
     must_reach: frozenset[str] = frozenset()
     lagging_since: float = math.inf
+    orphaned_since: float = math.inf
 
 
 class Roster:
@@ -74,7 +77,7 @@ class Roster:
             entry.lagging_since = math.inf
         # TCP delivers reports for a while after a one-way cut, so they count only while the worker hears us too.
         stale = 0.0 if entry.reason else max(report.deaf - self._between_echoes(), 0.0)
-        entry.report, entry.heard = report, max(entry.heard, self.now - stale)
+        entry.report, entry.heard, entry.orphaned_since = report, max(entry.heard, self.now - stale), math.inf
         if worker in self.aside and not stale:
             self.aside.remove(worker)
             if not self._hiccups or self.now - self._hiccups[-1] > _BEAT * self._deadline:  # A rack's is one.
@@ -92,6 +95,11 @@ class Roster:
         """Its latest report shows that it has not taken its order."""
         entry = self._entries[worker]
         entry.lagging_since = min(entry.lagging_since, self.now)
+
+    def orphaned(self, workers: Iterable[str]) -> None:
+        """Their relay has died, and cannot tell us which of them died with it."""
+        for worker in self.live.keys() & workers:
+            self._entries[worker].orphaned_since = self.now
 
     def set_aside(self, workers: Iterable[str]) -> None:
         for worker in workers:
@@ -121,11 +129,16 @@ class Roster:
         entries = (entry for worker, entry in self._entries.items() if worker not in present)
         return [entry.report.holding for entry in entries if entry.reason != CLOSED and not entry.report.leaving]
 
-    def outnumbered(self) -> bool:
-        """Whether most workers have gone silent. Then it may be the coordinator that is cut off."""
-        if len(self._entries) <= 2 * len(self.live):
+    def outnumbered(self, absent: int) -> bool:
+        """Whether most workers have gone silent, or never came. Then it may be the coordinator that is cut off."""
+        absent *= self.now < _MEMORY * self._deadline
+        if len(self._entries) + absent <= 2 * len(self.live):
             return False
-        return sum(entry.reason.startswith("silent") for entry in self._entries.values()) > len(self.live)
+        return absent + sum(entry.reason.startswith("silent") for entry in self._entries.values()) > len(self.live)
+
+    def losing_touch(self) -> bool:
+        """Whether most of those that are still in have missed our word, or we theirs."""
+        return 2 * sum(self.out_of_touch([worker]) for worker in self.live) > len(self.live)
 
     def out_of_touch(self, workers: Iterable[str]) -> bool:
         """Whether any of them has missed our word for so long that its host may have looked for another."""
@@ -162,7 +175,13 @@ class Roster:
         """Those that have missed a few heartbeats. If false alarms are common, it takes more."""
         self._hiccups = [then for then in self._hiccups if self.now - then < _HICCUPS * self._deadline]
         patience = least_patience(heartbeat) * 2 ** min(len(self._hiccups) // 3, 8)
-        return {worker for worker in workers if self.now - max(self._entries[worker].heard, self.woke) > patience}
+        long_ago, detour = self.now - patience, self.now - _DETOUR * self._deadline
+        return {
+            worker
+            for worker in workers
+            if max((entry := self._entries[worker]).heard, self.woke) < long_ago
+            or max(entry.orphaned_since, self.woke) < detour
+        }
 
     def cut_off(self, team: Collection[str], spare: Callable[[str], int]) -> dict[str, str]:
         """As few of a team as we can find whose eviction mends every cut. Ties go against the most `spare`."""

@@ -39,6 +39,8 @@ _TICKS = 100
 """In a deadline."""
 _LAPSE = 0.06
 """Share of the deadline. If etcd was emptied, a pause so short can cost us the office."""
+_STANDING = 0.04
+"""Share of the deadline between two looks at how many workers we still have."""
 _NAP_SECONDS = 0.002
 """For each unit of slack. Waking up costs more than a message does, so in a crowd we let a few gather."""
 _BATCH = 256
@@ -48,7 +50,7 @@ _LINGER = 0.3
 
 def stand(candidacy: Candidacy, host: socket.socket) -> None:
     """Coordinates if it wins the election. `host` hears the term of whoever replaces it, and may ask it to stop."""
-    settings, membership, began = candidacy.settings, candidacy.membership, time.monotonic()
+    settings, membership = candidacy.settings, candidacy.membership
     keys = Keys(membership.token, membership.run)
     router, address = Network(keys, settings).listen(zmq.ROUTER)
     store = open_store(settings.directory)
@@ -60,7 +62,7 @@ def stand(candidacy: Candidacy, host: socket.socket) -> None:
     if tenure.win(candidacy.revision):
         host.send(encode(Claim(generation, address)))
         if timings.slack(candidacy.hosts) > 1:  # A crowd slows etcd and the store, and the deadline has run meanwhile.
-            candidacy = replace(candidacy, vacancy=candidacy.vacancy + time.monotonic() - began)
+            candidacy = replace(candidacy, vacancy=candidacy.vacancy + time.monotonic() - candidacy.made)
         _Shell(candidacy, generation, router, address, store, tenure, host).run()
         tenure.give_up()
 
@@ -77,6 +79,13 @@ def _or_else(default: T, ask: Callable[[], T], patience: float) -> T:
     thread.start()
     thread.join(patience)
     return found[-1]
+
+
+def _busy_seconds() -> float:
+    """For which this thread has run, or has waited for a core. Neither is a pause, so both count against a deadline."""
+    with suppress(OSError, IndexError), open("/proc/thread-self/schedstat", "rb", buffering=0) as counts:
+        return time.thread_time() + int(counts.read(64).split()[1]) / 1e9
+    return time.thread_time()
 
 
 def _charter(candidacy: Candidacy, generation: int, store: Store) -> Charter:
@@ -128,7 +137,7 @@ class _Shell:
         for source in (lines.router, lines.monitor, self._inbox.bell, self._host.fileno()):
             poller.register(source, zmq.POLLIN)
         self._tenure.keep(lambda term: self._inbox.post(partial(self._resign, term)))
-        last, worked = time.monotonic(), time.thread_time()
+        last, worked, standing_due = time.monotonic(), _busy_seconds(), 0.0
         status_due = last + (0 if self._candidacy.started else ROLL_SECONDS / 2)  # A successor knows nothing yet.
         while not self._outranked and not self._may_leave(last):
             ready = dict(poller.poll(1 if lines.calling else math.ceil(1000 * deadline / _TICKS)))
@@ -140,7 +149,7 @@ class _Shell:
                 self._tenure.lapsed = False
             if self._tenure.contested:
                 self._machine.muster.allow_for_a_rival()
-            before, worked = worked, time.thread_time()
+            before, worked = worked, _busy_seconds()
             self._machine.tick(now, time.time(), busy=worked - before)
             if self._host.fileno() in ready:
                 poller.unregister(self._host.fileno())
@@ -154,8 +163,10 @@ class _Shell:
             if term := self._reception.take_hang_ups(now, unsure=now - self._woke < deadline):
                 self._resign(term)
             self._carry_out(now)
-            self._tenure.weak = self._machine.paused is not None or self._machine.roster.outnumbered()
-            self._tenure.hosts = self._audience.size
+            if now >= standing_due:
+                standing_due = now + _STANDING * deadline
+                self._tenure.weak, self._tenure.yielding = self._machine.weak, self._machine.roster.losing_touch()
+                self._tenure.hosts = self._audience.size
             if taken < _BATCH and (slack := timings.slack(self._machine.roster.crowd)) > 1:
                 time.sleep(_NAP_SECONDS * slack)
         if not self._outranked:

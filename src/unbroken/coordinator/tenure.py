@@ -16,6 +16,8 @@ from unbroken.wire.timings import doubt_seconds, slack
 class Tenure:
     def __init__(self, election: Election, claim: Claim, deadline: float) -> None:
         self.weak = False
+        self.yielding = False
+        """We are losing touch with most workers. A host that doubts us is then probably right, and is left to win."""
         self.hosts = 0
         self.lapsed = False
         """The office has been out of our hands, so a rival may have come and gone. The shell clears this."""
@@ -51,14 +53,15 @@ class Tenure:
             office = self._election.look()
             if office.claim and office.claim.generation > self._claim.generation:
                 return term_of(office.claim.generation)
-            self.lapsed |= office.claim is None or office.claim.generation != self._claim.generation
+            lapsed = office.claim is None or office.claim.generation != self._claim.generation
+            self.lapsed |= lapsed
             self.contested |= self.lapsed
             ours = msgspec.structs.replace(self._claim, weak=self.weak, hosts=self.hosts - self.hosts % 50)
             # A crowd that starts can keep etcd busy for seconds, and any of it would take an office that had lapsed.
             seconds = self._seconds * (2 if slack(self.hosts) > 1 else 1)
             if seconds != self._granted or not self._election.etcd.renew(self._lease):
                 self._lease, self._granted = self._election.etcd.grant(seconds), seconds
-            elif office.claim == ours:
+            elif office.claim == ours or (self.yielding and office.claim and office.claim.doubted and not lapsed):
                 return 0
             self._election.take(ours, office.revision, self._lease)
         return 0

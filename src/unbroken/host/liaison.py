@@ -201,8 +201,8 @@ class Liaison:
         if not (self.may_stand and self._has_turn) or self._now < self._stand_at:
             return
         self._stand_at = self._now + _STAND_SECONDS
-        relays = self.uplink.relays
-        candidacy = msgspec.structs.replace(self._candidacy, revision=revision, vacancy=self.silence, relays=relays)
+        present = {"revision": revision, "vacancy": self.silence, "relays": self.uplink.relays}
+        candidacy = msgspec.structs.replace(self._candidacy, **present, made=time.monotonic())
         self.candidates.append(self._forker.start(Candidate(candidacy)))
 
     def _note(self, claim: Claim) -> None:

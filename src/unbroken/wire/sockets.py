@@ -24,7 +24,6 @@ _SQUEEZED, _SQUEEZE_ABOVE = b"\xc1", 4096
 """MessagePack never uses that byte. What is so long lists the workers, and goes to all of them."""
 _MOST_DRAINED = 4096
 """Messages at a time, so that a flood does not keep their reader from all else."""
-_LAST_WORD_MILLISECONDS = 1000
 _NEARBY_BUFFER = 4 << 20
 """A letter that fits is handed over in one go, without waking each side again and again."""
 
@@ -180,12 +179,10 @@ class Line(Generic[T]):
         dropped, self._dropped = self._dropped, False
         return dropped
 
-    def close(self, last_word: msgspec.Struct | None = None) -> None:
-        if last_word:
-            self.send(last_word)
+    def close(self) -> None:
         self.socket.disable_monitor()
         self._monitor.close(linger=0)
-        self.socket.close(linger=_LAST_WORD_MILLISECONDS if last_word else 0)
+        self.socket.close()
 
     def _read_monitor(self) -> None:
         for event in drain(self._monitor):

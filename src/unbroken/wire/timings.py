@@ -11,7 +11,7 @@ def slack(crowd: int) -> float:
 
 def heartbeat(deadline: float, crowd: int) -> float:
     """Seconds between a worker's reports. Frequent ones show a freeze early, but the coordinator reads them all."""
-    return deadline / 40 if crowd <= 128 else deadline / 20 * max(slack(crowd), 2)
+    return deadline / 40 if crowd <= 128 else deadline / 10
 
 
 def hold(deadline: float, crowd: int) -> float:

@@ -91,7 +91,7 @@ class _Shell:
         self._deadline, self._mail = settings.deadline, mail
         self._host, self._board = host, board
         self._poller = zmq.Poller()
-        self._tether = Tether(peer.id, network, self._poller)
+        self._tether = Tether(peer.id, network, self._poller, settings.deadline)
         for source in (self.inbox.bell, self._signalled, host.fileno()):
             self._poller.register(source, zmq.POLLIN)
 

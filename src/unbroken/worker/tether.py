@@ -1,5 +1,7 @@
 """A worker's one connection towards the coordinator: straight, or through a relay. Its host says which."""
 
+from collections import deque
+
 import msgspec
 import zmq
 
@@ -8,7 +10,7 @@ from unbroken.wire.sockets import Line, Network
 
 
 class Tether:
-    def __init__(self, worker: str, network: Network, poller: zmq.Poller) -> None:
+    def __init__(self, worker: str, network: Network, poller: zmq.Poller, deadline: float) -> None:
         self.line: Line[m.ToWorker] | None = None
         self.heard = 0.0
         self.crowd = 0
@@ -16,6 +18,9 @@ class Tether:
         self.asked = False
         """Whether the next report should go at once."""
         self._worker, self._network, self._poller = worker, network, poller
+        self._deadline, self._now = deadline, 0.0
+        self._left: deque[tuple[float, Line[m.ToWorker]]] = deque()
+        """These stay open for a deadline. If the farewell is slow, an earlier close would be taken for our death."""
         self._said: m.Report | None = None
         """The last report that went in full."""
 
@@ -25,11 +30,15 @@ class Tether:
             if self.line.address == way.address:
                 return
             self._poller.unregister(self.line.socket)
-            self.line.close(m.Farewell(self._worker, way.generation))
+            self.line.send(m.Farewell(self._worker, way.generation))
+            self._left.append((self._now, self.line))
         self.line, self.crowd = self._network.line(way.address, m.ToWorker), 0
         self._poller.register(self.line.socket, zmq.POLLIN)
 
     def receive(self, now: float) -> list[m.ToWorker]:
+        self._now = now
+        while self._left and now - self._left[0][0] > self._deadline:
+            self._left.popleft()[1].close()
         messages = self.line.receive() if self.line else []
         for message in messages:
             self.heard = now
