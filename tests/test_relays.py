@@ -26,7 +26,7 @@ _REPORT = msgspec.structs.replace(Member(m.Peer("w", "host", 1, "", 1)).report()
 
 def _awaiting(*routes: bytes) -> Bundler:
     bundler = Bundler()
-    bundler.note(m.Parcel((m.Letter(b"", _TURN, routes),), hold=0.25))
+    bundler.note(m.Parcel((m.Letter(b"", _TURN, routes),), hold=0.25, sent=1), now=1)
     for route in routes:
         bundler.take(route, _REPORT, b"first", 1)
     assert bundler.bundle(1)
@@ -38,7 +38,7 @@ def test_votes_go_up_together_and_heartbeats_wait_no_longer_than_the_hold() -> N
     bundler.take(b"a", vote, b"a votes", 2.0)
     assert bundler.bundle(2.1) is None
     bundler.take(b"b", vote, b"b votes", 2.1)
-    assert bundler.bundle(2.1) == m.Bundle(((b"a", b"a votes"), (b"b", b"b votes")), ())
+    assert bundler.bundle(2.1) == m.Bundle(((b"a", b"a votes"), (b"b", b"b votes")), (), 2.1)
     bundler.take(b"a", m.Beat(1, 2, 0), b"beat", 3.0)
     assert bundler.bundle(3.2) is None and bundler.bundle(3.25)
 
@@ -48,7 +48,7 @@ def test_bad_news_goes_up_at_once() -> None:
     bundler.take(b"a", msgspec.structs.replace(_REPORT, stuck="a layer"), b"stuck", 2)
     assert bundler.bundle(2)
     bundler.close(b"b", 3)
-    assert bundler.bundle(3) == m.Bundle((), (b"b",))
+    assert bundler.bundle(3) == m.Bundle((), (b"b",), 3)
 
 
 def test_a_relay_that_wakes_passes_on_farewells_but_no_old_sign_of_life() -> None:
@@ -57,7 +57,7 @@ def test_a_relay_that_wakes_passes_on_farewells_but_no_old_sign_of_life() -> Non
     bundler.take(b"a", m.Farewell("w", 1), b"farewell", 2)
     bundler.close(b"a", 2)
     bundler.forget_reports()
-    assert bundler.bundle(2) == m.Bundle(((b"a", b"farewell"),), (b"a",))
+    assert bundler.bundle(2) == m.Bundle(((b"a", b"farewell"),), (b"a",), 2)
 
 
 def test_what_is_for_many_goes_down_once_and_each_gets_its_own_order() -> None:
@@ -65,7 +65,7 @@ def test_what_is_for_many_goes_down_once_and_each_gets_its_own_order() -> None:
     for route, messages in wanted.items():
         for data in messages:
             packer.add(route, data, None)
-    (parcel,) = packer.parcels(0)
+    (parcel,) = packer.parcels(0, 0)
     assert {r: [letter.data for letter in parcel.letters if r in letter.routes] for r in wanted} == wanted
     assert len(parcel.letters) == 4
 
@@ -95,7 +95,20 @@ def test_a_thousand_hosts_share_their_relays_evenly_and_a_failover_keeps_them() 
     assert f"{lost}:1" not in successor.ways.relays and len(successor.appointed) == 32
 
 
-def test_a_host_keeps_to_its_first_relay_while_that_answers() -> None:
+def test_a_relay_that_is_stopping_stays_until_another_runs() -> None:
+    relays = Relays("c:1", (), 64, 5)
+    for now in (1, 2):
+        relays.review(hosts := _crowd(200, relays, now), now)
+    listed, one = relays.ways.relays, min(relays.appointed)
+    stopping = {name: (msgspec.structs.replace(watch, relay=None), 2) for name, (watch, _) in hosts.items()}
+    for present in (stopping, hosts | {one: stopping[one]}):
+        relays.review(present, 2)
+        assert relays.ways.relays == listed
+    relays.review(_crowd(200, relays, 3) | {one: stopping[one]}, 3)
+    assert len(relays.ways.relays) == len(listed) and f"{one}:1" not in relays.ways.relays
+
+
+def test_a_host_keeps_to_a_relay_while_that_answers() -> None:
     ways = Ways("host", 0, 5)
     ways.choose(m.Ways(1, "c:1", ("a:1", "b:1", "d:1")), alone=False)
     first, second = (m.Way(address, 7) for address in ways.relays)
@@ -105,6 +118,8 @@ def test_a_host_keeps_to_its_first_relay_while_that_answers() -> None:
     ways.answered(second, False, 1.0)
     assert ways.taken == second and ways.is_outdated(m.Way(first.address, 6), False)
     ways.answered(first, False, 0)
+    assert ways.taken == second
+    ways.answered(first, False, 1.0)
     assert ways.taken == first and not ways.stranded(2) and ways.stranded(3)
 
 

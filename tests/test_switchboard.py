@@ -31,7 +31,7 @@ def _report(worker: str) -> m.Report:
 
 def test_a_beat_stands_for_the_last_report_or_is_asked_for_again(network: Network) -> None:
     router, address = network.listen(zmq.ROUTER)
-    board, report = Switchboard(Lines(router)), _report("a")
+    board, report = Switchboard(Lines(router), 5), _report("a")
     with closing(Line[m.ToWorker](network, address, m.ToWorker)) as line:
         line.send(m.Beat(report.serial, 7, 0.5))
         assert eventually(lambda: list(board.receive(1)) or line.receive(), "an answer") == [m.Resend()]
@@ -44,7 +44,7 @@ def test_a_beat_stands_for_the_last_report_or_is_asked_for_again(network: Networ
 
 def test_a_closed_connection_is_found_without_calling_the_others(network: Network) -> None:
     router, address = network.listen(zmq.ROUTER)
-    board, lines, routes = Switchboard(Lines(router)), {}, {}
+    board, lines, routes = Switchboard(Lines(router), 5), {}, {}
     for worker in "ab":
         lines[worker] = Line[m.ToWorker](network, address, m.ToWorker)
         lines[worker].send(_report(worker))

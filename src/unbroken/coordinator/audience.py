@@ -17,6 +17,8 @@ _GONE = 2
 """Deadlines of silence after which a host is forgotten."""
 _FOUND = 12
 """Deadlines after which all hosts have found us."""
+_LAST_WAIT, _PAST_RELAYS = 0.5, 0.8
+"""Shares of the deadline."""
 _GATHERING_SECONDS = 0.1
 """Between two bulletins to all, for each unit of slack. The loss of 125 workers is 125 events."""
 
@@ -87,7 +89,9 @@ class Audience:
         if now > _FOUND * self._deadline and 2 * len(self._hosts) < self.size:
             self.size = len(self._hosts)
 
-    @property
-    def up_to_date(self) -> bool:
+    def has_been_told(self, waited: float) -> bool:
+        """Whether all have seen the last event, or have had the time to. That takes longer if relays fail."""
+        if waited > self._deadline * (_PAST_RELAYS if self._relays.ways.relays else _LAST_WAIT):
+            return True
         seen = Turn(self._generation, self._count)
         return not self._unsent and all(host.watch.seen == seen for host in self._hosts.values())

@@ -22,7 +22,7 @@ class Reception:
     def __init__(self, candidacy: Candidacy, machine: Coordinator, tenure: Tenure, lines: Lines, address: str) -> None:
         deadline, generation = machine.charter.deadline, machine.charter.generation
         self._candidacy, self._machine, self._tenure = candidacy, machine, tenure
-        self._switchboard = Switchboard(lines)
+        self._switchboard = Switchboard(lines, deadline)
         self.relays = Relays(address, candidacy.relays, candidacy.settings.fan_in, deadline)
         self.audience = Audience(generation, deadline, self._switchboard.send, self.relays, candidacy.hosts)
         self._routes: dict[str, Route] = {}
@@ -50,7 +50,8 @@ class Reception:
         for route in [route for route, heard in self._heard.items() if now - heard > ROLL_SECONDS]:
             self._switchboard.send(route, self._ping())
         self.audience.forget((), self._machine.roster.now)
-        self.audience.review_relays(self._machine.roster.now)
+        if not self._machine.ended:
+            self.audience.review_relays(self._machine.roster.now)
         self._machine.expect(self.audience.workers)
 
     def take_hang_ups(self, now: float, unsure: bool) -> int:
@@ -80,7 +81,7 @@ class Reception:
 
     def flush(self, now: float, at_once: bool) -> None:
         self.audience.flush(now, at_once)
-        self._switchboard.flush(timings.hold(self._machine.charter.deadline, self._machine.roster.crowd))
+        self._switchboard.flush(timings.hold(self._machine.charter.deadline, self._machine.roster.crowd), now)
 
     def _take_report(self, route: Route, report: m.Report, now: float, ping: m.Ping) -> None:
         worker = report.peer.id

@@ -21,6 +21,8 @@ class Relays:
         self.appointed: set[str] = set()
         """Hosts, some of which have yet to start their relay."""
         self._inherited = set(inherited)
+        self._listed: dict[str, str] = {}
+        """The address of each host's relay, which a host that is stopping no longer tells."""
         self._fan_in, self._deadline = fan_in, deadline
 
     def review(self, hosts: Mapping[str, tuple[Watch, float]], now: float) -> None:
@@ -28,13 +30,18 @@ class Relays:
         lately = now - _SILENT * self._deadline
         able = {name: w.relay for name, (w, heard) in hosts.items() if w.relay is not None and heard > lately}
         self.appointed = {name for name, relay in able.items() if name in self.appointed or relay in self._inherited}
-        running = {able[name] for name in self.appointed} - {""}
-        self._inherited = self._inherited - running if now < self._deadline else set()
-        if (lacking := self._wanted([w for w, _ in hosts.values()]) - len(self.appointed) - len(self._inherited)) > 0:
+        running = {name: able[name] for name in self.appointed if able[name]}
+        self._inherited = self._inherited - {*running.values()} if now < self._deadline else set()
+        wanted = self._wanted([w for w, _ in hosts.values()])
+        if (lacking := wanted - len(self.appointed) - len(self._inherited)) > 0:
             # In no order that has to do with racks, so that one fault takes few of them.
             others = sorted(able.keys() - self.appointed, key=lambda name: (not able[name], zlib.crc32(name.encode())))
             self.appointed.update(others[:lacking])
-        if (relays := running | self._inherited) != set(self.ways.relays):
+        # Those that are stopping stay until others run. If all are, the last save is no time for everyone to dial us.
+        if len(running) < wanted:
+            running |= {name: at for name, at in self._listed.items() if name in hosts and hosts[name][1] > lately}
+        self._listed = running
+        if (relays := {*running.values()} | self._inherited) != set(self.ways.relays):
             self.ways = _edition(self.ways.coordinator, sorted(relays))
 
     def _wanted(self, hosts: Sequence[Watch]) -> int:

@@ -211,7 +211,7 @@ class _Shell:
         if self._leave_at is None:
             return False
         if self._machine.ended:
-            return self._audience.up_to_date or now > self._leave_at + self._machine.charter.deadline / 2
+            return self._audience.has_been_told(now - self._leave_at)
         return now > self._leave_at and not self._machine.roster.leaving and not self._machine.owes_save()
 
     def _status(self, stopped: bool = False) -> Status:

@@ -1,5 +1,6 @@
 """The coordinator's connections, be they its own or a relay's. Nothing here touches all unless all need a message."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -13,10 +14,12 @@ from unbroken.wire.sockets import Codec, encode, pack
 Heard = m.Report | m.Farewell | m.Watch
 
 _LONG = 1000
+_HELD_UP = 0.1
+"""Share of the deadline. A bundle that is older than another by so much has lain behind a cut."""
 
 
 class Switchboard:
-    def __init__(self, lines: Lines) -> None:
+    def __init__(self, lines: Lines, deadline: float) -> None:
         self.lines = lines
         self._codec = Codec[m.ToCoordinator | m.Bundle](m.ToCoordinator | m.Bundle)
         self._relayed: dict[Route, tuple[Route, Route]] = {}
@@ -25,13 +28,15 @@ class Switchboard:
         self._closed: list[Route] = []
         self._reports: dict[Route, m.Report] = {}
         self._packed: dict[type, tuple[msgspec.Struct, bytes]] = {}
+        self._deadline, self._newest = deadline, -math.inf
 
     def receive(self, most: int) -> Iterator[tuple[Route, Heard]]:
         for route, data in self.lines.receive(most):
             message = self._codec.decode(data)
-            for source, one in self._open(route, message) if isinstance(message, m.Bundle) else [(route, message)]:
-                if heard := self._in_full(source, one):
-                    yield source, heard
+            if isinstance(message, m.Bundle):
+                yield from self._open(route, message)
+            elif heard := self._in_full(route, message):
+                yield route, heard
 
     def send(self, route: Route, message: msgspec.Struct) -> None:
         """A long message is encoded once, however many get it. What goes through a relay waits for `flush`."""
@@ -41,13 +46,13 @@ class Switchboard:
         if way := self._relayed.get(route):
             turn = message.turn if isinstance(message, m.Halt | m.Assign | m.Work) else None
             self._packers[way[0]].add(way[1], data, turn)
-        else:
+        elif route in self.lines:  # Or it went with its relay, and must not be taken for closed.
             self.lines.send(route, data)
 
-    def flush(self, hold: float) -> None:
+    def flush(self, hold: float, now: float) -> None:
         while self._packers:
             relay, packer = self._packers.popitem()
-            for parcel in packer.parcels(hold):
+            for parcel in packer.parcels(hold, now):
                 self.lines.send(relay, encode(parcel))
 
     def ended(self, now: float, ping: m.Ping) -> tuple[set[Route], set[Route]]:
@@ -60,11 +65,23 @@ class Switchboard:
             self._relayed.pop(route, None)
         return closed, orphaned - closed
 
-    def _open(self, relay: Route, bundle: m.Bundle) -> Iterator[tuple[Route, object]]:
+    def _open(self, relay: Route, bundle: m.Bundle) -> Iterator[tuple[Route, Heard]]:
+        age = self._age(bundle)
         for route, data in bundle.letters:
             self._relayed[relay + route] = relay, route
-            yield relay + route, self._codec.decode(data)
+            heard = self._in_full(relay + route, self._codec.decode(data))
+            if age and isinstance(heard, m.Report):  # Its worker may have stalled since.
+                heard = msgspec.structs.replace(heard, deaf=heard.deaf + age)
+            if heard:
+                yield relay + route, heard
         self._closed += [relay + route for route in bundle.closed]
+
+    def _age(self, bundle: m.Bundle) -> float:
+        """Against other bundles and not our clock, so that a backlog of our own counts against nobody."""
+        if bundle.sent is None:
+            return 0
+        self._newest = max(self._newest, bundle.sent)
+        return age if (age := self._newest - bundle.sent) > _HELD_UP * self._deadline else 0
 
     def _in_full(self, route: Route, message: object) -> Heard | None:
         if isinstance(message, m.Beat):

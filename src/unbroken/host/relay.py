@@ -46,7 +46,7 @@ class Relay:
 
     @property
     def in_use(self) -> bool:
-        return len(self._lines) > 0
+        return len(self._lines) > 0 or self._bundler.due < math.inf
 
     def follow(self, way: m.Way | None) -> None:
         """Never another relay, so that no message can go round in a circle."""
@@ -71,7 +71,7 @@ class Relay:
         return min(max(self._bundler.due - self._now, 0), _TICK * self._deadline)
 
     def turn(self, clock: Callable[[], float]) -> None:
-        self._pass_down()
+        self._pass_down(clock())
         self._gather(clock())
         before, self._now = self._now, clock()
         if before and self._now - before > _PAUSE * self._deadline:
@@ -81,9 +81,9 @@ class Relay:
         if (bundle := self._bundler.bundle(self._now)) and self._trunk:
             self._trunk.send(bundle)
 
-    def _pass_down(self) -> None:
+    def _pass_down(self, now: float) -> None:
         for parcel in self._trunk.receive() if self._trunk else ():
-            self._bundler.note(parcel)
+            self._bundler.note(parcel, now)
             for letter in parcel.letters:
                 for route in letter.routes:
                     self._lines.send(route, letter.data)
@@ -91,7 +91,7 @@ class Relay:
     def _gather(self, now: float) -> None:
         for route, data in self._lines.receive(_BATCH):
             if message := self._codec.decode(data):
-                self._bundler.take(route, message, data, now)
+                self._bundler.take(route, message, data, self._now)  # It may have waited since the last turn.
         for route in self._lines.closed(now, _RESEND):
             self._bundler.close(route, now)
 

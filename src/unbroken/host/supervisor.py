@@ -228,7 +228,7 @@ class _Host:
         if isinstance(event, events.LaidOut):
             self._liaison.under_way()
         if isinstance(event, events.Finished | events.Failed):
-            self._ended, self._beat = event, 0.0
+            self._ended, self._beat, self._liaison.may_stand = event, 0.0, False
 
     def _send_watch(self, now: float, incidents: list[Incident]) -> None:
         self._beat = now + self._deadline / _BEATS

@@ -99,7 +99,7 @@ class Uplink:
         if bulletin.start_relay and self._relay is None:
             self._start_relay()
         if self._relay:
-            self._relay.follow(ways.taken if ways.straight else None)
+            self._relay.follow(ways.taken if ways.straight else self._way_for_the_last(way))
         self._dial()
         return True
 
@@ -125,6 +125,10 @@ class Uplink:
         """Those that are to elect the next coordinator must be the first to miss this one."""
         relaying = self._relay is not None and self._relay.address in ways.relays
         return relaying or ways.coordinator == self.own or not self._settings.workers
+
+    def _way_for_the_last(self, way: m.Way) -> m.Way | None:
+        """A relay that has been replaced serves those that have yet to hear of it."""
+        return m.Way(self._ways.known.coordinator, way.generation) if self.in_use else None
 
     def _start_relay(self) -> None:
         try:

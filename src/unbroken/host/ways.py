@@ -58,6 +58,8 @@ class Ways:
         if taken is None and not preferred and not self._waited:
             self._waited = True  # The workers of a starting crowd should not all dial the coordinator first.
         elif preferred or self._in_doubt(silence) or not self._leads_alike(way):
+            if way.address in self.relays and taken and taken.address in self.relays and taken.address != way.address:
+                self.relays = way.address, taken.address  # One that has failed us may answer now and then.
             self.taken, self.straight = way, straight
 
     def overdue(self, silence: float) -> bool:

@@ -26,11 +26,13 @@ class Bundler:
         self._awaited: set[Route] = set()
         self._known: set[Route] = set()
         self._sent = 0.0
+        self._offset: float | None = None
+        """From our clock to the coordinator's."""
         self.due = math.inf
 
-    def note(self, parcel: m.Parcel) -> None:
+    def note(self, parcel: m.Parcel, now: float) -> None:
         """Learns whose answers the coordinator waits for."""
-        self.hold = parcel.hold
+        self.hold, self._offset = parcel.hold, parcel.sent - now
         for letter in parcel.letters:
             if letter.turn is not None:
                 if letter.turn != self._turn:
@@ -52,6 +54,7 @@ class Bundler:
     def start_anew(self) -> None:
         """For another coordinator, to which everybody is new."""
         self._known.clear()
+        self._offset = None
 
     def forget_reports(self) -> None:
         """After a pause of ours. They would make a worker look alive that has stalled since, and they come again."""
@@ -60,7 +63,8 @@ class Bundler:
     def bundle(self, now: float) -> m.Bundle | None:
         if now < self.due:
             return None
-        bundle = m.Bundle((*self._letters, *self._farewells), tuple(self._closed))
+        sent = None if self._offset is None else now + self._offset
+        bundle = m.Bundle((*self._letters, *self._farewells), tuple(self._closed), sent)
         self._letters, self._farewells, self._closed = [], [], []
         self._sent, self.due = now, math.inf
         return bundle
@@ -93,7 +97,7 @@ class Packer:
         self._letters[place][2].append(route)
         self._last[route] = place
 
-    def parcels(self, hold: float) -> list[m.Parcel]:
+    def parcels(self, hold: float, now: float) -> list[m.Parcel]:
         groups: list[list[m.Letter]] = []
         size = _PARCEL_BYTES
         for data, turn, routes in self._letters:
@@ -102,4 +106,4 @@ class Packer:
                 size = 0
             groups[-1].append(m.Letter(data, turn, tuple(routes)))
             size += len(data)
-        return [m.Parcel(tuple(group), hold) for group in groups]
+        return [m.Parcel(tuple(group), hold, now) for group in groups]

@@ -32,6 +32,9 @@ class Lines:
     def __len__(self) -> int:
         return len(self._descriptors)
 
+    def __contains__(self, route: Route) -> bool:
+        return route in self._descriptors
+
     def __iter__(self) -> Iterator[Route]:
         return iter(list(self._descriptors))
 

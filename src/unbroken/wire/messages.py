@@ -391,6 +391,8 @@ class Bundle(_Message, frozen=True):
 
     letters: tuple[tuple[bytes, bytes], ...]
     closed: tuple[bytes, ...]
+    sent: float | None = None
+    """By the coordinator's clock, once a `Parcel` has told it."""
 
 
 class Letter(msgspec.Struct, frozen=True, array_like=True):
@@ -406,6 +408,7 @@ class Parcel(_Message, frozen=True):
     letters: tuple[Letter, ...]
     hold: float
     """Seconds for which it may keep what is on its way up."""
+    sent: float
 
 
 ToCoordinator = Report | Beat | Farewell | Watch

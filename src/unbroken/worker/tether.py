@@ -23,6 +23,7 @@ class Tether:
         """These stay open for a deadline. If the farewell is slow, an earlier close would be taken for our death."""
         self._said: m.Report | None = None
         """The last report that went in full."""
+        self._moved = False
 
     def follow(self, way: m.Way) -> None:
         self._said = None
@@ -32,6 +33,7 @@ class Tether:
             self._poller.unregister(self.line.socket)
             self.line.send(m.Farewell(self._worker, way.generation))
             self._left.append((self._now, self.line))
+            self._moved = True
         self.line, self.crowd = self._network.line(way.address, m.ToWorker), 0
         self._poller.register(self.line.socket, zmq.POLLIN)
 
@@ -42,6 +44,8 @@ class Tether:
         messages = self.line.receive() if self.line else []
         for message in messages:
             self.heard = now
+            # Until a report says that we hear it again, the coordinator counts our silence from before the move.
+            self.asked, self._moved = self.asked or self._moved, False
             if isinstance(message, m.Ping):
                 self.crowd = message.crowd
             elif isinstance(message, m.Resend):
