@@ -4,10 +4,13 @@ import os
 import queue
 import re
 import signal
+import tempfile
+import threading
 from collections import defaultdict
 from pathlib import Path
 
 import psutil
+import pytest
 import torch
 
 from tests.harness import PATIENCE, ROOT, Command, Event, sets
@@ -90,6 +93,20 @@ def test_the_copy_of_a_save_gives_way_to_pupils(tmp_path: Path) -> None:
     writer.close(PATIENCE)
     saved = {name: tensor for shard in shards for name, tensor in read_tensors(store, shard).items()}
     assert len(saved) == 4 and all(saved[name].equal(own) for state in weights.values() for name, own in state.items())
+
+
+def test_training_does_not_wait_for_a_jammed_local_disk(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    thawed, opened, told = threading.Event(), tempfile.TemporaryFile, queue.SimpleQueue[Writing]()
+    monkeypatch.setattr(tempfile, "TemporaryFile", lambda **how: thawed.wait(PATIENCE) and opened(**how))
+    writer = Writer(store := open_store(str(tmp_path)), "worker", told.put, deadline=1)
+    writer.save(Turn(1, 1), 1, {"0": {"0.weight": torch.ones(MIB)}}, room=0)
+    writer.make_room()
+    while (shards := told.get(timeout=PATIENCE).shards) is None:
+        pass
+    assert "scratch" in [thread.name for thread in threading.enumerate()]
+    assert read_tensors(store, shards[0])["0.weight"].equal(torch.ones(MIB))
+    thawed.set()
+    writer.close(PATIENCE)
 
 
 def test_a_worker_holds_the_code_of_every_layer_from_its_start(tmp_path: Path) -> None:

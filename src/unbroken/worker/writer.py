@@ -1,13 +1,11 @@
 """A worker's thread for the store. Training never waits for it."""
 
-import tempfile
 import threading
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import IO
 
 from unbroken.errors import UnbrokenError, vital
 from unbroken.exact.parts import State
@@ -19,6 +17,7 @@ from unbroken.saves.traces import StepTrace, write_trace
 from unbroken.saves.watchdog import Watchdog
 from unbroken.wire.messages import Shard, Turn, Writing
 from unbroken.worker.heap import trim_after
+from unbroken.worker.scratch import Scratch, Stored, free, read
 
 _EVIDENCE_SECONDS = 5.0
 _RETRY_SECONDS = 0.5
@@ -30,9 +29,8 @@ class _Copy:
 
     turn: Turn
     step: int
-    unwritten: list[tuple[bytes | IO[bytes], Contents]] = field(default_factory=list)
+    unwritten: list[tuple[Stored, Contents]] = field(default_factory=list)
     written: list[Shard] = field(default_factory=list)
-    files: ExitStack = field(default_factory=ExitStack)
 
 
 class Writer:
@@ -47,6 +45,7 @@ class Writer:
         self._next: _Copy | None = None
         self._latest: _Copy | None = None
         self._closing = False
+        self._scratch = Scratch(deadline / 2)
         self._deadline, self._watchdog = deadline, Watchdog(store, deadline, self._hangs)
         self._thread = threading.Thread(target=vital, args=(self._run,), name="writer", daemon=True)
         self._thread.start()
@@ -64,7 +63,7 @@ class Writer:
         copy = _Copy(turn, step)
         for data, contents in serialise(states):
             room -= 2 * len(data)  # Twice, to allow for the holes that lingering shards leave in the heap.
-            copy.unwritten.append((data if room >= 0 else _spill(data, copy.files), contents))
+            copy.unwritten.append((data if room >= 0 else self._scratch.put(data), contents))
             del data  # Before the next is made.
         with self._changed:
             self._next = self._latest = copy
@@ -75,7 +74,7 @@ class Writer:
         if copy := self._latest:
             with self._changed:
                 freed = sum(len(data) for data, _ in copy.unwritten if isinstance(data, bytes))
-                copy.unwritten[:] = [(_spill(data, copy.files), contents) for data, contents in copy.unwritten]
+                copy.unwritten[:] = [(self._scratch.put(data), contents) for data, contents in copy.unwritten]
             trim_after(freed)
 
     def close(self, patience: float) -> None:
@@ -94,8 +93,8 @@ class Writer:
             self._watchdog.patience = self._deadline * self.slack
             if copy is not None:
                 self._write(copy)
-                with self._changed, copy.files:
-                    copy.unwritten.clear()
+                while copy.unwritten:
+                    self._drop_first(copy)
             with suppress(UnbrokenError):
                 self._flush_evidence()
 
@@ -111,14 +110,19 @@ class Writer:
                 name = f"{copy.turn.generation}-{copy.turn.number}-{self._worker}-{len(copy.written)}"
                 path = f"{folder(copy.step)}/{name}.safetensors"
                 with self._watchdog.watching():
-                    copy.written.append(write_shard(self._store, path, _read(data), contents))
-                with self._changed:
-                    del copy.unwritten[0], data
+                    copy.written.append(write_shard(self._store, path, read(data), contents))
+                del data
+                self._drop_first(copy)
                 self._tell(Writing(copy.turn))  # Any trouble is over.
             except (UnbrokenError, OSError) as error:
                 self._tell(Writing(copy.turn, trouble=str(error)))
                 time.sleep(_RETRY_SECONDS)
         return None
+
+    def _drop_first(self, copy: _Copy) -> None:
+        with self._changed:
+            data, _ = copy.unwritten.pop(0)
+        free(data)
 
     def _hangs(self, error: StoreError, _: float) -> None:
         """Whichever request it is, it holds up the latest save."""
@@ -134,20 +138,3 @@ class Writer:
             self._log.flush()
             while self._traces:
                 write_trace(self._store, self._traces.popleft())
-
-
-def _spill(data: bytes | IO[bytes], files: ExitStack) -> bytes | IO[bytes]:
-    if not isinstance(data, bytes):
-        return data
-    try:
-        file = files.enter_context(tempfile.TemporaryFile(buffering=0))  # noqa: SIM115
-        return file if file.write(data) == len(data) else data
-    except OSError:  # With a full disk, more memory than was planned is still better than no save.
-        return data
-
-
-def _read(data: bytes | IO[bytes]) -> bytes:
-    if isinstance(data, bytes):
-        return data
-    data.seek(0)
-    return data.read()
