@@ -23,12 +23,12 @@ _LEAD = 1.3
 """A giver must have so many times its mate's work left. A forward pass is wasted, and speeds do not last."""
 _LEAST_SECONDS = 0.02
 """Less is not worth a letter."""
-_KEPT = 2
-"""Passes that could run at once, which a giver keeps for itself. With fewer, mates trade errands back and forth."""
+_KEPT = 1
+"""Passes that a mate could run at once, which a giver keeps for itself."""
 _NEWS, _LATE_NEWS = 0.125, 0.2
 """Mates are told when our work left has fallen by this share of the step's, or by this share of itself."""
-_MEMORY = 0.2
-"""Of a step's work, over which a worker's pace is averaged."""
+_MEMORY = 0.4
+"""Of a step's work, over which a worker's pace is averaged. With less, errands go to whoever was just lucky."""
 
 
 class Standing(msgspec.Struct, frozen=True, array_like=True):

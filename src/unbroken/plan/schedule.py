@@ -2,15 +2,16 @@
 
 A schedule is data: for each span that a worker holds, a lane of micro-batches with a window. One rule reads it. Of
 the passes whose input is here and whose window has room, run the one that is furthest behind in an ideal pipeline.
-Unlike a fixed list of passes, that never waits for one message while another pass could run.
+Unlike a fixed list of passes, that never waits for one message while another pass could run. With one span a stage,
+forward passes come first: nobody else can run them, while backward passes that pile up can go to a mate.
 
     gpipe        one span a stage, the whole step as its window, and no backward pass before the last forward
     1f1b         one span a stage, and a window that lasts until a micro-batch is back from the last stage
     interleaved  several spans a stage, laid down the stages and back up in a V
     zb-h1, zb-v  1f1b and interleaved, with the last backward passes split and their second halves put off
 
-It cannot deadlock. A lane goes forward in rising order, and only lower micro-batches count against a window, so the
-lowest unfinished one always finds room. `timeline` checks that for any layout.
+It cannot deadlock. A window is the lowest micro-batches of a lane that are unfinished, and those go forward in any
+order. So the lowest of all always finds room. `timeline` checks that for any layout.
 """
 
 import heapq
@@ -18,6 +19,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Container, Iterable, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
+from itertools import islice
 from typing import NamedTuple
 
 from unbroken.plan.layout import Layout, Routes
@@ -76,6 +78,8 @@ class Agenda:
         self._lanes = {lane.span: lane for lane in own}
         self._forwards_first = layout.schedule == "gpipe"
         self._spans, self._pipelines = len(layout.spans), max(map(len, layout.pools))
+        self._head_start = sum(layout.quotas[0]) + 2 * self._spans if len(own) == 1 else 0
+        """Of forward passes, in ticks. With one lane it outlasts the step."""
         self._room = sum(lane.window for lane in own)
         self._halves = deque(halves)
         self._errands: list[Pass] = []
@@ -139,7 +143,8 @@ class Agenda:
             self._errands.remove(chosen)
             self._follow_up = chosen._replace(kind=Kind.BACKWARD)
         elif chosen is not None and chosen.kind == Kind.FORWARD:
-            self._held[chosen.span].append(self._waiting[chosen.span].popleft())
+            self._waiting[chosen.span].remove(chosen.micro_batch)
+            self._held[chosen.span].append(chosen.micro_batch)
         elif chosen is not None:
             self._held[chosen.span].remove(chosen.micro_batch)
             if self.splits(chosen):
@@ -153,19 +158,25 @@ class Agenda:
             if one.span == 0 or one in arrived
             if one.span == self._spans - 1 or one._replace(kind=Kind.BACKWARD) in arrived
         ]
-        for span, waiting in self._waiting.items():
-            if waiting and sum(m < waiting[0] for m in self._held[span]) < self._lanes[span].window:
-                forward = Pass(span, waiting[0], Kind.FORWARD)
-                ready += [forward] if span == 0 or forward in arrived else []
+        ready += filter(None, (self._next_forward(span, arrived) for span in self._waiting))
         if not (self._forwards_first and any(self._waiting.values())):
             backwards = (Pass(span, m, Kind.BACKWARD) for span, held in self._held.items() for m in held)
             ready += filter(arrived.__contains__, backwards)
         return ready
 
+    def _next_forward(self, span: int, arrived: Container[Pass]) -> Pass | None:
+        held, window = self._held[span], self._lanes[span].window
+        for skipped, micro_batch in enumerate(islice(self._waiting[span], window)):
+            forward = Pass(span, micro_batch, Kind.FORWARD)
+            if span == 0 or forward in arrived:
+                return forward if skipped + sum(m < micro_batch for m in held) < window else None
+        return None
+
     def _due(self, one: Pass) -> float:
         """When it would run if each pipeline took in one micro-batch, and moved all on by one span, at each tick."""
         forward = one.kind == Kind.FORWARD and one not in self._errands
-        return one.micro_batch / self._pipelines + (one.span if forward else 2 * self._spans - one.span)
+        place = one.span - self._head_start if forward else 2 * self._spans - one.span
+        return one.micro_batch / self._pipelines + place
 
 
 class Timed(NamedTuple):
