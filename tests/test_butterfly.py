@@ -33,3 +33,11 @@ def test_a_pool_of_64_takes_two_hops_each_way_and_14_peers() -> None:
         way = hops(members, me, range(6400))
         assert len(way) == 2 and len({piece.peer for hop in way for piece in (*hop.gives, *hop.takes)}) == 14
         assert len(way[-1].kept) == 100
+
+
+@pytest.mark.parametrize(("before", "after"), [(64, 63), (64, 56), (125, 109)])
+def test_a_pool_that_shrinks_keeps_its_rows(before: int, after: int) -> None:
+    def row(count: int) -> set[str]:
+        return {piece.peer for piece in hops([f"w{i}" for i in range(count)], "w0", range(0))[0].takes}
+
+    assert row(after) <= row(before)

@@ -12,6 +12,8 @@ from typing import NamedTuple
 
 _WIDEST = 12
 """Up to this many members exchange directly, in one row."""
+_ROWS = 4
+"""Rows are added so many at a time. With another number of rows, every member has new peers."""
 
 
 class Piece(NamedTuple):
@@ -34,7 +36,7 @@ def hops(members: Sequence[str], me: str, cells: range) -> list[Hop]:
     """One member's way in. After the last hop, its `kept` cells hold the sum over all members."""
     if len(members) == 1:
         return []
-    count = 1 if len(members) <= _WIDEST else math.ceil(len(members) / min(_WIDEST, math.isqrt(len(members))))
+    count = 1 if len(members) <= _WIDEST else _ROWS * math.ceil(len(members) / _WIDEST / _ROWS)
     rows = [members[row::count] for row in range(count)]
     width = len(rows[-1])
     edges = [cells.start + len(cells) * column // width for column in range(width + 1)]

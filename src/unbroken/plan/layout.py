@@ -52,15 +52,15 @@ class Layout(msgspec.Struct, frozen=True):
         owners = [self.owners(stage) for stage in range(len(self.pools))]
         return [owners[span.stage] for span in self.spans]
 
-    def neighbours(self, worker: str, routes: Routes) -> set[str]:
-        """Those that it sends passes to or gets them from, and those beside them, whom other quotas may bring in."""
+    def neighbours(self, worker: str, routes: Routes, beside: int = 1) -> set[str]:
+        """Those that it sends passes to or gets them from, and those `beside` them, whom other quotas may bring in."""
         found, stage = set[str](), self.stage_of(worker)
         for index in (index for index, span in enumerate(self.spans) if span.stage == stage):
             ours = [m for m, owner in enumerate(routes[index]) if owner == worker]
             for other in (other for other in (index - 1, index + 1) if 0 <= other < len(self.spans)):
                 pool = self.pools[self.spans[other].stage]
                 for place in {pool.index(routes[other][m]) for m in ours}:
-                    found.update(pool[max(place - 1, 0) : place + 2])
+                    found.update(pool[max(place - beside, 0) : place + beside + 1])
         return found - {worker}
 
     def stage_of(self, worker: str) -> int:
@@ -82,7 +82,8 @@ class Layout(msgspec.Struct, frozen=True):
 
 def share_out(micro_batches: int, speeds: Sequence[float]) -> tuple[int, ...]:
     """The quotas with which a pool finishes soonest."""
-    quotas = [int(micro_batches * speed / sum(speeds)) for speed in speeds]
+    capacity = sum(speeds)
+    quotas = [int(micro_batches * speed / capacity) for speed in speeds]
     finishes = [((quota + 1) / speed, place) for place, (quota, speed) in enumerate(zip(quotas, speeds, strict=True))]
     heapq.heapify(finishes)
     for _ in range(micro_batches - sum(quotas)):

@@ -120,13 +120,14 @@ class Mail:
             self._presumed = set(watched)
 
     def watch(self, generation: int, peers: Iterable[str]) -> None:
-        """Further peers that this generation depends on."""
+        """Between two steps, names the peers that this generation depends on from now on."""
         with self._lock:
             self.check(generation)
-            for peer in set(peers) - self._watched - {self.me}:
+            watched = set(peers) - {self.me}
+            for peer in watched - self._watched:
                 self._heard[peer] = self._now + self._grace(peer)
-                self._watched.add(peer)
                 self._presumed.add(peer)
+            self._watched = watched
 
     def introduce(self, peer: str, address: str) -> None:
         """A further peer, which we do not depend on."""

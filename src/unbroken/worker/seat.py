@@ -51,13 +51,11 @@ class Seat:
         self.shares = _shares(facts, layout, self.stage)
         self.attempt = earlier
         self._costs, self._memory = Costs(facts), settings.memory
-        self.allowance = self._costs.allowance(layout, self.stage, settings.memory, settings.repair)
-        self._apart = self.allowance.repairs
+        self._apart = self._costs.allowance(layout, self.stage, settings.memory, settings.repair).repairs
         self._model, self._mail, self._generation, self._repair = model, mail, order.turn.generation, order.repair
         self._splittable = {index for index, layer in enumerate(facts.layers) if layer.deferrable}
         self._spans = [index for index, span in enumerate(layout.spans) if span.stage == self.stage]
-        self._routes = layout.routes()
-        self._lanes = lanes(layout, self._routes, self._spans)[mail.me]
+        self.deal(layout.quotas)
         self._mates = Mates(mail, self._generation, mates_of(layout, mail.me))
         self._pace = Pace(facts, layout, self.stage)
         batches, parts = facts.order.micro_batches, [[model.parts[p] for p in share.parts] for share in self.shares]
@@ -73,9 +71,9 @@ class Seat:
 
     def peers(self) -> set[str]:
         peers = set(self._mates.names).union(*(exchange.peers() for exchange in self._exchanges))
-        for routes in (self._routes, *([self._repair.routes(self.layout)] if self._repair else ())):
-            peers |= self.layout.neighbours(self._mail.me, routes)
-        return peers
+        if self._repair:
+            peers |= self.layout.neighbours(self._mail.me, self._repair.routes(self.layout), beside=0)
+        return peers | self.layout.neighbours(self._mail.me, self._routes)
 
     def deal(self, quotas: Quotas) -> None:
         """Between two steps."""
