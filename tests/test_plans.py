@@ -222,3 +222,26 @@ def test_no_gain_in_speed_makes_a_last_holder_free_its_part() -> None:
         layout = planner.plan(workers, layout).layout
         kept = (held & set(facts.parts(layout.layers_of(layout.stage_of(w)))) for w, held in before.items())
         assert set().union(*kept) == set(facts.parts())
+
+
+def test_equal_workers_and_equal_layers_get_even_pools() -> None:
+    """62 of them once got a pool of 32 beside pools of four."""
+    block = LayerFacts("Block", Cost(3 * MIB, MIB, 2 * MIB), 9 * MIB, MIB // 2, 0.009, 0.017, 0.004)
+    end = msgspec.structs.replace(block, forward=0.001, backward=0.001, deferrable=0)
+    facts = Facts((end, *(block,) * 32, end), (), DataOrder(1000, 256, 1, 0, False), 10, None, {}, 300 * MIB)
+    for count in range(56, 65):
+        layout = (
+            Planner(facts, Wishes(8)).plan([Candidate(str(n), 3500 * MIB, host=str(n)) for n in range(count)]).layout
+        )
+        assert max(map(len, layout.pools)) < 2 * min(map(len, layout.pools)), count
+
+
+def test_a_late_input_holds_up_no_other_in_its_window_and_forwards_come_first() -> None:
+    layout = Layout(
+        (Span(0, 1, 0, 3), Span(1, 2, 1, 3), Span(2, 3, 2, 1)), (("a",), ("b",), ("c",)), ((6,),) * 3, "1f1b"
+    )
+    agenda = Agenda(layout, lanes(layout, layout.routes(), [1])["b"])
+    arrived = {Pass(1, m, Kind.FORWARD) for m in range(1, 6)} | {Pass(1, 1, Kind.BACKWARD)}
+    assert list(iter(lambda: agenda.take(arrived), None)) == [
+        Pass(1, m, Kind(kind)) for m, kind in ((1, 0), (2, 0), (1, 1), (3, 0))
+    ]

@@ -1,5 +1,6 @@
 """The time and memory that a stretch of layers costs one worker."""
 
+import math
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
@@ -19,6 +20,11 @@ _BUFFERS = 80 << 20
 """The most that messages in flight, a shard being written and holes in the heap take."""
 _SMALL_SUM = 2 << 20
 """Up to this size, a part's sum costs mostly by its number of tensors and letters. Further bytes are cheaper."""
+
+
+def halt_seconds(workers: int) -> float:
+    """What a new layout costs. It took about 0.5 s on 64 hosts, 1.6 on 512 and 1.9 on 1,000."""
+    return 0.5 * math.sqrt(max(workers / 64, 1))
 
 
 class Allowance(NamedTuple):

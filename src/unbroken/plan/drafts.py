@@ -15,8 +15,10 @@ _PASS_SECONDS = 0.0003
 _LOCAL_BYTES_PER_SECOND = 600e6
 REMOTE_BYTES_PER_SECOND = 150e6
 """What sending or receiving costs a worker."""
-_REMOTE_JITTER, _BUBBLE = 1.1, 1.4
-"""How much longer a step takes because the speeds of separate hosts waver, and a bubble because any passes do."""
+_BUBBLE = 1.4
+"""How much longer a bubble takes because passes waver."""
+_WAVERING = 0.6
+"""How far a separate host strays from its pace in one micro-batch, as a share of that. It adds up as a random walk."""
 _UPDATE_BYTES_PER_SECOND = 350e6
 """Of the sum, for clearing it, the norm, the update and the hashes."""
 _BULK_UPDATE_BYTES_PER_SECOND, _BULK_LOCAL_BYTES_PER_SECOND = 1200e6, 1500e6
@@ -27,7 +29,7 @@ _DEFERRABLE = 0.12
 """The share of the work that has to be deferrable for that."""
 _WINDOWS = ((2.0, 1.0), (1.4, 1.02), (1.0, 1.07), (0.5, 1.8), (0.0, math.inf))
 """Windows, as multiples of the least that keeps all later workers busy, and how much longer each makes a step."""
-_WIDE_WINDOWS = ((4.0, 0.96), (3.0, 0.975))
+_WIDE_WINDOWS = ((4.0, 0.93), (3.0, 0.95))
 """On separate hosts with one span a stage. A neighbour is often late, and only running ahead gives other work."""
 
 
@@ -92,7 +94,7 @@ class Forecast:
         self._batches = facts.order.micro_batches
         self._rate = _LOCAL_BYTES_PER_SECOND if local else REMOTE_BYTES_PER_SECOND
         bulk_rate = _BULK_LOCAL_BYTES_PER_SECOND if local else REMOTE_BYTES_PER_SECOND
-        self._jitter = 1.0 if local else _REMOTE_JITTER
+        self._wavering = 0.0 if local else _WAVERING
         self._wide = () if local or schedule == "gpipe" else _WIDE_WINDOWS
         self._seconds: list[list[float]] = costs.seconds.tolist()
         small = costs.sums - costs.bulk
@@ -129,7 +131,7 @@ class Forecast:
         return self.unbounded_seconds(draft) * min(fit[1], len(draft.pools)) if fit else math.inf
 
     def unbounded_seconds(self, draft: Draft) -> float:
-        """The busiest stage's load, plus the bubble while the pipeline fills and drains."""
+        """The busiest stage's load, the bubble while the pipeline fills and drains, and the wait for the slowest."""
         loads, longest = self.loads(draft)
         paces = [
             seconds * len(pool.workers) / pool.capacity for seconds, pool in zip(longest, draft.pools, strict=True)
@@ -138,10 +140,19 @@ class Forecast:
         widest = max(len(pool.workers) for pool in draft.pools)
         # A small pool needs several turns to give each worker of a large one its first micro-batch.
         ramp = max(pace * (widest / len(pool.workers) - 1) for pace, pool in zip(paces, draft.pools, strict=True))
-        bubble = (sum(paces) - paces[loads.index(max(loads))] + ramp / 2) * (1 - gain * self._deferral)
+        bubbles = ((sum(paces) - pace + ramp / 2) * (1 - gain * self._deferral) for pace in paces)
+        # Each stage waits for the others' passes, so one that is nearly the busiest may be the last to end.
+        last = max(load + _BUBBLE * bubble for load, bubble in zip(loads, bubbles, strict=True))
         # A little of the other stages' loads counts too: they delay the busiest whenever they jitter.
-        busiest: float = math.fsum((load / max(loads)) ** 24 for load in loads) ** (1 / 96) * max(loads)
-        return max(busiest + _BUBBLE * bubble, self._seconds[0][-1]) * self._jitter
+        delay: float = (math.fsum((load / max(loads)) ** 24 for load in loads) ** (1 / 96) - 1) * max(loads)
+        return max(last + delay + self._straggling(draft), self._seconds[0][-1])
+
+    def _straggling(self, draft: Draft) -> float:
+        """The worst of n random walks is about the root of 2 ln n deviations out."""
+        workers = sum(len(pool.workers) for pool in draft.pools)
+        passes = self._batches * self._seconds[0][-1] / sum(pool.capacity for pool in draft.pools)
+        turns = max(self._batches * len(draft.pools) / workers, 1)
+        return self._wavering * passes * math.sqrt(2 * math.log(workers) / turns)
 
     def layout(self, draft: Draft) -> Layout:
         fit = self._fit(draft)

@@ -7,14 +7,12 @@ import msgspec
 
 from unbroken.errors import Refused
 from unbroken.exact.facts import Facts
-from unbroken.plan.costs import Costs
+from unbroken.plan.costs import Costs, halt_seconds
 from unbroken.plan.described import MEASURED_LINK, Hardware
 from unbroken.plan.layout import Layout
 from unbroken.plan.planner import Candidate, Planner
 from unbroken.plan.wishes import Wishes
 
-_HALT_SECONDS = 0.5
-"""What a new layout costs at 64 hosts."""
 _TRANSFER, _HASH = 0.5, 10
 """How fast state is moved, as a multiple of the link, and hashed, as a multiple of a copy."""
 
@@ -73,8 +71,9 @@ def outlook(facts: Facts, wishes: Wishes, ahead: Prospects) -> Outlook:
     save = max(stage.state * (1 / stage.workers + 1 / _HASH) for stage in stages) / hardware.copy
     writing = max(stage.state / stage.workers for stage in stages) / hardware.store
     save_gap = max(ahead.save_seconds or (ahead.save_steps or 1) * step, writing, step)
-    crash = _mean([_crash(stage, step, through, save_gap / 2 + writing, hardware) for stage in stages], stages)
-    join = _mean([_join(stage, ahead) for stage in stages], stages)
+    halt = halt_seconds(ahead.workers)
+    crash = halt + _mean([_crash(stage, step, through, save_gap / 2 + writing, hardware) for stage in stages], stages)
+    join = halt + _mean([_join(stage, ahead) for stage in stages], stages)
     # Every fault is taken for a stall that lasts the whole deadline, and for a host that has to be replaced.
     fault = crash + ahead.deadline + join + hardware.replacement_seconds * max(1 - step / short_step, 0)
     pace = (1 + save / save_gap) * (1 + fault / ahead.fault_gap) * step
@@ -116,15 +115,15 @@ def _stage(costs: Costs, layout: Layout, stage: int, memory: int) -> StageOutloo
 def _crash(stage: StageOutlook, step: float, through: float, unsaved: float, hardware: Hardware) -> float:
     """In the middle of a step. `through` is one micro-batch's way through the model."""
     if stage.workers == 1:
-        return _HALT_SECONDS + unsaved + stage.state / hardware.store
+        return unsaved + stage.state / hardware.store
     repair = step / 2 / (stage.workers - 1) + through if stage.repairs else math.inf
-    return _HALT_SECONDS + min(step / 2, repair)
+    return min(step / 2, repair)
 
 
 def _join(stage: StageOutlook, ahead: Prospects) -> float:
     """With room for a copy of the state and two updates, the others wait only for the last update."""
     taught = ahead.memory - stage.memory - stage.repairs >= stage.state / stage.workers + stage.sums
-    return _HALT_SECONDS + (stage.sums / 2 if taught else stage.state) / (_TRANSFER * ahead.hardware.link)
+    return (stage.sums / 2 if taught else stage.state) / (_TRANSFER * ahead.hardware.link)
 
 
 def _mean(values: list[float], stages: tuple[StageOutlook, ...]) -> float:

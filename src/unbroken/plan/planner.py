@@ -1,6 +1,7 @@
 """Chooses the stages, the cuts and the pools for the workers at hand: a few first guesses, improved step by step."""
 
 import math
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cache
@@ -10,25 +11,25 @@ import numpy
 
 from unbroken.errors import Refused
 from unbroken.exact.facts import Facts, layer_name
-from unbroken.plan.costs import Costs
+from unbroken.plan.costs import Costs, halt_seconds
 from unbroken.plan.cuts import balanced_cuts, pool_sizes, proportional_cuts, smallest_pool
 from unbroken.plan.drafts import Candidate, Draft, Forecast, Pool
 from unbroken.plan.layout import Layout
 from unbroken.plan.wishes import Wishes
 
-__all__ = ["Candidate", "Plan", "Planner"]
+__all__ = ["VERY_SLOW", "Candidate", "Plan", "Planner"]
 
 _MOVED_BYTES_PER_SECOND = 80e6
 _HORIZON = 20
 """Steps within which moving state has to pay for itself."""
 _MOVE = 0.02
-"""The least that any move of state has to gain, as a share of the step."""
+"""The least that any move of state has to gain, as a share of the step. It grows as a halt does with those who move."""
 _EXTRA_STAGE = 0.02
 _LONE_HOLDER = 0.25
 """The price of a pool of one, whose loss sends the run back to its last save."""
 _LAST_COPY = 1.0
 """The price of a move in which a part's last holder has to free it. Any halt then sends the run back to its save."""
-_VERY_SLOW = 0.3
+VERY_SLOW = 0.3
 _FINALISTS = 3
 _ROUNDS = 8
 
@@ -87,7 +88,7 @@ class Planner:
         """
         best = self._best(workers, previous, hurry)
         # Even with no micro-batch, a worker has to exchange and update, so a very slow one holds up the rest.
-        rest = [worker for worker in workers if worker.speed > _VERY_SLOW]
+        rest = [worker for worker in workers if worker.speed > VERY_SLOW]
         if len(rest) < len(workers) and len(self.usable(rest)) == len(rest) > 0:
             options = best, self._best(rest, previous, hurry)
             return min(options, key=lambda p: p.seconds * (1 + _LONE_HOLDER * (min(map(len, p.layout.pools)) == 1)))
@@ -112,13 +113,15 @@ class Planner:
         def price(draft: Draft) -> float:
             seconds = forecast.seconds(draft) * (1 + _EXTRA_STAGE * len(draft.pools))
             seconds *= 1 + _LONE_HOLDER * any(len(pool.workers) == 1 for pool in draft.pools)
-            holdings = {(w.parts, stage) for stage, pool in enumerate(draft.pools) for w in pool.workers if w.parts}
+            holdings = Counter((w.parts, s) for s, pool in enumerate(draft.pools) for w in pool.workers if w.parts)
             spans = [_spans_of(draft, stage) for stage in range(len(draft.pools))]
             if tight:
                 safe = (stays(w.parts, w.memory, spans[s]) for s, pool in enumerate(draft.pools) for w in pool.workers)
                 seconds *= 1 + _LAST_COPY * bool(held.difference(*safe))
             most = max((moved(parts, spans[stage]) for parts, stage in holdings), default=0)
-            return seconds * (1 + _MOVE * (most > 0)) + most / _MOVED_BYTES_PER_SECOND / _HORIZON
+            movers = sum(count for (parts, stage), count in holdings.items() if moved(parts, spans[stage]))
+            seconds *= 1 + _MOVE * (most > 0) * halt_seconds(movers) / halt_seconds(1)
+            return seconds + most / _MOVED_BYTES_PER_SECOND / _HORIZON
 
         kept = self._adapted(previous, workers) if previous else None
         finalists = [kept] if kept and price(kept) < math.inf else []
@@ -145,20 +148,19 @@ class Planner:
 
     def _guesses(self, workers: Sequence[Candidate], previous: Layout | None) -> Iterator[Draft]:
         count, memory, layers = len(workers), min(worker.memory for worker in workers), self._facts.layers
-        least = self.least_stages(memory) or 1
+        least, seconds = self.least_stages(memory) or 1, [layer.seconds for layer in layers]
         for stages in range(least, min(self._most, count, least + 2 + least // 2) + 1):
             cuts = self._cuts(stages, count, memory, stages) or self._cuts(stages, count, memory, 1)
             if cuts is None:
                 continue
-            sizes = pool_sizes(self._costs, cuts, stages, count, self._batches)
-            even = [(count + stage) // stages for stage in range(stages)]
+            sizes = tuple(pool_sizes(self._costs, cuts, stages, count, self._batches))
+            even = tuple((count + stage) // stages for stage in range(stages))
             several = [n for n in (2, 3, 4) if 1 < stages <= len(layers) // n]
             laps = {None: [1, *several], "interleaved": several, "zb-v": several}.get(self._schedule, [1])
-            woven = [
-                self._seated(proportional_cuts([layer.seconds for layer in layers], shape, n), shape, workers, previous)
-                for n in laps
-                for shape in dict.fromkeys([tuple(even), tuple(sizes)])
-            ]
+            # Where a pool has more workers than layers, one worker more has no time for one layer more.
+            shapes = [(even, even), (sizes, sizes), *([((1,) * stages, even)] if count > len(layers) else [])]
+            outlines = ((proportional_cuts(seconds, shares, n), shape) for n in laps for shares, shape in shapes)
+            woven = [self._seated(*outline, workers, previous) for outline in dict.fromkeys(outlines)]
             yield from woven
             if 1 in laps or all(self._forecast(workers).seconds(draft) == math.inf for draft in woven):
                 yield self._seated(cuts, sizes, workers, previous)
