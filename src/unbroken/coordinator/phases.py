@@ -212,7 +212,8 @@ class Phases:
         save = unsaved and not final and self.saving.start_if_due(step, last, turn, writers, self.roster.now)
         if decision is None:
             self.saving.agreed(self.state)
-        pupils = self.placement.school.feed(step, fresh_too=not self._graduating) if decision else ()
+        fresh_too = self.placement.welcoming and not self._graduating
+        pupils = self.placement.school.feed(step, fresh_too) if decision else ()
         compute = not (last or self._graduating)
         quotas = self.placement.deal_again() if decision and compute else ()
         news, excused = self.ledger.news(whole=False), tuple(sorted(spared)) if save else ()

@@ -1,8 +1,10 @@
 """Who goes where: the layout after a halt, and between halts, whether a better one is worth stopping for."""
 
+import math
 import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence, Set
+from functools import partial
 
 import msgspec
 
@@ -10,14 +12,15 @@ from unbroken import events
 from unbroken.coordinator.absences import Absences
 from unbroken.coordinator.calibration import Calibration
 from unbroken.coordinator.charter import Charter
+from unbroken.coordinator.lobby import Lobby, pay_for_a_halt
 from unbroken.coordinator.recovery import current_parts
 from unbroken.coordinator.repair import Mended, mend
 from unbroken.coordinator.roster import Roster
 from unbroken.coordinator.school import School
 from unbroken.coordinator.speeds import Speeds
-from unbroken.plan.costs import Costs
+from unbroken.plan.costs import Costs, halt_seconds
 from unbroken.plan.layout import Layout, Quotas, share_out
-from unbroken.plan.planner import Candidate, Planner
+from unbroken.plan.planner import VERY_SLOW, Candidate, Planner
 from unbroken.wire import messages as m
 from unbroken.wire import timings
 
@@ -25,8 +28,8 @@ _GAIN, _GAIN_SECONDS = 0.04, 0.01
 """What a new layout must take off a step, as predicted, to be worth a halt."""
 _RESTLESS_STEPS, _MOST_GAIN = 10, 0.15
 """Each change made for speed alone within so many steps raises that, since it shows that speeds do not last."""
-_HALT_SECONDS = 0.5
-"""What a new layout costs at 64 hosts. A larger gain pays even if it lasts for one step."""
+_SHIFT = 0.03
+"""Of a pool's capacity, or of everybody's. After a smaller change, no other layout can gain enough."""
 _WAIT_SHARE = 0.08
 """Of a step, for which all would rather wait for a newcomer than do without it for longer."""
 _DEALING_GAIN = 0.02
@@ -46,6 +49,9 @@ class Placement:
         self.school = School(charter.facts)
         self.absences = Absences()
         self.halt_wanted = False
+        self.welcoming = False
+        """Whether the newcomers that are ready are worth a halt, as of the last step's end."""
+        self._lobby = Lobby()
         self._charter, self._facts, self._roster = charter, charter.facts, roster
         self._costs, self._calibration = Costs(charter.facts), Calibration(charter.facts)
         self._awaited: set[str] = set()
@@ -53,7 +59,11 @@ class Placement:
         self._proposal: Layout | None = None
         self._considered: Set[str] = set()
         """The workers that the proposal was made for."""
+        self._faster = False
+        """Whether the proposal is worth a halt even apart from what its newcomers add."""
         self._stale = True
+        self._searched: Sequence[float] = ()
+        """The `_capacities` at the last search among all layouts."""
         self._step_seconds = 0.0
         self._head_start = 0.0
         """Seconds by which a step with all who are awaited would be shorter than one without them."""
@@ -97,7 +107,8 @@ class Placement:
     def choose(
         self, workers: Sequence[str], reports: Mapping[str, m.Report], state: m.Holding, may_repair: bool
     ) -> tuple[Layout, m.Repair | None]:
-        proposal, self._proposal, self._stale, self.halt_wanted = self._proposal, None, True, False
+        proposal, self._proposal, self._stale = self._proposal, None, True
+        self.halt_wanted = self._faster = False
         if may_repair and (mended := self._mend(reports, state)):
             return mended.layout, mended.repair
         if proposal and set(proposal.workers) <= set(workers) <= self._considered:
@@ -140,13 +151,25 @@ class Placement:
         assert self.layout is not None
         busy, times = {w: vote.busy for w, vote in votes.items()}, {w: vote.layer_seconds for w, vote in votes.items()}
         self._timed = {worker: self._roster.live[worker].peer.host for worker in votes}
-        local = len({self._candidate(worker).host for worker in votes}) == 1
+        local = len({_machine(self._roster.live[worker].peer) for worker in votes}) == 1
         if facts := self._calibration.observe(times, max(busy.values()), local):
             self.speeds = Speeds(facts, self._charter.deadline, self._hunch)
             self._facts, self.planner, self._stale = facts, Planner(facts, self._charter.wishes), True
+            self._searched = ()
         change = self.speeds.observe(self.layout, busy, self._roster.now, local)
-        self._stale, self._step_seconds = self._stale or change > 0, max(busy.values())
-        return change > _URGENT_CHANGE or change * self._step_seconds > 2 * _HALT_SECONDS * timings.slack(len(busy))
+        shifted = change > 0 and self._has_shifted(self._considered)
+        self._stale, self._step_seconds = self._stale or shifted, max(busy.values())
+        return shifted and (change > _URGENT_CHANGE or change * self._step_seconds > 2 * halt_seconds(len(busy)))
+
+    def _capacities(self, workers: Set[str]) -> list[float]:
+        """Of each pool and of all these workers, and how many of them may be better left out."""
+        assert self.layout is not None
+        very_slow = sum(self.speeds.of(worker) <= VERY_SLOW for worker in workers)
+        return [very_slow, *(sum(map(self.speeds.of, group)) for group in (workers, *self.layout.pools))]
+
+    def _has_shifted(self, workers: Set[str]) -> bool:
+        now, then = self._capacities(workers), self._searched
+        return len(now) != len(then) or not all(map(partial(math.isclose, rel_tol=_SHIFT), now, then))
 
     def deal_again(self) -> Quotas:
         """Those for the next step, or none if they stay as they are."""
@@ -185,22 +208,35 @@ class Placement:
         held |= {worker: frozenset(self._facts.parts(course.order.layers)) for worker, course in courses.items()}
         back = {w: self.absences.nearly_current(self._roster.live[w].holding, step) for w in workers - held.keys()}
         everyone = [self._candidate(w, held.get(w) or back.get(w, frozenset())) for w in sorted(workers)]
-        plan = self.planner.plan(self.planner.usable(everyone), self.layout)
-        seconds, newcomers = self.planner.predict(self.layout, everyone), set(plan.layout.workers) - held.keys()
         self._rebalanced = [then for then in self._rebalanced if 0 <= step - then < _RESTLESS_STEPS]
-        better = seconds - plan.seconds > self._least_gain(seconds, len(workers))
-        self._proposal = plan.layout if better or newcomers or courses else None
+        future = self._propose(everyone, team)
+        newcomers = set(future.workers) - held.keys()
         if len(workers) > 2 * len(team):  # Then waiting for them costs less than going on without them.
             self._awaited |= newcomers
-        elif not self.school.fed():  # A halt would set the pupils back.
-            self._awaited |= {w for w in newcomers if back[w] and self._has_most(back[w], plan.layout, w)}
-        self._head_start = seconds - plan.seconds if len(plan.layout.workers) > 2 * len(team) else 0.0
-        return self._enrol(newcomers - self._awaited, plan.layout, step, generation)
+        elif not self.school.fed() and pay_for_a_halt(len(newcomers), len(team)):
+            # A halt would set the pupils back. And the updates that these have missed are not kept for long.
+            self._awaited |= {w for w in newcomers if back[w] and self._has_most(back[w], future, w)}
+        return self._enrol(newcomers - self._awaited, future, step, generation)
+
+    def _propose(self, everyone: Sequence[Candidate], team: Set[str]) -> Layout:
+        """The best layout. A search among all takes a crowd's coordinator long, so mostly we adapt the present one."""
+        assert self.layout is not None
+        if search := self._has_shifted(self._considered):
+            self._searched = self._capacities(self._considered)
+        plan = self.planner.plan(self.planner.usable(everyone), self.layout, hurry=not search)
+        seconds, placed = self.planner.predict(self.layout, everyone), set(plan.layout.workers)
+        due_to_size = min(len(team) / len(placed), 1)
+        self._faster = seconds * due_to_size - plan.seconds > self._least_gain(seconds, len(everyone))
+        self._proposal = plan.layout if self._faster or placed - team or self.school.courses else None
+        if self._faster or (self._proposal and self._proposal.cuts != self.layout.cuts):
+            self._searched = ()  # Until it stands, only a search would find it again.
+        self._head_start = seconds - plan.seconds if len(placed) > 2 * len(team) else 0.0
+        return plan.layout
 
     def _least_gain(self, seconds: float, workers: int) -> float:
-        """What a new layout must take off a step of so many seconds."""
+        """What a new layout must take off a step of so many seconds. What pays within one step is always enough."""
         share = min(_GAIN * max(len(self._rebalanced), 1) ** 1.5, _MOST_GAIN)
-        return max(min(share * seconds, _HALT_SECONDS * timings.slack(workers)), _GAIN * seconds, _GAIN_SECONDS)
+        return max(min(share * seconds, halt_seconds(workers)), _GAIN * seconds, _GAIN_SECONDS)
 
     def parts_to_keep(self, team: Set[str], step: int) -> tuple[str, ...]:
         return self.absences.parts_to_keep(self._roster.away({*team, *self.school.courses}), step)
@@ -216,10 +252,16 @@ class Placement:
     def wants_halt(self, team: Set[str]) -> bool:
         # Lessons take two more steps, and any fault ends them. Where steps are long, a wait for the state costs less.
         self._awaited |= self.school.quick_to_fill(_WAIT_SHARE * self._step_seconds)
-        if self._awaited and self._awaited & self.outsiders(team):
+        outsiders, anyway = self.outsiders(team), self.halt_wanted or self._faster
+        placed = self._proposal.workers if self._proposal else ()
+        coming = ((outsiders & self.school.building()) | (outsiders - self._considered)) - self._awaited
+        ready = (outsiders - coming) & {*self._awaited, *self.school.courses, *placed}
+        opens = self._lobby.opens(ready, bool(coming), len(team), self._roster.now, self._step_seconds)
+        self.welcoming = opens or anyway or bool(self.school.fed())
+        if self.welcoming and self._awaited & outsiders:
             return True
         # A halt would set the pupils back, and their joining brings one anyway.
-        return (self.halt_wanted or self._proposal is not None) and not self.school.courses
+        return (opens or anyway) and not self.school.courses
 
     def _enrol(self, newcomers: Set[str], future: Layout, step: int, generation: int) -> dict[str, m.Learn]:
         assert self.layout is not None
@@ -246,4 +288,8 @@ class Placement:
 
     def _candidate(self, worker: str, parts: frozenset[str] = frozenset()) -> Candidate:
         peer = self._roster.live[worker].peer
-        return Candidate(worker, peer.memory, parts, self.speeds.of(worker), peer.machine or peer.host)
+        return Candidate(worker, peer.memory, parts, self.speeds.of(worker), _machine(peer))
+
+
+def _machine(peer: m.Peer) -> str:
+    return peer.machine or peer.host

@@ -97,6 +97,9 @@ class School:
         """Those that cost their givers something. One that is still building does not."""
         return [course.peer.id for course in self._fed()]
 
+    def building(self) -> set[str]:
+        return {worker for worker, course in self.courses.items() if course.first is None and not course.answered}
+
     def quick_to_fill(self, seconds: float) -> set[str]:
         """Pupils that are ready for their state, and could be given it within this time."""
         ready = {w: c.order.layers for w, c in self.courses.items() if c.answered and c.first is None}
