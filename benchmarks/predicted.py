@@ -1,17 +1,58 @@
 """Holds `unbroken plan` against a run: the predicted step beside the measured one. Prints JSON.
 
 python benchmarks/predicted.py DIR examples/gpt.py --workers 64 --hosts 64 --stages 8 --set blocks=32
+python benchmarks/predicted.py recorded
 
 DIR holds the run. The rest is given to `unbroken plan`, so start this on one of the run's hosts, or on one like them.
+`recorded` takes the runs in results/ instead, and describes their hosts by how fast plain PyTorch is there and here.
 """
 
 import json
+import os
 import statistics
 import subprocess
 import sys
-from typing import Any
+import tempfile
+from dataclasses import replace
+from typing import Any, NamedTuple
 
-_WARM_UP = 2
+from ideal import measure_ideal
+from settings import SETTINGS
+
+_WARM_UP, _ROUNDS = 2, 3
+_OUR_PRODUCT = 1.98
+"""By how much it raised the ideal on rack. Nobody measured that on larkspur's hosts."""
+
+
+class Recorded(NamedTuple):
+    name: str
+    setting: str
+    workers: int
+    hosts: int
+    schedule: str
+    ideal: float
+    """Of all workers together, with the run's matrix product."""
+    ideal_micro_batch: int
+    step: float
+    """The median, with no faults."""
+    arguments: tuple[str, ...] = ()
+
+
+_RECORDED = (
+    Recorded("desk, Intel", "desk", 12, 1, "zb-v", 50_256, 8, 0.70),
+    Recorded("desk, AMD", "desk", 12, 1, "zb-v", 31_378, 16, 1.20),
+    Recorded("convnet", "convnet", 12, 1, "auto", 679, 16, 1.37),
+    Recorded("gru", "gru", 12, 1, "auto", 57_969, 128, 1.29),
+    Recorded("rack", "rack", 64, 64, "zb-h1", 97_614, 1, 5.52),
+    Recorded("rack, 1f1b", "rack", 64, 64, "1f1b", 97_614, 1, 5.76),
+    Recorded("rack, zb-v", "rack", 64, 64, "zb-v", 97_614, 1, 5.55),
+    Recorded("rack, stock products", "rack", 64, 64, "zb-v", 48_064, 1, 9.09),
+    Recorded("larkspur, 8", "larkspur", 8, 8, "zb-v", 4_428 * _OUR_PRODUCT, 1, 7.89, ("batch=32",)),
+    Recorded("larkspur, 16", "larkspur", 16, 16, "zb-h1", 9_343 * _OUR_PRODUCT, 1, 6.96, ("batch=64",)),
+    Recorded("larkspur, 32", "larkspur", 32, 32, "zb-v", 17_256 * _OUR_PRODUCT, 1, 8.28, ("batch=128",)),
+    Recorded("larkspur, 512", "larkspur", 512, 512, "zb-v", 297_817 * _OUR_PRODUCT, 1, 9.59),
+    Recorded("larkspur, 997", "larkspur", 997, 997, "zb-v", 582_111 * _OUR_PRODUCT, 1, 6.06),
+)
 
 
 def ask(*words: str) -> list[dict[str, Any]]:
@@ -28,7 +69,27 @@ def calm_steps(events: list[dict[str, Any]], workers: int) -> list[float]:
     return steps[_WARM_UP:]
 
 
+def predict(run: Recorded) -> float:
+    setting = replace(SETTINGS[run.setting], workers=run.workers).having(*run.arguments)
+    core, variables = max(os.sched_getaffinity(0)), {"IDEAL_PRODUCTS": "ours"}
+    here = measure_ideal(setting, [core], 3, run.ideal_micro_batch, variables=variables).total
+    with tempfile.NamedTemporaryFile("w", suffix=".toml") as hardware:
+        print(f"[hardware]\nmemory = 3.6e9\nspeed = {run.ideal / run.workers / here}", file=hardware, flush=True)
+        pool = f"--workers={run.workers}", f"--hosts={run.hosts}", f"--hardware={hardware.name}"
+        (plan,) = ask("plan", *setting.job_words(), *setting.flags(), *pool, f"--schedule={run.schedule}", "--json")
+    return float(plan["step"])
+
+
+def check_recorded() -> None:
+    for run in _RECORDED:
+        rounds = sorted(round(predict(run), 2) for _ in range(_ROUNDS))
+        error = round(statistics.median(rounds) / run.step - 1, 2)
+        print(json.dumps({"run": run.name, "measured": run.step, "predicted": rounds, "error": error}), flush=True)
+
+
 def main() -> None:
+    if sys.argv[1:] == ["recorded"]:
+        return check_recorded()
     if len(sys.argv) < 3:
         sys.exit(__doc__)
     (plan,) = ask("plan", *sys.argv[2:], "--json")
