@@ -87,9 +87,7 @@ def check_recorded() -> None:
         print(json.dumps({"run": run.name, "measured": run.step, "predicted": rounds, "error": error}), flush=True)
 
 
-def main() -> None:
-    if sys.argv[1:] == ["recorded"]:
-        return check_recorded()
+def check_run() -> None:
     if len(sys.argv) < 3:
         sys.exit(__doc__)
     (plan,) = ask("plan", *sys.argv[2:], "--json")
@@ -102,4 +100,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    (check_recorded if sys.argv[1:] == ["recorded"] else check_run)()

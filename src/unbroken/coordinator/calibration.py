@@ -20,19 +20,19 @@ class Calibration:
         self._facts = facts
         self._errors: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
         """By worker and layer, the logarithms of measured over surveyed times."""
-        self._steps, self._seconds, self._over = 0, 0.0, False
+        self._steps, self._seconds, self.over = 0, 0.0, False
 
     def observe(self, times: Mapping[str, Mapping[int, float]], seconds: float, local: bool) -> Facts | None:
         """Takes each worker's seconds for a micro-batch in each of its layers. Returns better facts, once."""
-        if self._over:
+        if self.over:
             return None
         for worker, own in times.items():
             for index, taken in own.items():
                 if taken > 0 and (surveyed := self._facts.layers[index].seconds) > 0:
                     self._errors[worker][index].append(math.log(taken / surveyed))
         self._steps, self._seconds = self._steps + 1, self._seconds + seconds
-        self._over = self._steps >= _STEPS and self._seconds >= _SECONDS
-        if not (self._over and self._errors):
+        self.over = self._steps >= _STEPS and self._seconds >= _SECONDS
+        if not (self.over and self._errors):
             return None
         factors = self._factors(1.0 if local else _TRUST_IN_ALIKE_HOSTS)
         layers = (_scaled(layer, math.exp(factors.get(layer, 0.0))) for layer in self._facts.layers)

@@ -218,7 +218,8 @@ class Phases:
         quotas = self.placement.deal_again() if decision and compute else ()
         news, excused = self.ledger.news(whole=False), tuple(sorted(spared)) if save else ()
         evaluate = final or (compute and held_out is not None and held_out.is_due(step, steps))
-        team.issue(m.Work(turn, news, decision, save, compute, False, pupils, quotas, excused, evaluate))
+        timed = not self.placement.calibration.over
+        team.issue(m.Work(turn, news, decision, save, compute, False, pupils, quotas, excused, evaluate, timed))
 
     def _after_votes(self, order: m.Work) -> None:
         votes = {w: report.answer for w, report in self.team.reports().items() if isinstance(report.answer, m.Vote)}
@@ -232,7 +233,7 @@ class Phases:
             if order.regrid:
                 raise unrepeatable(step)
             turn, news = self.team.next_turn(), self.ledger.news(whole=False)
-            again = m.Work(turn, news, decision=None, save=False, compute=True, regrid=True, evaluate=order.evaluate)
+            again = m.Work(turn, news, None, False, True, regrid=True, evaluate=order.evaluate, timed=order.timed)
             return self.team.issue(again)
         if len({norm for tally in tallies for norm in tally.norms.items()}) != len(self.state.digests):
             return self._distrust("replicas got different sums of the gradient")

@@ -46,6 +46,7 @@ class Placement:
         """The last that stood, under any coordinator."""
         self.planner = Planner(charter.facts, charter.wishes)
         self.speeds = Speeds(charter.facts, charter.deadline, self._hunch)
+        self.calibration = Calibration(charter.facts)
         self.school = School(charter.facts)
         self.absences = Absences()
         self.halt_wanted = False
@@ -53,7 +54,7 @@ class Placement:
         """Whether the newcomers that are ready are worth a halt, as of the last step's end."""
         self._lobby = Lobby()
         self._charter, self._facts, self._roster = charter, charter.facts, roster
-        self._costs, self._calibration = Costs(charter.facts), Calibration(charter.facts)
+        self._costs = Costs(charter.facts)
         self._awaited: set[str] = set()
         """Newcomers that cannot catch up in the background, or need not. The next halt takes them in."""
         self._proposal: Layout | None = None
@@ -152,7 +153,7 @@ class Placement:
         busy, times = {w: vote.busy for w, vote in votes.items()}, {w: vote.layer_seconds for w, vote in votes.items()}
         self._timed = {worker: self._roster.live[worker].peer.host for worker in votes}
         local = len({_machine(self._roster.live[worker].peer) for worker in votes}) == 1
-        if facts := self._calibration.observe(times, max(busy.values()), local):
+        if facts := self.calibration.observe(times, max(busy.values()), local):
             self.speeds = Speeds(facts, self._charter.deadline, self._hunch)
             self._facts, self.planner, self._stale = facts, Planner(facts, self._charter.wishes), True
             self._searched = ()

@@ -162,6 +162,8 @@ class Work(_Message, frozen=True):
     """They cannot write to the store, so their shares of this save go to their replicas."""
     evaluate: bool = False
     """The state, on the held-out set, for the vote. With no step to compute, the vote has nothing else."""
+    timed: bool = False
+    """Whether the vote is to have the layers' times."""
 
 
 class Learn(_Message, frozen=True):

@@ -47,6 +47,7 @@ class Compute(Task):
     quotas: Quotas = ()
     evaluate: bool = False
     train: bool = True
+    timed: bool = False
 
 
 @dataclass(frozen=True, eq=False)
@@ -180,7 +181,7 @@ class Member:
                 self._prepared, self._stood_under = None, m.reign_of(turn.generation)
                 tasks += [Snapshot(turn, order.spared)] if order.save and self._peer.id not in order.spared else []
                 tasks += [Teach(turn, order.pupils)] if order.pupils else []
-                compute = Compute(turn, order.regrid, order.quotas, order.evaluate, order.compute)
+                compute = Compute(turn, order.regrid, order.quotas, order.evaluate, order.compute, order.timed)
                 return [*tasks, compute] if order.compute or order.evaluate else tasks
             case m.Learn():
                 self._prepared = None

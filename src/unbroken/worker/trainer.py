@@ -136,7 +136,8 @@ class Trainer:
             tally = self._attempt.step.tally()
             self._replica.check()  # Last, so that no gradient computed from a corrupt state gets a vote.
         self._voted_at = time.time()
-        return m.Vote(tally, busy, self._attempt.balance % 2**64, held_out, self._attempt.step.layer_seconds())
+        times = self._attempt.step.layer_seconds() if task.timed else {}
+        return m.Vote(tally, busy, self._attempt.balance % 2**64, held_out, times)
 
     def _evaluate(self, seat: Seat, task: Compute) -> Losses:
         assert self._facts.held_out is not None
