@@ -47,7 +47,7 @@ reckoned, not measured.
 ## The second round
 
 On rack the first layout now came 16 and 19 s after the hosts' return, with 42 and 53 of the 64 workers, and its step
-took 9.3 and 8.0 s where the usual one takes 5.4. A first start, which reads no save, had its layout after 12 to 16 s.
+took 9.3 and 8.0 s where the usual one takes 5.4. A first start, which reads no save, mostly had its layout after 12 to 17 s.
 
 We resumed rack's model from a save as before, three versions in turn, six times each after a warm-up. The machine was
 busy, so these are medians, with the range. The hashes of the steps were the same in all.
@@ -99,6 +99,6 @@ Both are reckoned, not measured: one machine has neither unlike hosts nor a crow
 ## Wrong guesses
 
 - That loading the save mattered, which on one machine added about 0.1 s. And then that it did not: on rack, layouts
-  came some 3 to 5 s later with a save than layouts of that size without.
+  came 1 to 6 s later with a save than layouts of that size without.
 - That phases could overlap. On one core, the imports and the survey leave it no idle time.
 - That the survey's time went into its tests. Much of it went into forking.
