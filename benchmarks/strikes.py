@@ -3,6 +3,7 @@
 python benchmarks/strikes.py desk --kinds crash,freeze --count 16 --step 1.1 --against runs/calm
 
 Faults come in pairs: a host is struck, then another, and then both return. Flags that are not ours go to `chaos`.
+`--kinds none` strikes nothing, and gives the noise in such figures.
 """
 
 import json
@@ -22,7 +23,7 @@ from settings import DEADLINE, add_setting_flags, chosen_cores, chosen_setting
 from timing import Event, first_reports, watch
 
 from unbroken import events
-from unbroken.chaos.analysis import returns_in
+from unbroken.chaos.analysis import Step, Timeline, returns_in
 from unbroken.chaos.faults import Fault, Kind
 from unbroken.chaos.log import FAULT_LOG, Strike, decode_log
 
@@ -65,6 +66,18 @@ def moving_again(ends: Sequence[float], strikes: Sequence[Strike]) -> dict[str, 
     return waits
 
 
+def halts_for_joins(heard: Sequence[Event], ends: Sequence[float]) -> list[float]:
+    """Seconds from the last step to each layout that took hosts in. Unlike a loss, it needs no guess at the pace."""
+    layouts = [msgspec.convert(event, events.LaidOut) for event in heard if event["event"] == "layout"]
+    return [round(time - max(end for end in ends if end <= time), 2) for time in returns_in(layouts) if time > ends[0]]
+
+
+def noise(steps: Sequence[Event], hosts: int) -> list[float]:
+    """What a return would have been found to cost at every eighth step of a run that had no fault."""
+    timeline = Timeline((Step(step["time"], step["step"], step["count"]) for step in steps), (), hosts)
+    return [round(loss.seconds, 2) for loss in timeline.losses(step["time"] + 0.01 for step in steps[12:-8:8])]
+
+
 def main() -> None:
     parser = ArgumentParser(description=__doc__.splitlines()[0], allow_abbrev=False)
     add_setting_flags(parser)
@@ -77,7 +90,7 @@ def main() -> None:
     setting = chosen_setting(flags).having(f"steps={round(max(0, faults[-1].at - stopped) / flags.step / 1.08) + 12}")
     with tempfile.TemporaryDirectory(prefix="unbroken-bench-") as scratch:
         written, directory = Path(scratch, "faults.jsonl"), Path(scratch, "run")
-        written.write_bytes(msgspec.json.Encoder().encode_lines(faults))
+        written.write_bytes(msgspec.json.Encoder().encode_lines([fault for fault in faults if fault.kind != "none"]))
         words = [sys.executable, "-m", "unbroken", "chaos", *setting.job_words(), *setting.flags(), "--json", *others]
         words += ["--workers", str(setting.workers), "--dir", str(directory), "--faults", str(written)]
         watched = watch(words, chosen_cores(flags), {})
@@ -90,6 +103,8 @@ def main() -> None:
     record["median_step"] = round(median(b["time"] - a["time"] for a, b in pairwise(steps)), 2)
     record["violations"] = [text for finding in verdict["findings"] for text in finding["violations"]]
     record |= {"lost": by_first_upset(watched.events, strikes), "moving_again": moving_again(ends, strikes)}
+    record["halts_for_joins"] = [] if stopped else halts_for_joins(watched.events, ends)
+    record |= {} if strikes else {"goodput": round(verdict["goodput"]), "noise": noise(steps, setting.workers)}
     print(json.dumps(record, separators=(",", ":")))
     sys.exit(watched.status)
 

@@ -68,6 +68,7 @@ class Leader(Process):
         self.world.after(0, self, self._enter, call, *arguments)
 
     def hear(self, report: m.Report) -> None:
+        self.vigil.answered(report)
         self._enter(self.machine.hear, report)
         self.vigil.heard(report)
         if report.deaf > _ECHO and self.alive and not self.clerk.closing:

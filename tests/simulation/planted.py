@@ -190,6 +190,7 @@ BUGS = {
     "a paused coordinator blames its workers": Bug(Stopwatch, "advance", _wall_clock, "healthy"),
     "the silent are never evicted": Bug(Roster, "stalled", _nothing, "deadline"),
     "a worker that hears nothing is waited for": Bug(Roster, "lags", _nothing, "deadline", "lose_orders"),
+    "a sole witness is not called back": Bug(Placement, "sole_witnesses", _nothing, "witness"),
     "cuts between workers ignored": Bug(Roster, "cut_off", _nothing, "deadline"),
     "a failover drops unrecorded steps": Bug(Ledger, "learn", _forget_steps, "history"),
     "a lost order is not repeated": Bug(Outbox, "send", _no_resend, "healthy"),

@@ -51,11 +51,17 @@ class Desk:
         self.machine.effects()
 
     def say(
-        self, worker: str, answer: m.Inventory | m.Vote | m.Done | None, holding: m.Holding, deaf: bool = False
+        self,
+        worker: str,
+        answer: m.Inventory | m.Vote | m.Done | None,
+        holding: m.Holding,
+        deaf: bool = False,
+        unspoken_to: float = 0.0,
     ) -> None:
         self._serial += 1
         peer, turn = m.Peer(worker, "host", 1, worker, _MEMORY), m.Turn(0, 0) if deaf else self.machine.order.turn
-        self.machine.hear(m.Report(peer, self._serial, turn, answer, holding, None, self.writing, (), (), "", False))
+        health = (), (), "", False, unspoken_to
+        self.machine.hear(m.Report(peer, self._serial, turn, answer, holding, None, self.writing, *health))
         self.effects += self.machine.effects()
 
     def arrive(self, worker: str, holding: m.Holding, team: Sequence[str] = "") -> None:
@@ -269,6 +275,24 @@ def test_a_long_save_outlasts_a_quiet_writer_but_not_an_evicted_one() -> None:
     assert "d" not in desk.machine.roster.live and desk.machine.saving.save is None
 
 
+@pytest.mark.parametrize("cut", [False, True])
+def test_one_of_a_pool_of_two_that_votes_and_hears_no_more_is_gone_round(cut: bool) -> None:
+    """A vote still gets out after a cut of what comes in. If the step were decided, all would wait for an eviction."""
+    desk, parts = _working_pools_of_two()
+    votes = {worker: m.Vote(Tally({}, {}, {part: 1.0}, True, True, None), 1.0) for worker, part in parts.items()}
+    for worker, part in parts.items():
+        desk.say(worker, votes[worker], _state(2, part), unspoken_to=0.2)
+    assert not desk.machine.ledger.decisions
+    for tick in range(1, 8):
+        desk.machine.tick(tick / 10, 0)
+        for worker in "abc" if cut else "abcd":
+            desk.say(worker, votes[worker] if desk.machine.order.turn.number == 2 else None, _state(2, parts[worker]))
+        if cut and tick == 1:
+            desk.say("d", votes["d"], _state(2, parts["d"]), unspoken_to=0.3)
+    assert desk.machine.roster.aside == ({"d"} if cut else set())
+    assert bool(desk.machine.ledger.decisions) != cut
+
+
 def test_dissent_about_a_freshly_built_model_has_everyone_build_again() -> None:
     desk, workers = Desk(), "abcdef"
     desk.machine.expect(len(workers))
@@ -310,6 +334,17 @@ def test_the_silence_of_the_absent_counts_from_when_the_last_coordinator_s_began
             assert events.Evicted not in desk.events()
             assert isinstance(desk.machine.order, m.Assign) == whole
     assert desk.events().count(events.Evicted) == 1
+
+
+@pytest.mark.parametrize(("absent", "waits"), [(["x-0-0", "x-1-0"], False), (["x-0-0", "y-0-0"], True)])
+def test_the_successor_of_a_silent_coordinator_hardly_waits_for_one_host(absent: list[str], waits: bool) -> None:
+    desk, team = Desk(vacancy=1.5), ["a-0-0", "b-0-0", *absent]
+    for worker, part in zip(team, "01", strict=False):
+        desk.arrive(worker, _state(3, part), team=team)
+    for tick in range(4):
+        desk.machine.tick(tick / 10, 0)
+    assert desk.machine.team.halted == waits
+    assert not desk.machine.out.lost
 
 
 def test_an_absent_worker_is_evicted_as_soon_as_its_replacement_reports() -> None:

@@ -33,6 +33,7 @@ _PATHS = (
     *("back within the halt", "part brought up to date by updates: 1", "part brought up to date by updates: 2"),
     *("layout with quotas by speed", "layout settled with everyone in it"),
     *("part of a save passed on", "start from remembered speeds", "restore with more readers"),
+    "voters called back",
     *(f"fault: {kind}" for kind in KINDS),
 )
 _ERRAND_PATHS = (

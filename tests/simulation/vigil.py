@@ -23,6 +23,9 @@ class Vigil:
         self._in_touch: dict[str, float] = {}
         """When a report last showed that the worker hears us too."""
         self._ordered: dict[str, float] = {}
+        self._listened: set[tuple[str, m.Turn]] = set()
+        """The turns in which a worker answered just after it had heard us."""
+        self._decided = m.Turn(0, 0)
         self._aside: set[str] = set()
         self._lagging: dict[tuple[str, m.Turn], float] = {}
         self._complaints: dict[tuple[str, str, int], float] = {}
@@ -39,9 +42,18 @@ class Vigil:
             if known is None or report.deaf < DEADLINE / 10:
                 self._in_touch[report.peer.id] = self._leader.awake
 
+    def answered(self, report: m.Report) -> None:
+        if report.answer is not None and report.deaf < DEADLINE / 100:
+            self._listened.add((report.peer.id, report.turn))
+
     def sent(self, effect: Send) -> None:
         if isinstance(effect.message, m.Order):
             self._ordered |= dict.fromkeys(effect.workers, self._leader.awake)
+        if isinstance(effect.message, m.Resend):
+            self._leader.run.world.note(self._leader.name, "voters called back")
+        if isinstance(order := effect.message, m.Work) and order.decision and order.turn > self._decided:
+            self._decided = order.turn
+            self._check_witnesses(order.decision.attempt)
 
     def tick(self) -> None:
         machine, now = self._leader.machine, self._leader.awake
@@ -73,6 +85,14 @@ class Vigil:
         run.world.paths["back from a hiccup"] += len((self._aside - roster.aside) & roster.live.keys())
         run.world.paths["back within the halt"] += len((self._aside - roster.aside) & self._leader.machine.team.members)
         self._aside = set(roster.aside)
+
+    def _check_witnesses(self, attempt: m.Turn) -> None:
+        """After a decision the run cannot go round one of a pool of two, so it must not have been deaf before."""
+        for worker in (
+            worker for pool in self._leader.machine.placement.layout.pools if len(pool) == 2 for worker in pool
+        ):
+            if (worker, attempt) not in self._listened:
+                raise Violation("witness", f"a step was decided though {worker} may long have heard nothing")
 
     def _check_absent(self) -> None:
         """In a crowd. A worker's deadline counts from our election, or from its stop if that fell in the vacancy."""

@@ -79,6 +79,8 @@ class Worker(Process):
             self.training.wake()
             if not tasks and message.turn == self.member.turn:
                 self.report()
+        elif sender is self.line and isinstance(message, m.Resend):
+            self.report()
         elif sender is self.line and isinstance(message, m.Probe):
             self.mail.probed = [self.run.workers[peer] for peer in message.peers]
         elif sender is self.line and isinstance(message, m.Dismiss):

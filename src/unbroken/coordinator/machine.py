@@ -232,6 +232,7 @@ class Coordinator(Phases):
             team.unapplied.discard(worker)
         if report.answer is not None and worker in team.unanswered:
             team.unanswered.remove(worker)
+            team.call_back(team.called_back & {worker})
             if isinstance(report.answer, m.Inventory):
                 self._take_inventory(report, report.answer)
 

@@ -25,6 +25,8 @@ _MOST = 0.9
 """Of the workers that a run had when it lost all. The rest are the slowest, and add less than a wait for them costs."""
 _FINDING_SECONDS = 0.7
 """A live host finds a new coordinator within this time of the others, whatever the deadline."""
+_LOOKING_SECONDS = 0.1
+"""Between two looks at etcd by a host that has lost its coordinator."""
 
 
 class Muster:
@@ -124,9 +126,15 @@ class Muster:
         absent, reasons = set(layout.workers) - team, self._roster.missing()
         if not absent:
             return 0
+        if all_here and whole and self._in_a_hurry and len(set(map(_host_of, absent))) == 1:
+            return _LOOKING_SECONDS  # Most likely the last coordinator's host. If not, going round it evicts nobody.
         if all_here and (whole or all(reasons.get(worker) == CLOSED for worker in absent)):
             return min(_STRAGGLERS * deadline, _FINDING_SECONDS)
         return deadline * (_STRAGGLERS if whole else 0.5)
+
+
+def _host_of(worker: str) -> str:
+    return worker.rsplit("-", 2)[0]
 
 
 def _next_in_slot(worker: str) -> str | None:

@@ -75,7 +75,8 @@ class Phases:
                 case m.Assign():
                     self._after_loading(team.order)
                 case m.Work(compute=True):
-                    self._after_votes(team.order)
+                    if team.called_back or not team.call_back(self.placement.sole_witnesses()):
+                        self._after_votes(team.order)
                 case m.Work(evaluate=True):
                     self.out.emit(self._evaluation())
                     self._end_evaluated = True

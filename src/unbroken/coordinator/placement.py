@@ -172,6 +172,12 @@ class Placement:
         now, then = self._capacities(workers), self._searched
         return len(now) != len(then) or not all(map(partial(math.isclose, rel_tol=_SHIFT), now, then))
 
+    def sole_witnesses(self) -> list[str]:
+        """Those in pools of two. If one stalls after a decision, nobody else can check its mate's update, and the run
+        has to wait for it. So they are called back first: before the decision, the run can still go round them."""
+        assert self.layout is not None
+        return [worker for pool in self.layout.pools if len(pool) == 2 for worker in pool]
+
     def deal_again(self) -> Quotas:
         """Those for the next step, or none if they stay as they are."""
         assert self.layout is not None

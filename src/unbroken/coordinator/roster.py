@@ -23,6 +23,7 @@ _DETOUR = 0.12
 """How long it takes to turn to another relay when one has died."""
 _HICCUPS = 12
 """For how long a worker that went quiet and came back makes us more patient."""
+_JUST_NOW = 0.002
 _FIRST_WAIT = 0.04
 _LONGEST_WAIT = 12
 _MEMORY = 60
@@ -161,6 +162,11 @@ class Roster:
             elif entry.heard - entry.lagging_since > _DEAF * self._deadline - (echoes - usual):
                 found[worker] = "cut off from the coordinator: its reports arrive, but no order reaches it"
         return found
+
+    def is_listening(self, worker: str) -> bool:
+        """Whether it is known to have heard us just now."""
+        entry = self._entries[worker]
+        return self.now - entry.heard + entry.report.deaf <= _JUST_NOW * self._deadline
 
     def vouched_for(self) -> set[str]:
         """Those that are heard by a worker that we hear."""
