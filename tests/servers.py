@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any, Self, TypeVar
 
 import psutil
+import pytest
 
 from unbroken.host.etcd_server import etcd_binary, reserve_port
 from unbroken.host.linux import die_with_parent
@@ -149,6 +150,13 @@ class S3Server(_Server):
         self._program = _Program(folder, command, self.env)
         self._held.callback(self._remove_sockets, list(ports.values()))
         self._held.callback(self.stop)
+
+    def use(self, monkeypatch: pytest.MonkeyPatch) -> None:
+        """Points this test's AWS_* variables at the server, and at nothing else."""
+        for name in [name for name in os.environ if name.startswith("AWS_")]:
+            monkeypatch.delenv(name)
+        for name, value in self.env.items():
+            monkeypatch.setenv(name, value)
 
     def location(self, prefix: str) -> str:
         return f"s3://{self.bucket}/{prefix}"

@@ -8,8 +8,8 @@ import msgspec
 import pytest
 import torch
 
+from tests.loopback import KEYS, network_of
 from tests.servers import eventually
-from tests.test_security import KEYS, network_of
 from unbroken.coordinator.effects import Emit
 from unbroken.coordinator.machine import Charter, Coordinator
 from unbroken.coordinator.muster import Muster

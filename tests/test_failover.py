@@ -10,8 +10,8 @@ from time import time
 
 import pytest
 
+from tests.clusters import Cluster
 from tests.servers import eventually
-from tests.test_cuts import Cluster
 from tests.trial import Trial, boss, evictions, settled
 from unbroken.chaos.network import Network, why_no_cuts
 from unbroken.host.etcd_server import etcd_binary

@@ -17,7 +17,8 @@ from hypothesis import strategies as st
 from msgspec import inspect
 
 from tests.harness import GPT, PATIENCE, sets, unbroken
-from tests.test_security import KEYS, SMALL, network_of
+from tests.loopback import KEYS, network_of
+from tests.test_security import SMALL
 from unbroken.errors import Damaged, UnbrokenError
 from unbroken.exact.digests import digest
 from unbroken.exact.tensors import memory_of

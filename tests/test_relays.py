@@ -9,9 +9,9 @@ from time import time
 import msgspec
 import psutil
 
+from tests.clusters import Cluster, cluster
 from tests.harness import unbroken
 from tests.servers import eventually
-from tests.test_cuts import Cluster, cluster
 from tests.trial import boss, evicted_in_time, evictions, settled
 from unbroken.coordinator.relays import Relays
 from unbroken.host.ways import Ways

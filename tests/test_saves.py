@@ -11,10 +11,10 @@ from pathlib import Path
 
 import pytest
 
+from tests.clusters import cluster
 from tests.harness import Command, unbroken
 from tests.keepsakes import JOB, assert_exact, last, run, start, step_on
 from tests.servers import S3Server, eventually
-from tests.test_cuts import cluster
 from unbroken.observe.status import status
 from unbroken.observe.verify import Promise, verify
 from unbroken.saves.catalogue import KEPT, read_manifest, saved_steps
@@ -25,10 +25,7 @@ from unbroken.saves.store import Store, open_store
 @pytest.fixture
 def s3(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[S3Server]:
     with S3Server(tmp_path / "s3") as server:
-        for name in [name for name in os.environ if name.startswith("AWS_")]:
-            monkeypatch.delenv(name)
-        for name, value in server.env.items():
-            monkeypatch.setenv(name, value)
+        server.use(monkeypatch)
         yield server
 
 

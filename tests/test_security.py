@@ -3,11 +3,10 @@
 import ast
 import json
 import os
-import secrets
 import signal
 import socket
 from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import msgspec
@@ -19,33 +18,19 @@ import zmq.utils.z85
 from tests import strangers
 from tests.browser import fetch
 from tests.harness import GPT, PATIENCE, ROOT, Bits, Command, sets, unbroken
+from tests.loopback import KEYS, TOKEN, network_of
 from tests.servers import EtcdCluster, S3Server, eventually
 from tests.strangers import Tap, connect, say
 from unbroken.coordinator.election import Claim, Election
-from unbroken.exact.arithmetic import Arithmetic, JobFile
-from unbroken.plan.wishes import Wishes
 from unbroken.saves.record import read_run
 from unbroken.saves.store import open_store
 from unbroken.wire import messages as m
 from unbroken.wire.etcd import Etcd
-from unbroken.wire.settings import Cadence, Settings
 from unbroken.wire.sockets import Keys, Line, Network, Socket, drain, encode
 from unbroken.worker.mail import Mail
 
-TOKEN = secrets.token_hex(16)
-KEYS = Keys(TOKEN, "run")
 SMALL = {"blocks": 2, "width": 16, "heads": 2, "sequence": 8, "batch": 8, "micro_batch": 2}
 ENDLESS = sets(steps=100_000, **SMALL)
-
-
-@contextmanager
-def network_of(keys: Keys) -> Iterator[Network]:
-    job, wishes = JobFile("", (), Arithmetic("native", 1)), Wishes(1, None, "auto")
-    settings = Settings(job, "", 1, wishes, 1, 2.0, Cadence(1), "zeromq", bind="127.0.0.1", advertise="127.0.0.1")
-    network = Network(keys, settings)
-    with ExitStack() as held:
-        held.callback(network.context.destroy, 0)
-        yield network
 
 
 @pytest.fixture

@@ -12,9 +12,9 @@ from time import time
 
 import pytest
 
+from tests.clusters import Cluster
 from tests.harness import Command
 from tests.servers import S3Server, eventually
-from tests.test_cuts import Cluster
 from tests.trial import DEADLINE, Trial, boss, settled
 from unbroken.chaos.network import Network, why_no_cuts
 from unbroken.host.etcd_server import etcd_binary

@@ -7,8 +7,8 @@ from contextlib import closing
 import pytest
 import zmq
 
+from tests.loopback import KEYS, network_of
 from tests.servers import eventually
-from tests.test_security import KEYS, network_of
 from unbroken.coordinator.audience import Audience
 from unbroken.coordinator.relays import Relays
 from unbroken.coordinator.switchboard import Switchboard
