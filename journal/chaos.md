@@ -124,11 +124,11 @@ The same job with six workers and `--exchange torch`, and the same hash in every
 
 The storm's three runs with a tied weight and Gloo then passed, at the first try and with the check unchanged:
 
-| seed | faults | most descriptors that a worker gained |
-|---|---|---|
-| 3 | 36 | none |
-| 9 | 47 | 4 |
-| 15 | 41 | 1 |
+| seed | faults | most descriptors that a worker gained | again at 3f20c61: faults | gained |
+|---|---|---|---|---|
+| 3 | 36 | none | 67 | none |
+| 9 | 47 | 4 | 101 | 5.5 |
+| 15 | 41 | 1 | 41 | none |
 
 A seed fixes the faults but not the layouts, so the first table is the better evidence.
 
