@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Iterable
 
 from tests.simulation.run import Result, simulate
-from tests.simulation.scenario import AIMED, workers_for
+from tests.simulation.scenario import AIMED, RELAYED, workers_for
 
 _SIZES = (8, 64, 400, 1000)
 _SHOWN = 8
@@ -20,7 +20,9 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, help="print the transcript of this one run")
     parser.add_argument("--runs", type=int, default=100_000)
-    parser.add_argument("--first", type=int, default=0, help=f"the first seed. Aimed scenarios start at {list(AIMED)}")
+    parser.add_argument(
+        "--first", type=int, default=0, help=f"the first seed. Aimed ones start at {[*AIMED, RELAYED.start]}"
+    )
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     flags = parser.parse_args()
     if flags.seed is not None:
@@ -30,7 +32,7 @@ def main() -> int:
     seeds, start = range(flags.first, flags.first + flags.runs), time.monotonic()
     with multiprocessing.Pool(flags.jobs) as pool:
         large = [pool.apply_async(simulate, [seed]) for seed in seeds if workers_for(seed) >= 100]
-        small = pool.imap_unordered(simulate, [seed for seed in seeds if workers_for(seed) < 100], chunksize=50)
+        small = pool.imap_unordered(simulate, [seed for seed in seeds if workers_for(seed) < 100], chunksize=10)
         violations = _summarise(result for group in ((run.get() for run in large), small) for result in group)
     print(f"\nSeeds {seeds[0]} to {seeds[-1]} took {time.monotonic() - start:.0f} s on {flags.jobs} cores.")
     return bool(violations)

@@ -127,9 +127,12 @@ class Leader(Process):
             self._renew_at = self.world.now + 0.99 * self.tenure.pause
             if term := self.tenure.rival():
                 return self._resign(term, "resigned for a claim in etcd")
-        if self.world.now > self._leave_at and not self.machine.roster.leaving and not self.machine.owes_save():
+        if self._may_leave():
             return self.clerk.close()
         return self.world.after(_TICK, self, self._tick)
+
+    def _may_leave(self) -> bool:
+        return self.world.now > self._leave_at and not self.machine.roster.leaving and not self.machine.owes_save()
 
     def _enter(self, call: Callable[..., None], *arguments: Any) -> None:
         now = self.world.now
@@ -159,7 +162,7 @@ class Leader(Process):
             case Send():
                 self.vigil.sent(effect)
                 for worker in map(run.workers.__getitem__, effect.workers):
-                    run.network.send(self, worker, worker.take, self, effect.message)
+                    self._order(worker, effect.message)
                     run.faults.sent(self, effect)
                     if not self.alive:
                         return
@@ -173,6 +176,9 @@ class Leader(Process):
             case Resign():
                 self._resign(effect.term, "resigned for a worker's generation")
         run.faults.saw(self, effect)
+
+    def _order(self, worker: Worker, message: m.ToWorker) -> None:
+        self.run.network.send(self, worker, worker.take, self, message)
 
     def _resign(self, term: int, why: str) -> None:
         self.world.note(self.name, why)

@@ -17,10 +17,12 @@ _PATIENCE = 60 * DEADLINE
 
 
 class Faults:
+    _harm = Harm
+
     def __init__(self, run: "Run") -> None:
         self.struck: Counter[str] = Counter()
         self.finish_by = float("inf")
-        self._run, self._world, self.harm = run, run.world, Harm(run)
+        self._run, self._world, self.harm = run, run.world, self._harm(run)
         self._left = run.scenario.faults
         self._effects = self._messages = 0
         """How many more of a coordinator's are to pass before the next fault."""

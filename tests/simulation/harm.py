@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import partial
+from operator import methodcaller
 from typing import TYPE_CHECKING, TypeVar
 
 from tests.simulation.coordinator import Leader
@@ -77,10 +78,10 @@ class Harm:
             leader.kill()
 
     def kill_host(self) -> None:
-        self._take_down(self._hosts(), partial(Host.kill, quietly=self._world.chance(0.5)))
+        self._take_down(self._hosts(), methodcaller("kill", quietly=self._world.chance(0.5)))
 
     def power_loss(self) -> None:
-        self._take_down(self._run.hosts, partial(Host.kill, quietly=True))
+        self._take_down(self._run.hosts, methodcaller("kill", quietly=True))
         for leader in self._run.leaders.values():
             leader.kill(quietly=True)
 

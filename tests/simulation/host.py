@@ -32,6 +32,8 @@ class _Slot:
 
 
 class Host(Process):
+    _worker = Worker
+
     def __init__(self, run: "Run", name: str, workers: int) -> None:
         super().__init__(run.world, name, name)
         self.run, self.size = run, workers
@@ -93,7 +95,7 @@ class Host(Process):
         worker = slot.worker
         if worker is None or not worker.alive:
             if self.stopping_since is None and self.world.chance(0.7):
-                slot.worker = worker = Worker(self.run, f"{slot.name}-{slot.starts}", self.name)
+                slot.worker = worker = self._worker(self.run, f"{slot.name}-{slot.starts}", self.name)
                 slot.starts, slot.overrun = slot.starts + 1, 0
                 self.run.workers[worker.name] = worker
                 worker.follow(self.followed)

@@ -13,7 +13,11 @@ from tests.simulation.faults import Faults
 from tests.simulation.harm import Trap
 from tests.simulation.host import Host
 from tests.simulation.network import Network
-from tests.simulation.scenario import ENDLESS, EVALUATING, costs_of, scenario_for
+from tests.simulation.relayed.checks import RelayChecks
+from tests.simulation.relayed.faults import RelayFaults
+from tests.simulation.relayed.host import RelayedHost
+from tests.simulation.relayed.sockets import Router
+from tests.simulation.scenario import ENDLESS, EVALUATING, RELAYED, costs_of, scenario_for
 from tests.simulation.seating import Seating
 from tests.simulation.settling import Settling
 from tests.simulation.store import Storage
@@ -40,6 +44,8 @@ class Result:
 
 
 class Run:
+    _host, _checks, _faults = Host, Checks, Faults
+
     def __init__(self, seed: int, verbose: bool) -> None:
         self.world = world = World(seed, verbose)
         self.scenario = scenario_for(seed, world.random)
@@ -54,15 +60,15 @@ class Run:
         self.workers: dict[str, Worker] = {}
         self.leaders: dict[str, Leader] = {}
         self.seatings: dict[int, Seating] = {}
-        self.checks = Checks(self)
-        self.faults = Faults(self)
+        self.checks = self._checks(self)
+        self.faults = self._faults(self)
         self.settling = Settling(self)
         world.say("", str(self.scenario))
         for workers in self.scenario.hosts:
             self.add_host(workers)
 
     def add_host(self, workers: int) -> None:
-        self.hosts.append(Host(self, f"h{len(self.hosts)}", workers))
+        self.hosts.append(self._host(self, f"h{len(self.hosts)}", workers))
 
     def seating(self, order: m.Assign) -> Seating:
         if order.turn.generation not in self.seatings:
@@ -70,16 +76,33 @@ class Run:
         return self.seatings[order.turn.generation]
 
     def play(self) -> None:
-        world, checks, faults = self.world, self.checks, self.faults
-        while not (checks.ending or self.settling.settled):
+        world, faults = self.world, self.faults
+        while not self._is_over():
             world.advance()
             if world.now > faults.finish_by:
                 lack = self.settling.lack if self.scenario.steps == ENDLESS else "the run has not finished"
                 raise Violation("liveness", f"the faults stopped long ago, and {lack}")
 
+    def _is_over(self) -> bool:
+        return bool(self.checks.ending) or self.settling.settled
+
+
+class RelayedRun(Run):
+    """It goes on until every host has heard of its end, and has exited."""
+
+    _host, _checks, _faults = RelayedHost, RelayChecks, RelayFaults
+
+    def __init__(self, seed: int, verbose: bool) -> None:
+        self.listeners: dict[str, Router] = {}
+        """By address."""
+        super().__init__(seed, verbose)
+
+    def _is_over(self) -> bool:
+        return self.settling.settled or bool(self.checks.ending and not any(host.alive for host in self.hosts))
+
 
 def simulate(seed: int, verbose: bool = False) -> Result:
-    run, check, detail = Run(seed, verbose), "", ""
+    run, check, detail = (RelayedRun if seed in RELAYED else Run)(seed, verbose), "", ""
     try:
         run.play()
     except Violation as violation:

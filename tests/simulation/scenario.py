@@ -9,7 +9,7 @@ from tests.simulation.symbols import Shape
 from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Schedule
 from unbroken.plan.wishes import Wishes
-from unbroken.wire.settings import Cadence
+from unbroken.wire.settings import FAN_IN, Cadence
 
 HARMLESS = (
     *("kill_coordinator", "freeze_coordinator", "jump_clock", "store_away", "slow_store", "flaky_store"),
@@ -60,6 +60,18 @@ AIMED = {
     5 * 10**9: ("hang_store", "hang_store", "slow_worker", "hiccup"),
 }
 """By their first seed, scenarios for what chance seldom reaches."""
+RELAYED = range(6 * 10**9, 7 * 10**9)
+"""Runs with relays, in which the hosts, the connections and the bulletins are simulated too: see relayed/."""
+ON_RELAYS = (
+    *("kill_relay", "unplug_relay", "freeze_relay", "hiccup_relay", "starve_relay", "relay_leaves", "elect_relay"),
+    *("cut_relay", "cut_trunk", "cut_relay_from_some", "reset_trunk", "lose_both_relays", "stall_behind_relay"),
+    "lose_relay_and_coordinator",
+)
+UNDER_RELAYS = (
+    *("kill_coordinator", "freeze_coordinator", "rival", "twin", "kill_worker", "freeze_worker", "hang"),
+    *("kill_host", "freeze_host", "cut_host", "leave", "stop_all", "join"),
+)
+_BESIDE_RELAYS = ("partition", "power_loss", "empty_etcd", "etcd_away", "slow_store", "hiccup")
 EVALUATING = 9 * 10**9
 """From this seed on, the job has a held-out set."""
 RESTLESS = range(3005, min(AIMED), 6)
@@ -88,12 +100,15 @@ class Scenario:
     lasting: bool
     """Whether a worker stays frozen or cut off, or the coordinator's host cut off, when the other faults stop."""
     restless: bool = False
+    fan_in: int = FAN_IN
 
 
 def workers_for(seed: int) -> int:
+    draw = random.Random(-seed)
+    if seed in RELAYED:
+        return 1000 if seed % 1000 >= 998 else draw.randint(130, 400) if seed % 100 >= 98 else draw.randint(7, 16)
     if seed % 10_000 == 9_999:
         return 1000
-    draw = random.Random(-seed)
     if seed % 100 == 99:
         return draw.randint(100, 400) if seed % 1000 == 999 else draw.randint(12, 64)
     return draw.choice((3, 3, 3, 4, 4, 4, 5, 6, 6, 8))
@@ -101,7 +116,29 @@ def workers_for(seed: int) -> int:
 
 def scenario_for(seed: int, draw: random.Random) -> Scenario:
     scenario = _steady(seed, draw)
+    if seed in RELAYED:
+        return _relayed(seed, scenario, draw)
     return _restless(scenario, draw) if seed in RESTLESS and sum(scenario.hosts) < 100 else scenario
+
+
+def _relayed(seed: int, steady: Scenario, draw: random.Random) -> Scenario:
+    """Odd seeds have one fault, so that it is plain who may be evicted. Even ones pile them up."""
+    workers, shape, kinds = sum(steady.hosts), steady.shape, (*ON_RELAYS, *UNDER_RELAYS)
+    each = draw.choice((1, 1, 2, 8)) if workers >= 100 else draw.choice((1, 1, 2)) if workers >= 12 else 1
+    work = shape.micro_batches * sum(layer.seconds for layer in shape.facts(1).layers)
+    piled = (*draw.sample(ON_RELAYS, 2), *draw.sample((*UNDER_RELAYS, *_BESIDE_RELAYS), 2))
+    seconds = draw.choice((0.3, 1.0)) if workers < 100 else 3.0
+    return replace(
+        steady,
+        hosts=(each,) * (workers // each) + (workers % each,) * (workers % each > 0) + (0,) * draw.choice((0, 0, 2)),
+        steps=ENDLESS if steady.steps == ENDLESS else round(draw.uniform(8, 16) / seconds),
+        pace=seconds * min(workers, shape.micro_batches) / work,
+        bunch=seconds / 2,
+        kinds=(kinds[seed // 2 % len(kinds)],) if seed % 2 else piled,
+        faults=1 if seed % 2 else draw.randint(2, 6),
+        lasting=False,
+        fan_in=FAN_IN if workers >= 100 else draw.choice((2, 3)),
+    )
 
 
 def _restless(steady: Scenario, draw: random.Random) -> Scenario:

@@ -89,9 +89,7 @@ class Worker(Process):
 
     def report(self) -> None:
         if self.line is not None:
-            deaf, hears = self._now() - self._heard, self.mail.hears() if self.member.is_witness else ()
-            report = self.member.report(self.mail.unheard, self.mail.reached, self._stuck, deaf, hears)
-            self.run.network.send(self, self.line, self.line.hear, report)
+            self.run.network.send(self, self.line, self.line.hear, self._report())
 
     # For the trainer.
 
@@ -128,7 +126,7 @@ class Worker(Process):
         self.world.after(0, self, lambda: (self.member.wrote(writing), self.report()))
 
     def _beat(self) -> None:
-        self.world.after(timings.heartbeat(DEADLINE, m.size_of(self.member.layout)), self, self._beat)
+        self.world.after(timings.heartbeat(DEADLINE, self._crowd()), self, self._beat)
         if (now := self._now()) >= self._ping_at:
             self._ping_at = now + 0.99 * _PING
             self.mail.ping(now)
@@ -137,6 +135,13 @@ class Worker(Process):
         if self.mail.lost:
             self.member.trouble(m.Problem("broken", "a message was lost", self.mail.generation))
         self.report()
+
+    def _report(self) -> m.Report:
+        deaf, hears = self._now() - self._heard, self.mail.hears() if self.member.is_witness else ()
+        return self.member.report(self.mail.unheard, self.mail.reached, self._stuck, deaf, hears)
+
+    def _crowd(self) -> int:
+        return m.size_of(self.member.layout)
 
     def _now(self) -> float:
         return self.clock.advance(self.world.now + self.skew)

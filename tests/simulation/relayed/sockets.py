@@ -1,0 +1,216 @@
+"""wire/sockets.py and wire/lines.py, over a model of TCP: in order, held up by a cut, and closed by a death."""
+
+from collections import deque
+from collections.abc import Callable, Iterator
+from functools import cache, lru_cache, partial
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from tests.simulation.world import DEADLINE, Process
+from unbroken.wire.lines import Route
+from unbroken.wire.sockets import Codec, pack
+
+if TYPE_CHECKING:
+    from tests.simulation.run import RelayedRun
+
+_LATENCY, _RETRY = 0.002, 0.1
+_UNACKNOWLEDGED = 0.3
+"""Seconds for which TCP still delivers when only the way back is cut."""
+_BACKLOG = 16
+
+_codec = cache(Codec)
+
+
+@lru_cache(maxsize=64)
+def _decode(kind: Any, data: bytes) -> Any:
+    return _codec(kind).decode(data)
+
+
+class Sockets:
+    """One process's `Network`. It calls `wake` when something has arrived."""
+
+    def __init__(self, run: "RelayedRun", owner: Process, wake: Callable[[], None]) -> None:
+        self.run, self.world, self.owner = run, run.world, owner
+        self.powered = True
+        self.lines: list[Line] = []
+        self.router: Router | None = None
+        self._wake, self._woken = wake, False
+
+    def line(self, address: str, incoming: Any) -> "Line":
+        self.lines.append(Line(self, address, incoming))
+        return self.lines[-1]
+
+    def listen(self, address: str) -> "Router":
+        self.router = self.run.listeners[address] = Router(self)
+        return self.router
+
+    def close(self, quietly: bool) -> None:
+        self.powered = not quietly
+        for line in list(self.lines):
+            line.close()
+        for connection in self.router.connections.values() if self.router else ():
+            connection.down.put(None)
+
+    def stir(self) -> None:
+        if not self._woken:
+            self._woken = True
+            self.world.after(0, self.owner, self._run)
+
+    def _run(self) -> None:
+        self._woken = False
+        self._wake()
+
+
+class _Pipe:
+    """One direction of a connection. None is its end."""
+
+    def __init__(self, source: Sockets, target: Sockets, deliver: Callable[[bytes | None], None]) -> None:
+        self.waiting: list[bytes | None] = []
+        self.stuck_since: float | None = None
+        self._source, self._target, self._deliver, self._world = source, target, deliver, source.world
+
+    def put(self, data: bytes | None) -> None:
+        self.waiting.append(data)
+        if len(self.waiting) == 1:
+            self._world.after(self._world.about(_LATENCY), None, self._move)
+
+    def _move(self) -> None:
+        source, target, network, now = self._source, self._target, self._source.run.network, self._world.now
+        if not (source.powered and self.waiting):
+            return
+        if target.powered and network.connects(source.owner, target.owner):
+            self.stuck_since = None
+        else:
+            since = self.stuck_since = self.stuck_since or now
+            if not (target.powered and network.reaches(source.owner, target.owner)) or now - since > _UNACKNOWLEDGED:
+                if target.powered:
+                    self._world.after(self._world.about(_RETRY), None, self._move)
+                return
+        waiting, self.waiting = self.waiting, []
+        for data in waiting:
+            self._deliver(data)
+        target.stir()
+
+
+class _Connection:
+    def __init__(self, line: "Line", router: "Router") -> None:
+        self.route = router.admit(self)
+        self.up = _Pipe(line.sockets, router.sockets, partial(router.arrive, self.route))
+        self.down = _Pipe(router.sockets, line.sockets, partial(line.arrive, self))
+
+
+class Line:
+    def __init__(self, sockets: Sockets, address: str, incoming: Any) -> None:
+        self.sockets, self.address, self.socket = sockets, address, self
+        self._incoming = incoming
+        self._connection: _Connection | None = None
+        self._unsent: list[bytes] = []
+        self._unread: list[bytes] = []
+        self._closed = self._dropped = False
+        sockets.world.after(sockets.world.about(4 * _LATENCY), sockets.owner, self._dial)
+
+    def send(self, message: msgspec.Struct) -> None:
+        since = self._connection and self._connection.up.stuck_since
+        if since and self.sockets.world.now - since > DEADLINE:
+            self.reset()
+        if self._connection:
+            self._connection.up.put(pack(message))
+        elif len(self._unsent) < _BACKLOG:
+            self._unsent.append(pack(message))
+
+    def receive(self) -> list[Any]:
+        unread, self._unread = self._unread, []
+        return [_decode(self._incoming, data) for data in unread]
+
+    def dropped(self) -> bool:
+        dropped, self._dropped = self._dropped, False
+        return dropped
+
+    def close(self) -> None:
+        if self._connection:
+            self._connection.up.put(None)
+        self._connection, self._closed = None, True
+        self.sockets.lines.remove(self)
+
+    def reset(self) -> None:
+        """What was on its way is lost. The other end finds out when it can be reached."""
+        if connection := self._connection:
+            connection.up.waiting.clear()
+            connection.up.put(None)
+            self.arrive(connection, None)
+
+    def arrive(self, connection: _Connection, data: bytes | None) -> None:
+        if connection is self._connection and data is not None:
+            self._unread.append(data)
+        elif connection is self._connection:
+            self._connection, self._dropped = None, True
+            self.sockets.world.after(_RETRY, self.sockets.owner, self._dial)
+
+    def _dial(self) -> None:
+        run, owner = self.sockets.run, self.sockets.owner
+        router = run.listeners[self.address]
+        if self._closed or not router.sockets.owner.alive:
+            return
+        if not run.network.connects(owner, router.sockets.owner):
+            run.world.after(run.world.about(_RETRY), owner, self._dial)
+            return
+        if not router.sockets.owner.running:
+            run.world.after(0, router.sockets.owner, self._dial)
+            return
+        self._connection, unsent, self._unsent = _Connection(self, router), self._unsent, []
+        for data in unsent:
+            self._connection.up.put(data)
+
+
+class Router:
+    """`Lines`."""
+
+    def __init__(self, sockets: Sockets) -> None:
+        self.sockets = sockets
+        self.connections: dict[Route, _Connection] = {}
+        self._admitted = 0
+        self._unread: deque[tuple[Route, bytes]] = deque()
+        self._known: dict[Route, None] = {}
+        self._closing: list[Route] = []
+
+    def __len__(self) -> int:
+        return len(self._known)
+
+    def __contains__(self, route: Route) -> bool:
+        return route in self._known
+
+    def __iter__(self) -> Iterator[Route]:
+        return iter(list(self._known))
+
+    def admit(self, connection: _Connection) -> Route:
+        self._admitted += 1
+        self.connections[route := self._admitted.to_bytes(5, "big")] = connection
+        return route
+
+    def arrive(self, route: Route, data: bytes | None) -> None:
+        if data is not None:
+            self._unread.append((route, data))
+        elif self.connections.pop(route, None):
+            self._closing.append(route)
+
+    def receive(self, most: int) -> Iterator[tuple[Route, bytes]]:
+        for _ in range(min(most, len(self._unread))):
+            self._known[self._unread[0][0]] = None
+            yield self._unread.popleft()
+        if self._unread:
+            self.sockets.stir()
+
+    def send(self, route: Route, data: bytes) -> None:
+        if connection := self.connections.get(route):
+            connection.down.put(data)
+        else:
+            self._closing.append(route)
+
+    def closed(self, now: float, harmless: bytes) -> list[Route]:
+        if self._unread:
+            return []
+        closed, self._closing = self._closing, []
+        for route in closed:
+            self._known.pop(route, None)
+        return closed
