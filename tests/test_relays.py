@@ -112,7 +112,12 @@ def test_a_host_keeps_to_a_relay_while_that_answers() -> None:
     ways = Ways("host", 0, 5)
     ways.choose(m.Ways(1, "c:1", ("a:1", "b:1", "d:1")), alone=False)
     first, second = (m.Way(address, 7) for address in ways.relays)
-    for way, silence, taken in ((m.Way("c:1", 7), 0, None), (first, 0, first), (second, 0.5, first)):
+    for way, silence, taken in (
+        (m.Way("c:1", 7), 0, None),
+        (m.Way("c:1", 7), 0.1, None),
+        (first, 0, first),
+        (second, 0.5, first),
+    ):
         ways.answered(way, way.address == "c:1", silence)
         assert ways.taken == taken
     ways.answered(second, False, 1.0)

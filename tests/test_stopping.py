@@ -2,6 +2,8 @@
 
 import os
 import signal
+import subprocess
+import sys
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -136,3 +138,12 @@ def test_run_saves_first_although_a_host_that_joined_it_could_take_over(tmp_path
             guest.wait(TERMINATED)
     assert_saved_first(tmp_path, host, guest)
     assert_exact(tmp_path / "run", tmp_path, host, guest)
+
+
+def test_a_signal_that_strikes_in_a_finaliser_is_remembered_and_prints_nothing() -> None:
+    script = (
+        "import signal, weakref; from unbroken.host.supervisor import _Signals; signals = _Signals(); "
+        "weakref.finalize(set(), signal.raise_signal, signal.SIGTERM); print(signals.received)"
+    )
+    done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+    assert (done.stdout, done.stderr) == (f"{signal.SIGTERM:d}\n", "")

@@ -3,6 +3,7 @@
 import math
 import random
 import signal
+import sys
 import tempfile
 import time
 from collections.abc import Callable
@@ -52,6 +53,8 @@ class _Signals:
         self._first = 0.0
         for number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(number, self._handle)
+        # Python drops an exit that is raised in a finaliser or a hook of `fork`. We then stop once we have workers.
+        sys.unraisablehook = lambda lost: None if lost.exc_type is SystemExit else sys.__unraisablehook__(lost)
 
     def _handle(self, number: int, _: FrameType | None) -> None:
         if not self.received:

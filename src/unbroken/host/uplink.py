@@ -92,8 +92,8 @@ class Uplink:
         if bulletin.ways:
             ways.choose(bulletin.ways, self._goes_straight(bulletin.ways))
             self.impatient |= bool(ways.relays)
-        ways.answered(way, straight, now - self._answered)
-        self._answered = now if ways.taken == way else self._answered
+        ways.answered(way, straight, now - (self._answered or now))
+        self._answered = now if ways.taken == way else self._answered or now
         if ways.taken == way and not straight and not ways.stranded(0):
             self.coordinator = ""
         if bulletin.start_relay and self._relay is None:

@@ -28,7 +28,6 @@ class Ways:
         self._host, self._luck, self._deadline = host, luck, deadline
         self._dropped: set[str] = set()
         self._warm_at = 0.0
-        self._waited = False
 
     def choose(self, known: m.Ways, alone: bool) -> None:
         """Each host ranks the relays by a hash, so that all get a like share and a change moves few."""
@@ -55,9 +54,9 @@ class Ways:
         taken = self.taken
         self._dropped &= {*self.relays, taken.address if taken else ""} - {way.address}
         preferred = way.address == self.relays[0] if self.relays else straight
-        if taken is None and not preferred and not self._waited:
-            self._waited = True  # The workers of a starting crowd should not all dial the coordinator first.
-        elif preferred or self._in_doubt(silence) or not self._leads_alike(way):
+        if taken is None and straight and not preferred and silence <= _OVERDUE * self._deadline:
+            return  # The workers of a starting crowd should not all dial the coordinator first.
+        if preferred or self._in_doubt(silence) or not self._leads_alike(way):
             if way.address in self.relays and taken and taken.address in self.relays and taken.address != way.address:
                 self.relays = way.address, taken.address  # One that has failed us may answer now and then.
             self.taken, self.straight = way, straight
