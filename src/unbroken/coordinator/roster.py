@@ -169,9 +169,10 @@ class Roster:
         return self.now - entry.heard + entry.report.deaf <= _JUST_NOW * self._deadline
 
     def vouched_for(self) -> set[str]:
-        """Those that are heard by a worker that we hear."""
-        entries = (self._entries[worker] for worker in self.live)
-        return {peer for e in entries if self.now - e.heard < _QUIET * self._deadline for peer in e.report.hears}
+        """Those that are heard by more of the workers that we hear than miss them. A starved witness notices late."""
+        witnesses = [r for w, r in self.live.items() if self.now - self._entries[w].heard < _QUIET * self._deadline]
+        hears = Counter(peer for report in witnesses for peer in report.hears)
+        return set(hears - Counter(peer for report in witnesses for peer in report.unheard))
 
     def eviction_is_near(self) -> bool:
         long_ago = self.now - (SILENCE - _HEARING) * self._deadline

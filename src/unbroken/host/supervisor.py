@@ -23,7 +23,7 @@ from unbroken.host.etcd_server import EtcdServer
 from unbroken.host.feed import Feed
 from unbroken.host.forker import Forker, Worker
 from unbroken.host.liaison import Liaison
-from unbroken.host.linux import adopt_orphans, allow_many_descriptors
+from unbroken.host.linux import adopt_orphans, allow_many_descriptors, set_urgent
 from unbroken.host.uplink import Uplink
 from unbroken.plan.planner import Planner
 from unbroken.saves.catalogue import check_save_exists, saved_steps
@@ -96,6 +96,7 @@ def host(
             patiently(lambda: admission.refuse_wrong_token(election, settings.deadline))
             settings = patiently(lambda: _addressed(settings))
         admission.check_ports(settings)
+        set_urgent(True)
         network = Network(keys, settings)
         network.listen(zmq.PULL)[0].close()  # Refuses a bad --bind here, and not in each worker.
         feed.put(started)

@@ -18,7 +18,7 @@ from unbroken.errors import UnbrokenError
 from unbroken.exact.split import backward
 from unbroken.host import compiler
 from unbroken.host.forker import Candidate, Role, Surveyed, Surveyor, Worker
-from unbroken.host.linux import die_with_parent
+from unbroken.host.linux import die_with_parent, set_urgent
 from unbroken.host.surveyor import open_surveyed, survey
 from unbroken.wire.settings import Settings
 from unbroken.worker.shell import work
@@ -36,6 +36,7 @@ def serve(host: int, requests: socket.socket) -> None:
         request, *rest = descriptors
         role = msgspec.msgpack.decode(os.pread(request, os.fstat(request).st_size, 0), type=Role)
         os.close(request)
+        set_urgent(isinstance(role, Candidate))
         if isinstance(role, Worker) and role.survey.compiler:
             compiler.load()  # Once for all workers, and not within a layer's deadline.
             gc.freeze()
@@ -54,6 +55,7 @@ def serve(host: int, requests: socket.socket) -> None:
             requests.send(b"0")
         for descriptor in rest:
             os.close(descriptor)
+        set_urgent(True)
 
 
 def warm_up() -> None:
