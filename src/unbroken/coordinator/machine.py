@@ -80,7 +80,8 @@ class Coordinator(Phases):
         self._evict(self._cut_off())
         if overdue := self.muster.overdue():
             self.evict_absent(overdue)
-            self.placement.halt_wanted |= isinstance(self.order, m.Work)  # A layout event follows each eviction.
+            if isinstance(self.order, m.Work):
+                self._follow_with_a_layout()
         self._go_round_the_quiet()
         if isinstance(self.order, m.Work) and self.order.compute and now >= self._plan_at and self._may_plan():
             self._plan_at = now + _PLANS * deadline * (timings.slack(self.roster.crowd) - 1)
@@ -277,11 +278,15 @@ class Coordinator(Phases):
         for worker, reason in reasons.items():
             if worker in self.team.members or worker not in self.roster.leaving:
                 self.out.announce_loss(worker, reason)
-                self.placement.halt_wanted = True  # So that a layout event follows each eviction.
+                self._follow_with_a_layout()
             self.roster.evict(worker, reason)
             self.leave_out(worker)
         if disturbed and not self.team.halted:
             self.halt()
+
+    def _follow_with_a_layout(self) -> None:
+        """After an eviction, even if the run has gone round that worker already. In a crowd a halt is too dear."""
+        self.placement.halt_wanted |= not self.muster.crowded
 
     def _cut_off(self) -> dict[str, str]:
         if self.team.halted:

@@ -51,8 +51,10 @@ def status(directory: str) -> Report:
     why = f"It has written nothing{silence}: it was killed, or cannot reach its store. The same command resumes it."
     step, loss = now.step, now.loss
     # A new coordinator has reported no loss yet, and a dead one's status may be older than its history.
-    last = next((e for e in read_backwards(store) if isinstance(e, Stepped) and (dead or e.step == step)), None)
-    if last is not None:
+    # Its workers may also hold a step that it has yet to report.
+    reported = (event for event in read_backwards(store) if isinstance(event, Stepped))
+    last = next((event for event in reported if dead or step - 1 <= event.step <= step), None) if step or dead else None
+    if last is not None and (dead or loss is None):
         step, loss = last.step, last.loss
     state: State = "dead" if dead else now.state
     detail = why if dead else now.detail
