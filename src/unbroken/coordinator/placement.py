@@ -109,10 +109,10 @@ class Placement:
         self, workers: Sequence[str], reports: Mapping[str, m.Report], state: m.Holding, may_repair: bool
     ) -> tuple[Layout, m.Repair | None]:
         proposal, self._proposal, self._stale = self._proposal, None, True
-        self.halt_wanted = self._faster = False
+        considered, self._considered, self.halt_wanted, self._faster = self._considered, set(workers), False, False
         if may_repair and (mended := self._mend(reports, state)):
             return mended.layout, mended.repair
-        if proposal and set(proposal.workers) <= set(workers) <= self._considered:
+        if proposal and set(proposal.workers) <= set(workers) <= considered:
             if self.layout and set(proposal.workers) == set(self.layout.workers):
                 self._rebalanced.append(state.step)
             return proposal, None
@@ -263,7 +263,7 @@ class Placement:
         placed = self._proposal.workers if self._proposal else ()
         coming = ((outsiders & self.school.building()) | (outsiders - self._considered)) - self._awaited
         ready = (outsiders - coming) & {*self._awaited, *self.school.courses, *placed}
-        opens = self._lobby.opens(ready, bool(coming), len(team), self._roster.now, self._step_seconds)
+        opens = self._lobby.opens(ready, coming, len(team), self._roster.now, self._step_seconds)
         self.welcoming = opens or anyway or bool(self.school.fed())
         if self.welcoming and self._awaited & outsiders:
             return True
