@@ -35,6 +35,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [starting.md](starting.md) | From the command to the first layout, on one core. |
 | [rack.md](rack.md) | The benchmark on many machines. |
 | [watching.md](watching.md) | A dashboard and TensorBoard files that cost the run next to nothing. |
+| [crowds.md](crowds.md) | Planning for a crowd: stragglers, returns, needless layouts and peers. |
 | [scale.md](scale.md) | A thousand workers under one coordinator. |
 
 | checks | |

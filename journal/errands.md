@@ -76,5 +76,7 @@ the old way of dealing a surplus gave it one for nearly every micro-batch moved.
 
 ## What is left
 
+[Pools of 64](crowds.md#the-wait-for-the-slowest) later changed the order of passes, and a giver now keeps one pass again.
+
 A step of rack still spends about a quarter of its time waiting. With no noise at all the model waits 12% in a V and 19% with one span.
 Errands cannot help a whole pool that is slow for a step, and the last passes of a step are too late to move.
