@@ -37,6 +37,9 @@ JOBS = {
 }
 CHAOS = ["--workers=6", "--spare=2", "--deadline=1", "--gap=1.8", "--save-every=25", "--json"]
 
+RELAYED = 1000
+"""From this seed on, a run has enough hosts for relays. These come on top of the others."""
+
 LONG_LIFE, WARM_UP = 30, 5
 """Samples, one a second."""
 ALLOWED = {"memory (MiB)": 16, "threads": 2, "descriptors": 8}
@@ -63,6 +66,8 @@ def flags_of(seed: int) -> tuple[str, list[str]]:
     """Twelve seeds in a row cover every combination of job, exchange and mix."""
     job, exchange = list(JOBS)[seed % 3], ("zeromq", "torch")[seed % 2]
     flags = [f"--seed={seed}", f"--exchange={exchange}", f"--stages={(2, 2, 3, 1, 2)[seed % 5]}"]
+    if seed >= RELAYED:
+        flags += [f"--workers={(9, 12)[seed // 3 % 2]}", f"--fan-in={(2, 3)[seed // 6 % 2]}"]
     # Faults that pile up find wrong states. Faults that wait for the run to recover find hangs.
     return job, flags + ["--harsh"] * (seed // 2 % 2) + ["--hold-after=0.3"] * (seed // 4 % 2)
 
@@ -72,7 +77,7 @@ def run(seed: int, scratch: Path) -> Outcome:
     directory, words = scratch / f"seed-{seed}", ["chaos", *JOBS[job], *CHAOS, *flags]
     with open(scratch / f"seed-{seed}.out", "w+b") as output:
         command = [*UNBROKEN, *words, f"--dir={directory}", f"--against={scratch / job}"]
-        growths = watch(subprocess.Popen(command, cwd=ROOT, stdout=output, stderr=output))
+        growths = watch(subprocess.Popen(command, cwd=ROOT, stdout=output, stderr=output), seed >= RELAYED)
         output.seek(0)
         last = output.read().strip().rpartition(b"\n")[2]
     report = msgspec.json.decode(last, type=Report) if last.startswith(b'{"event":"verdict"') else None
@@ -92,7 +97,7 @@ def problems_in(report: Report, growths: list[Growth], directory: Path) -> Itera
         yield f"a process printed a traceback; see {directory / HOSTS_LOG}"
 
 
-def watch(chaos: "subprocess.Popen[bytes]") -> list[Growth]:
+def watch(chaos: "subprocess.Popen[bytes]", relays: bool) -> list[Growth]:
     """Samples all that `chaos` starts, until it exits."""
     samples: dict[tuple[psutil.Process, str], list[tuple[float, int, int]]] = defaultdict(list)
     while chaos.poll() is None:
@@ -100,6 +105,7 @@ def watch(chaos: "subprocess.Popen[bytes]") -> list[Growth]:
             for process in psutil.Process(chaos.pid).children(recursive=True):
                 with suppress(psutil.Error, OSError):
                     if role := role_of(process):
+                        role = "relay" if relays and role == "host" and listens(process) else role
                         held = process.memory_info().rss / 2**20, process.num_threads(), process.num_fds()
                         samples[process, role].append(held)
         time.sleep(1)
@@ -111,6 +117,14 @@ def role_of(process: psutil.Process) -> str:
     if name.startswith("python") and os.getsid(process.pid) == process.pid:
         return "host"
     return {"ub-worker": "worker", "ub-candidate": "coordinator"}.get(name, "")
+
+
+def listens(process: psutil.Process) -> bool:
+    """A host that becomes a relay takes on a socket for each of its group, so it is watched anew from then."""
+    proc = Path(f"/proc/{process.pid}")
+    rows = map(str.split, (proc / "net/tcp").read_text().splitlines())
+    listening = {f"socket:[{row[9]}]" for row in rows if row[3] == "0A"}
+    return not listening.isdisjoint(map(os.readlink, (proc / "fd").iterdir()))
 
 
 def growth_of(role: str, samples: list[tuple[float, int, int]]) -> Growth:
@@ -143,7 +157,7 @@ def summary(outcomes: list[Outcome], seconds: float) -> Iterator[str]:
     for cost in costs(loss for report in reports for loss in report.losses):
         yield f"{cost.kind:14}{cost.count:6}{cost.median:8.2f} s{cost.worst:8.2f} s"
     yield f"\n{'most growth':14}{'watched':>8}{'longest':>9}" + "".join(f"{what:>14}" for what in ALLOWED)
-    for role in ("host", "worker", "coordinator"):
+    for role in ("host", "relay", "worker", "coordinator"):
         if growths := [growth for outcome in outcomes for growth in outcome.growths if growth.role == role]:
             most = "".join(f"{max(growth.amounts[what] for growth in growths):14.1f}" for what in ALLOWED)
             yield f"{role:14}{len(growths):8}{max(growth.seconds for growth in growths):7} s{most}"
@@ -175,11 +189,17 @@ def storm(flags: argparse.Namespace, scratch: Path) -> Iterator[Outcome]:
                 yield future.result()
 
 
+def relayed(flags: argparse.Namespace, scratch: Path) -> Iterator[Outcome]:
+    with ThreadPoolExecutor(max(1, flags.parallel // 2)) as pool:  # They have up to twice the hosts.
+        yield from pool.map(lambda seed: run(seed, scratch), range(RELAYED, RELAYED + flags.relayed))
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--faults", type=int, default=1000, help="at least (default: 1000)")
     parser.add_argument("--seeds", type=int, default=12, help="at least (default: 12)")
     parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--relayed", type=int, default=8, help="further runs, with relays (default: 8)")
     parser.add_argument("--parallel", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3), help="runs at once")
     parser.add_argument(
         "--scratch", type=Path, default=ROOT / "build", help="logs, and all of a failed run, are kept under it"
@@ -190,7 +210,7 @@ def main() -> int:
     scratch.mkdir(parents=True)
     train_references(scratch)
     outcomes = []
-    for outcome in storm(flags, scratch):
+    for outcome in itertools.chain(storm(flags, scratch), relayed(flags, scratch)):
         outcomes.append(outcome)
         print(line_for(outcome), flush=True)
     ending = "\n".join(["", *summary(outcomes, time.monotonic() - began), ""])
