@@ -141,7 +141,10 @@ class RelayFaults(Faults):
     def spared_workers(self) -> bool:
         return False
 
-    def spares(self, worker: Worker) -> bool:
+    def spares(self, worker: Worker, leader: Leader) -> bool:
+        """To a coordinator that is cut off from everything, all the others are silent."""
+        if self.struck["cut_host"] and leader.host in self.harm.touched:
+            return False
         return self._is_plain() and self.harm.touched.isdisjoint((worker.name, worker.host))
 
     def spares_the_end(self) -> bool:
