@@ -45,5 +45,6 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [chaos.md](chaos.md) | A thousand faults against real processes. |
 | [audit.md](audit.md) | The promises checked from outside, on 16 machines. |
 | [repair-bugs.md](repair-bugs.md) | What a review of repairs and joins found. |
+| [relay-bugs.md](relay-bugs.md) | What a review and a simulation of the relays found. |
 | [second-review.md](second-review.md) | What a review of the matrix product, the cheaper passes and `replay` found. |
 | [changed-tests.md](changed-tests.md) | Whether each fault test that was replaced is as strict as before. |

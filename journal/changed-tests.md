@@ -124,3 +124,23 @@ is not mended. The crowd's recorded passes all belong to the eased form.
 |---|---|
 | `test_deaths_before_the_first_step_and_in_the_last_save` asks for `zb-h1`. | Its first fault strikes as a tied weight arrives. On two busy cores the planner chose `zb-v`, which sends none, so the test waited for a fault that could not strike. No assertion changed. |
 | The search for a planted bug begins with the seed that caught it last. | It is the same set of seeds in another order. Four such tests took 224 s, and now take under 4 s each. |
+
+## Relays and the farewell
+
+Checked by someone who wrote neither the changes of d947b82 nor their code.
+
+| change | verdict |
+|---|---|
+| The simulation's worker says farewell when it moves, and its coordinator then takes no hang-up. | Faithful, and as strict. The real farewell goes ahead of the close on one connection, and the real coordinator forgets that connection, so its end evicts nobody. No check, limit or seed changed, and a worker that never comes back must still be out in time. Without the farewell, seed 39753 fails as before. |
+| The same, for a rival of a **lower** generation. | Faithful: both ignore the farewell's generation, and evict the worker for silence unless it returns. **But the mend is only half of the case.** We replayed seed 39753 with the second winner's generation made the lower, and etcd cut off for 9 s as it resigns. Its worker cannot find the first again, and is evicted as silent after 4.0 s. `healthy` catches that, so it is not hidden. docs/failures.md had dropped its warning, and has it again. |
+| `test_crowds.py` drops `rest` from two sums. | As strict. The code no longer rests either, and the limits are the same. |
+| `test_switchboard.py` follows the new classes. | As strict. It asks for the same one closed route, now as a set, and the same bulletins. |
+
+**Nobody else has checked these yet.** They are in tests that came with [the review of relays](relay-bugs.md), and were made after a failure.
+
+| change | why |
+|---|---|
+| `healthy` under relays excuses "silent when the run ended". | The end waits for nobody, so it reports a worker that is just changing relays, as it does one with a hiccup. |
+| It excuses what a coordinator decides while its own host is cut off from everything (seeds 6000000149 and 6000000311), and a partition. | No relay is at fault, and the coordinator cannot know. |
+| In its runs with relays, `storm.py` watches a host anew once it becomes a relay. | A host has about 19 descriptors and a relay 27 to 42, so the change of role failed the check of growth. Both roles keep the same limits. |
+| `test_relays.py`: a host no longer goes back to its first relay while the second answers. | That was a bug. |

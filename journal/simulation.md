@@ -6,12 +6,13 @@ The protocol's windows last milliseconds, and its worst cases need two or three 
 processes take seconds for each fault, and never fail the same way twice. So `tests/simulation/` plays whole runs in
 one thread, with all time and chance drawn from a seed.
 
-    make simulate                               # 100,000 runs, on all cores
+    make simulate                               # 100,000 runs and 3,000 with relays, on all cores
     python -m tests.simulation --seed 1234      # one run, as a transcript
     pytest tests/simulation                     # 1,300 runs, the planted bugs and the findings
 
 The last summary is in [benchmarks/results/simulation.txt](../benchmarks/results/simulation.txt). It counts the paths
-that the runs reached. What they found is in [commit.md](commit.md#what-the-simulation-found), and [one seed still fails](#the-last-runs).
+that the runs reached. What they found is in [commit.md](commit.md#what-the-simulation-found),
+and for relays in [relay-bugs.md](relay-bugs.md).
 
 ## What is real
 
@@ -43,6 +44,12 @@ run of ten a worker stays frozen, or a cut stays, and it must finish all the sam
 **Errands.** They need a worker that is behind, with micro-batches to spare, and few of the usual runs have one. So
 every sixth seed from 3,005 is restless: 12 or 20 micro-batches, any schedule, and speeds that change from step to step.
 Seven further kinds of fault wait there for a moment of an errand or for new quotas, and strike either of the two parties.
+
+**Relays.** The seeds from 6,000,000,000 run `relayed/`, where ZeroMQ and TCP are modelled and all above them is real:
+`Tether`, `Liaison`, `Uplink`, `Ways`, `Relay`, `Bundler`, `Switchboard`, `Packer`, `Reception`, `Audience` and `Relays`, with
+encoded messages. Most have 7 to 16 workers and a fan-in of 2 or 3. Two in a hundred have the usual fan-in and 130 to 400, and two in a thousand
+have 1,000. An odd seed has one of 27 faults, which may evict only whom it struck. An even one piles them up. `deadline` counts from the fault
+itself. `events` says that a host gets each event once and in order, and `end` that it hears of the end from the coordinator that ended the run.
 
 **Settling.** A short run can finish while a newcomer is still shut out. So 15% of the runs have no last step. They
 end when every worker that no lasting fault has touched is in one layout, and it has stayed for 12 steps and 1.5
@@ -93,11 +100,11 @@ A second reader went through each place where a fault had been taken out or a ch
 further ones, even a worker's to itself. An errand in the last span takes such a letter without waiting for it.
 `worker/mail.py` delivers those directly, and since 46eacbf so does the model. No check, limit or seed changed.
 
-**The eviction is real, and still open** (seed 39753). etcd is emptied during an election, so two win, and the second's host
+**The eviction was real** (seed 39753). etcd is emptied during an election, so two win, and the second's host
 takes its worker along. 11 ms later etcd is cut off from every host. The first coordinator cannot ask it for a rival, takes the
 closed connection for a death, and reports a healthy worker as evicted. With that one check off, the run finishes with the
-right bits under the other coordinators. Without etcd this looks just like a crash, and we have no fix. We did not excuse
-it either, so `make simulate` fails on that seed.
+right bits under the other coordinators. Without etcd this looked just like a crash. Since d947b82 a worker that moves
+says farewell, and the seed passes. [One variant of it](changed-tests.md#relays-and-the-farewell) is still open.
 
 ## Wrong guesses
 
@@ -112,6 +119,6 @@ it either, so `make simulate` fails on that seed.
 
 ## Left out
 
-`--from-save`, workers of unlike memory, hosts' bulletins, workers' evidence, a write that lands long after it was
+`--from-save`, workers of unlike memory, hosts' bulletins in runs without relays, workers' evidence, a write that lands long after it was
 given up, a tied weight that is built wrong, the hops of an exchange, and more than two hangs or corruptions in a
 run, for which the coordinator rightly blames the job.

@@ -1,0 +1,42 @@
+# What a review of the relays found
+
+Someone who had not written the relays (d947b82) read them, and then [simulated them](simulation.md) around the real code.
+For that, `Reception` and `Tether` came out of the two shells, and `Relay` and `Liaison` were parted from their threads.
+
+## Mended
+
+| bug | found by | mend |
+|---|---|---|
+| **One lost relay evicted healthy workers.** Now and then a host greets its second relay, and events then come that way. If the first was lost just then, those events hid the silence, and the host never moved. | simulation | Only answers by the way taken count. |
+| **A late eviction, and a false one.** A worker's last report lay behind a cut between its relay and the coordinator. When the cut healed, the frozen worker looked alive, and a peer that complained of it was evicted. | reading, then simulation | A bundle carries the coordinator's time. One that is older than others adds its age to the worker's deafness. |
+| **A starved relay evicted its group,** in 9 of 102 runs. Hosts left it, and went back at its next answer. | simulation | A host stays with the relay that works. None of 102 since, with a kinder model of the handshake too. |
+| **A host that lost both relays missed `finished`,** in 6 of 200 such runs, and elected a coordinator to learn of it. The old one waited for half a deadline, and the host goes straight after about as long. It also forgot a host as soon as it sent to a route that had gone with a relay. | simulation; reading | With relays it waits for 0.8, keeps such hosts, and appoints no relays after the end. |
+| **SIGTERM to all hosts ended every relay,** so that all dialled the coordinator during the last save. | reading | A relay that is stopping stays listed until another runs. |
+| A relay that was replaced cut off those that had yet to hear of it: 32 workers were set aside in 41 runs. | reading, then simulation | It serves them until they go. None in the same runs. |
+| A newcomer's workers dialled the coordinator before their relay, against the code's intent. | simulation | The host waits for its relays for 0.18 of a deadline. |
+| A relay's short pause and its hold added up, to just over the deadline in the worst case. | reading | The hold counts from its last turn. |
+| After a move, a worker's silence counted on until its next heartbeat. | reading | It reports as soon as it hears the coordinator. |
+| A stopping host stood for election just after `finished`. A signal inside a hook of `fork` printed a traceback. | simulation; storm | Neither is the relays' doing, and both are mended. |
+
+We found no way in for a stranger: a relay listens with the coordinator's keys and limits. We found no leak.
+
+## Planted bugs
+
+Each was tried in 24 runs with the fault that it needs.
+
+| bug | check | runs that caught it |
+|---|---|---|
+| a dead relay's workers are taken for dead | `healthy` | 16 |
+| a host never leaves its relay | `healthy` | 18 |
+| a held-up report counts as fresh | `deadline` | 6 |
+| events in a lost relay are not repeated | `events` | 16 |
+| the end waits for no host | `end` | 2 |
+
+A sixth, that a host never doubts its relay, was caught in none of 40. It did no harm, since such a host still goes straight in time.
+
+## Still open
+
+- A worker that is changing relays as the run ends is reported as "silent when the run ended".
+- A host tells of a crash in the job's code once. If its relay is lost just then, the crash does not count against the job.
+- A relay that has been replaced keeps its thread and its port until its host ends.
+- The simulation has no cost for a packet or a handshake, so it says nothing of a swamped coordinator.
