@@ -37,6 +37,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [watching.md](watching.md) | A dashboard and TensorBoard files that cost the run next to nothing. |
 | [crowds.md](crowds.md) | Planning for a crowd: stragglers, returns, needless layouts and peers. |
 | [scale.md](scale.md) | A thousand workers under one coordinator. |
+| [relays.md](relays.md) | Relays combine a crowd's messages, so that few connections end at the coordinator. |
 
 | checks | |
 |---|---|

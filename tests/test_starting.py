@@ -11,7 +11,7 @@ from tests.trial import Trial, reference, settled
 from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.muster import Muster
 from unbroken.coordinator.placement import Placement
-from unbroken.coordinator.recovery import relays
+from unbroken.coordinator.recovery import passing_on
 from unbroken.coordinator.roster import Roster
 from unbroken.events import Process
 from unbroken.exact.digests import Digests
@@ -48,7 +48,7 @@ def test_only_like_layers_share_a_process_and_only_a_job_that_needs_it_gets_the_
 def test_a_save_reaches_a_pool_from_a_few_readers(readers: int) -> None:
     pool, digests = tuple(f"w{n:03}" for n in range(125)), {"0": Digests("a", "a"), "1": Digests("b", "b")}
     layout = Layout((Span(0, 2, 0, 1),), (pool,), ((1,) * 125,), "1f1b")
-    moves = relays(_FACTS, layout, m.Holding(3, digests), {"w007": m.Holding(3, {"1": digests["1"]})}, readers)
+    moves = passing_on(_FACTS, layout, m.Holding(3, digests), {"w007": m.Holding(3, {"1": digests["1"]})}, readers)
     assert [(move.part, move.taker) for move in moves] == [("0", worker) for worker in pool[readers:]]
     assert all(move.giver < move.taker for move in moves)
     assert max(Counter(move.giver for move in moves).values(), default=0) <= 2

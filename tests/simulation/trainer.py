@@ -222,15 +222,15 @@ class Trainer:
                 self._run.faults.struck["misbuild"] += 1
                 self.misbuilds, self.states[str(layers[0])] = False, (1, 0)
             self._unhashed = not order.digests
-            relayed = [move for move in giving if order.digests and move.part in missing and not move.updates]
-            for move in (move for move in giving if move not in relayed):
+            onward = [move for move in giving if order.digests and move.part in missing and not move.updates]
+            for move in (move for move in giving if move not in onward):
                 yield from self._worker.reach("giving")
                 if not move.updates:
                     self._mail.send(generation, move.taker, ("state", move.part), self.states[move.part])
                 for step in range(order.step - move.updates + 1, order.step + 1):
                     self._mail.send(generation, move.taker, ("update", step, move.part), self._kept[step, move.part])
             yield self._world.about(5 * _MOMENT if missing else _MOMENT)
-            yield from self._fetch(order, [part for part in missing if part not in behind], givers, relayed)
+            yield from self._fetch(order, [part for part in missing if part not in behind], givers, onward)
             yield from self._replay(order, behind)
             loaded = {part: digests_of(part, self.states[part]) for part in missing}
             if any(digests != order.digests.get(part, digests) for part, digests in loaded.items()):
@@ -243,21 +243,21 @@ class Trainer:
         self.seat = Seat(self._worker, seating, order, self._attempt) if layers else None
 
     def _fetch(
-        self, order: m.Assign, missing: list[str], givers: dict[str, str], relayed: list[m.Transfer]
+        self, order: m.Assign, missing: list[str], givers: dict[str, str], onward: list[m.Transfer]
     ) -> Activity[None]:
         for part in (part for part in missing if part in givers):
             self.states[part] = yield from self._mail.take(order.turn.generation, ("state", part))
             self._world.paths["part taken from a peer"] += 1
-            yield from self._relay(order, part, relayed)
+            yield from self._pass_on(order, part, onward)
         if (unheld := [part for part in missing if part not in givers]) and order.digests:
             states = yield from self._run.storage.run(self._worker, partial(read_parts, order.step, unheld))
             self._mail.check(order.turn.generation)
             self.states |= states
             for part in unheld:
-                yield from self._relay(order, part, relayed)
+                yield from self._pass_on(order, part, onward)
 
-    def _relay(self, order: m.Assign, part: str, relayed: list[m.Transfer]) -> Activity[None]:
-        for move in (move for move in relayed if move.part == part):
+    def _pass_on(self, order: m.Assign, part: str, onward: list[m.Transfer]) -> Activity[None]:
+        for move in (move for move in onward if move.part == part):
             yield from self._worker.reach("giving")
             self._mail.send(order.turn.generation, move.taker, ("state", part), self.states[part])
             self._world.paths["part of a save passed on"] += 1

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from unbroken.events import Event, Evicted, Failed, Finished, Warned
 from unbroken.saves.manifest import Manifest
 from unbroken.wire.messages import ToWorker
+from unbroken.wire.names import machine_of
 
 _MOST_MISSING = 1000
 _BETWEEN_WARNINGS = 6
@@ -91,14 +92,9 @@ class Outbox:
         gone = [worker for worker in self.missing if worker not in workers][-_MOST_MISSING:]
         self.missing = {worker: self.missing[worker] for worker in gone}
         for stranger in sorted(strangers):
-            self.missing.pop(next((w for w in self.missing if _host_of(w) == _host_of(stranger)), ""), None)
+            self.missing.pop(next((w for w in self.missing if machine_of(w) == machine_of(stranger)), ""), None)
 
     def warn(self, kind: str, message: str, now: float) -> None:
         if now >= self._warned.get(kind, 0):
             self._warned[kind] = now + _BETWEEN_WARNINGS * self._deadline
             self.emit(Warned(self.wall, message))
-
-
-def _host_of(worker: str) -> str:
-    """A worker is named after its host, the host's process, its slot and its restarts."""
-    return worker.rsplit("-", 3)[0]

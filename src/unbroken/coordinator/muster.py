@@ -6,6 +6,7 @@ from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.roster import CLOSED, SILENCE, Roster
 from unbroken.plan.layout import Layout
 from unbroken.wire.messages import Report
+from unbroken.wire.names import host_of, next_in_slot
 from unbroken.wire.timings import doubt_seconds, slack
 
 ABSENT = "it did not report to the new coordinator"
@@ -76,7 +77,7 @@ class Muster:
 
     def overdue(self) -> set[str]:
         """Those of the absent to evict now. A host starts a slot's next worker only when the last one has died."""
-        return self._out_of_time() | {worker for worker in self.absent if _next_in_slot(worker) in self._roster.live}
+        return self._out_of_time() | {worker for worker in self.absent if next_in_slot(worker) in self._roster.live}
 
     def _out_of_time(self) -> set[str]:
         """Those of the absent whose time is up.
@@ -126,18 +127,8 @@ class Muster:
         absent, reasons = set(layout.workers) - team, self._roster.missing()
         if not absent:
             return 0
-        if all_here and whole and self._in_a_hurry and len(set(map(_host_of, absent))) == 1:
+        if all_here and whole and self._in_a_hurry and len(set(map(host_of, absent))) == 1:
             return _LOOKING_SECONDS  # Most likely the last coordinator's host. If not, going round it evicts nobody.
         if all_here and (whole or all(reasons.get(worker) == CLOSED for worker in absent)):
             return min(_STRAGGLERS * deadline, _FINDING_SECONDS)
         return deadline * (_STRAGGLERS if whole else 0.5)
-
-
-def _host_of(worker: str) -> str:
-    return worker.rsplit("-", 2)[0]
-
-
-def _next_in_slot(worker: str) -> str | None:
-    """A worker's id ends in the number of earlier starts in its slot."""
-    slot, _, starts = worker.rpartition("-")
-    return f"{slot}-{int(starts) + 1}" if starts.isdecimal() else None

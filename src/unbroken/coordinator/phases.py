@@ -17,7 +17,7 @@ from unbroken.coordinator.effects import Outbox, Seal
 from unbroken.coordinator.ledger import Ledger
 from unbroken.coordinator.muster import ABSENT, Muster
 from unbroken.coordinator.placement import Placement
-from unbroken.coordinator.recovery import agree, relays, transfers
+from unbroken.coordinator.recovery import agree, passing_on, transfers
 from unbroken.coordinator.restore import Restore
 from unbroken.coordinator.roster import Roster
 from unbroken.coordinator.saving import Saving, spare
@@ -151,7 +151,7 @@ class Phases:
         self.restore.needed, self._may_repair, self._repairing = False, True, repair is not None
         whole = transfers(self.charter.facts, layout, state, team.holdings())
         moves, verdicts = self.placement.absences.cheapen(whole, team.reports(), state.step)
-        moves += tuple(relays(self.charter.facts, layout, state, team.holdings(), self.restore.readers))
+        moves += tuple(passing_on(self.charter.facts, layout, state, team.holdings(), self.restore.readers))
         team.members = {*layout.workers, *(move.giver for move in moves)}
         addresses = {worker: report.peer.address for worker, report in team.reports().items()}
         turn, news = team.next_turn(), self.ledger.news(whole=True)

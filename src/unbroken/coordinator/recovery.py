@@ -9,7 +9,7 @@ from unbroken.exact.facts import Facts
 from unbroken.plan.layout import Layout
 from unbroken.wire.messages import Holding, Transfer
 
-_RELAYED = 2
+_PASSED_TO = 2
 """Mates to which a worker passes on what came from a save."""
 
 
@@ -66,13 +66,13 @@ def transfers(facts: Facts, layout: Layout, state: Holding, holdings: Mapping[st
     return found
 
 
-def relays(
+def passing_on(
     facts: Facts, layout: Layout, state: Holding, holdings: Mapping[str, Holding], readers: int
 ) -> list[Transfer]:
     """Of a part that nobody holds, only the first `readers` of a pool read the save. It reaches the rest by a tree."""
     unheld = set(state.digests).difference(*(current_parts(holding, state) for holding in holdings.values()))
     return [
-        Transfer(part, pool[place // _RELAYED], taker)
+        Transfer(part, pool[place // _PASSED_TO], taker)
         for stage, pool in enumerate(layout.pools)
         for part in facts.parts(layout.layers_of(stage))
         if part in unheld

@@ -47,11 +47,11 @@ class Loading:
                 self._make_room(fetched)
             for index in (index for index in self.layers if index not in self._model.layers):
                 self._model.build(index, at_start=not order.digests)
-            relayed = [move for move in self._giving if order.digests and move.part in fetched and not move.updates]
-            self._give([move for move in self._giving if move.part not in held and move not in relayed])
+            onward = [move for move in self._giving if order.digests and move.part in fetched and not move.updates]
+            self._give([move for move in self._giving if move.part not in held and move not in onward])
             for part in self._fetch(fetched):
                 self._adopt(part)
-                self._give([move for move in relayed if move.part == part])
+                self._give([move for move in onward if move.part == part])
             self._apply_missed_updates()
             for part in self._behind:
                 self._adopt(part)
