@@ -209,6 +209,7 @@ BUGS = {
     "an exchange does not wait for mates": Bug(Errands, "has_finished", _heed_no_mate, "replicas", "kill_in_errand"),
     "an errand's result is not passed on": Bug(Post, "_hand_over", _await_no_result, "liveness", "kill_in_errand"),
     "an errand's outputs are sent again": Bug(Post, "send", _send_outputs_again, "memory", "kill_in_errand"),
+    "a halt cuts an errand short": Bug(Post, "rest_of_errand", _nothing, "memory", "kill_in_errand"),
     "a giver ignores its mate's memory": Bug(Errands, "hear", _ignore_capacity, "memory", "kill_in_errand"),
     "new quotas ignore the memory for repairs": Bug(Placement, "_ends_repairs", _nothing, "memory", "kill_in_errand"),
 }

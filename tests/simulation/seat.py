@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any
 
+from tests.simulation.mail import Abandoned
 from tests.simulation.seating import Seating
 from tests.simulation.symbols import State, Step
 from tests.simulation.world import Activity, Violation
@@ -108,7 +109,11 @@ class Seat:
             self._world.paths["kept tensor sent again"] += not (repair and repair.is_done(following))
             post.send(following, tensor)
         post.tell()
-        yield from self._work_off(agenda, self.attempt, post, repair is not None)
+        try:
+            yield from self._work_off(agenda, self.attempt, post, repair is not None)
+        except Abandoned:
+            self._stop(self.attempt, post, repair is not None)
+            raise
         if repair:
             yield from worker.reach("repaired")
         yield from self._exchange(turn, self.attempt.step)
@@ -143,6 +148,14 @@ class Seat:
                 yield from worker.reach(f"errand {one.kind.name.lower()}", giver)
             if worker.run.traps:
                 yield from worker.reach("repair" if repairing else "pass")
+
+    def _stop(self, attempt: Attempt, post: Post, repairing: bool) -> None:
+        if rest := post.rest_of_errand(attempt.done):
+            attempt.run(rest[0], rest[1] or 0, self._worker.trainer.states, split=False)
+            self._world.paths["errand finished in a halt"] += 1
+        held = Counter(one.span for one in attempt.done if one._replace(kind=Kind.BACKWARD) not in attempt.done)
+        if not repairing and any(count > self.seating.layout.spans[span].window for span, count in held.items()):
+            raise Violation("memory", f"{self._worker.name} stopped with an overfull window, so no repair is possible")
 
     def _attend(self, post: Post, attempt: Attempt) -> Activity[None]:
         worker, errands = self._worker, post.errands

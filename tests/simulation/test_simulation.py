@@ -37,6 +37,7 @@ _PATHS = (
     *(f"fault: {kind}" for kind in KINDS),
 )
 _ERRAND_PATHS = (
+    "errand finished in a halt",
     *(f"fault: {kind}" for kind in ERRANDS),
     *(f"struck in: {moment}" for moment in ERRAND_MOMENTS),
     *(f"errand in {schedule}, {span} span" for schedule in get_args(Schedule) for span in ("first", "inner", "last")),

@@ -1,7 +1,7 @@
 """The letters of one turn: the inputs of passes, and all that goes with errands."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 import msgspec
 import torch
@@ -55,14 +55,27 @@ class Post:
         self.awaited: set[Pass] = set()
         """Results of errands, which we pass on."""
         self._mail, self._routes, self._repair, self._mates, self._device = mail, routes, repair, mates, device
+        self._gradients: Tensors = ()
+        """Those for the backward pass of the errand under way. A halt empties the mail."""
 
     def __contains__(self, one: object) -> bool:
         return isinstance(one, Pass) and self._key(one) in self._mail
 
     def take(self, one: Pass) -> Tensors:
-        if one.kind == Kind.WEIGHTS or (one.kind, one.span) == (Kind.FORWARD, 0):
-            return ()
-        return self._mail.take(self.turn.generation, self._key(one), self._device).tensors
+        if one[:2] in self.errands.givers and one.span < len(self._routes) - 1:
+            if one.kind == Kind.BACKWARD:
+                gradients, self._gradients = self._gradients, ()
+                return gradients
+            if one.kind == Kind.FORWARD:
+                self._gradients = self._take(one._replace(kind=Kind.BACKWARD))
+        return self._take(one)
+
+    def rest_of_errand(self, done: Container[Pass]) -> tuple[Pass, Tensors] | None:
+        """What to run even after a halt. An errand has no place in a window, and an overfull one rules out a repair."""
+        for errand in self.errands.givers:
+            if Pass(*errand, Kind.FORWARD) in done and (rest := Pass(*errand, Kind.BACKWARD)) not in done:
+                return rest, self._gradients
+        return None
 
     def send(self, one: Pass, inputs: Tensors, made_by: Pass | None = None) -> None:
         taker = self._routes[one.span][one.micro_batch]
@@ -83,7 +96,7 @@ class Post:
             self.errands.hear(name, self._mates.listen(name, self._device))
         for one in [one for one in self.awaited if one in self]:
             self.awaited.remove(one)
-            self.send(one, self.take(one))
+            self.send(one, self._take(one))
         if handed := self.errands.choose(self):
             self._hand_over(*handed, attempt)
         self.tell()
@@ -94,7 +107,7 @@ class Post:
 
     def _hand_over(self, mate: str, one: Pass, attempt: Attempt) -> None:
         self.errands.hand_over(mate, one)
-        forward, letters = one._replace(kind=Kind.FORWARD), {one: self.take(one)}
+        forward, letters = one._replace(kind=Kind.FORWARD), {one: self._take(one)}
         if one != forward:
             letters[forward] = attempt.forget(forward)
         for which, tensors in letters.items():
@@ -106,6 +119,11 @@ class Post:
 
     def _stands(self, one: Pass) -> bool:
         return self._repair is not None and self._repair.is_done(one)
+
+    def _take(self, one: Pass) -> Tensors:
+        if one.kind == Kind.WEIGHTS or (one.kind, one.span) == (Kind.FORWARD, 0):
+            return ()
+        return self._mail.take(self.turn.generation, self._key(one), self._device).tensors
 
     def _send(self, taker: str, one: Pass, inputs: Tensors) -> None:
         self._mail.send(self.turn.generation, taker, self._key(one), inputs)

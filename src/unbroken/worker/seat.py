@@ -18,7 +18,7 @@ from unbroken.wire.messages import Assign, Turn
 from unbroken.wire.settings import Settings
 from unbroken.worker.attempt import Attempt
 from unbroken.worker.exchange import Exchange
-from unbroken.worker.mail import Key, Mail
+from unbroken.worker.mail import Abandoned, Key, Mail
 from unbroken.worker.post import Mates, Post
 from unbroken.worker.torch_exchange import Shelf, make_exchange
 from unbroken.worker.trace import Trace
@@ -106,7 +106,12 @@ class Seat:
         for following, tensors in self.attempt.sent.items():
             post.send(following, tensors)
         post.tell()
-        self._work_off(agenda, self.attempt, post, trace)
+        try:
+            self._work_off(agenda, self.attempt, post, trace)
+        except Abandoned:
+            if rest := post.rest_of_errand(self.attempt.done):
+                self.attempt.run(*rest, None)
+            raise
         return errands.busy
 
     def _work_off(self, agenda: Agenda, attempt: Attempt, post: Post, trace: Trace) -> None:
