@@ -7,7 +7,8 @@ import json
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
-from statistics import median
+from itertools import accumulate, pairwise
+from statistics import fmean, median, stdev
 
 from rack_report import Line
 
@@ -22,15 +23,29 @@ def losses(run: Line) -> Iterator[tuple[str, float, bool]]:
             yield f"{kind}, from the hosts' return to a step", seconds, False
 
 
+def save_costs(run: Line) -> Iterator[float]:
+    """How much longer a step with a save in it took than the steps near it. Those with a new layout are left out."""
+    seconds, saving = run["step_seconds"], {step - 1 for step in run["saves"]}
+    spans = enumerate(pairwise(accumulate(seconds, initial=run["first_step"])))
+    calm = {i for i, (a, b) in spans if i > 4 and not any(a - 0.3 < time < b - 0.2 for time, *_ in run["layouts"])}
+    for index in calm & saving:
+        if len(near := [seconds[i] for i in calm - saving if abs(i - index) <= 4]) >= 2:
+            yield seconds[index] - fmean(near)
+
+
 def main() -> None:
     lost, shared = defaultdict(list), defaultdict(int)
-    for run in (run for run in map(json.loads, sys.stdin) if "lost" in run):
+    runs = [run for run in map(json.loads, sys.stdin) if "lost" in run]
+    for run in runs:
         for kind, seconds, overlap in losses(run):
             lost[kind].append(seconds)
             shared[kind] += overlap
     print("| fault | count | of which overlap | median, s | worst, s |\n|---|---|---|---|---|")
     for kind, seconds in sorted(lost.items()):
         print(f"| {kind} | {len(seconds)} | {shared[kind]} | {median(seconds):.1f} | {max(seconds):.1f} |")
+    if len(saves := [cost for run in runs for cost in save_costs(run)]) > 1:
+        error = stdev(saves) / len(saves) ** 0.5
+        print(f"\n{len(saves)} saves cost a mean of {fmean(saves):.2f} s, with a standard error of {error:.2f}.")
 
 
 if __name__ == "__main__":
