@@ -61,6 +61,19 @@ Even with no waiting, these passes would have allowed only 80%. [Errands](errand
 
 The product halved the ideal step, but not what letters cost. So against an ideal with the same product, the share fell from 59% to 51%.
 
+## Healthy workers that were set aside
+
+Once 14 were gone round at a time, and that step took 9 s for 5. The coordinator was then on a worker's core. A worker
+counts as quiet after 0.44 s, and its reports are up to 0.17 s apart. The coordinator reads none while it plans, and allowed for that only
+if it took over 0.3 s. So a plan of 0.27 to 0.3 s made all whose reports were oldest look quiet. A test with such a pause fails on the old code, and
+in later runs we logged pauses of up to 0.26 s on a shared core, against 0.1 s on a host of its own. That fits, but the run with the 14 has
+no such log. Now a pause of a third of the patience starts the wait anew.
+
+In those later runs, 30 minutes in all and before that change, three single workers were set aside, and were heard again within 0.3 s.
+Neither they nor the coordinator had paused for 0.25 s. We suspect the network: pings from the hosts to the store, sent ten times
+a second by a program of their own, went unanswered for 0.45 to 1.0 s on 23 occasions, though not on those hosts at those moments.
+We left the patience as it is, since a longer one would add to every freeze and cut.
+
 ## Wrong guesses
 
 - That a step would take 4 s. It took 9 to 10, and a run needed a minute to start. So most races were not run.

@@ -84,6 +84,22 @@ The newcomer applies each gradient itself and checks its hashes against the agre
 link carries 4 bytes a parameter in a step. That is no real limit, since taking part in the exchange needs more.
 A halt ends the course, so voluntary changes of layout wait for it, and after two broken courses the others wait.
 
+## Repairs that were refused
+
+Of 81 spaced faults on rack, three came late in a step and were not repaired. They cost 2.5 to 2.9 s, and no other crash,
+freeze or cut cost over 1.5. The coordinator does not say why it refuses, so we had it say so, in a run of 24 workers on one machine whose
+layers slept for wavering times. It refused 14 of 46 repairs, each time because a worker held one micro-batch more than its window.
+An [errand](errands.md) has no place in the window, and the halt had come between its two passes.
+
+| option | |
+|---|---|
+| allow one more | every worker must then set aside memory for it |
+| forget the errand's forward pass | wastes a pass, and in the last span the loss has to be undone too |
+| finish the errand, even after the halt | chosen. The halt may wait for one more pass |
+
+The same run then repaired 25 of 25. The simulation had never looked at *whether* a step was repaired, only at its being right.
+It now fails a worker that stops with an overfull window.
+
 ## On desk
 
 On AMD, with steps of 1.4 to 1.7 s, 32 crashes cost a median of 0.67 s, and at worst 1.7. With `--no-repair`, 18 cost a median of 0.87 s.
