@@ -113,3 +113,32 @@ exactly as they were. Our first guesses, 800 and 900, still gave +30% in the fir
 **Between separate hosts, bulk is no faster.** In [oversize](oversize.md), the slowest workers exchanged 1.8 GB in 11 to 12 s, which is
 the 150 MB/s that the planner had. Its median step was 16.6 s. On one of its hosts, the plan said 17.2 s before (+3%), and 15.7 with
 updates at 800 MB/s (-6%). The final rate takes 0.4 s more off that (-8%), by arithmetic and not by another run.
+
+## Every recorded run
+
+The formula took separate hosts to be 1.1 times slower, however many there were and however few micro-batches each had. Now a host's pace
+is a random walk, and a step waits for the worst of them. The one constant comes from [a model that replays a trace](crowds.md#the-wait-for-the-slowest),
+in which it was 0.50 to 0.66 for 16 or 32 micro-batches a worker, on 64 and 512 hosts. Wide windows now count for 7%, not 4%.
+
+`benchmarks/predicted.py recorded` surveys a job here, and scales its passes by how fast plain PyTorch was on the run's hosts
+(`results/predicted.jsonl`, medians of three). Where a run was traced, we also gave the formula the passes' real times, as a coordinator
+has them after two steps. **The target of 15% is missed in 7 of these 13.**
+
+| | measured, s | from the ideal | from the trace, before | now |
+|---|---|---|---|---|
+| desk on Intel, and on AMD | 0.70, 1.20 | -1%, -13% | | |
+| convnet, gru | 1.37, 1.29 | +10%, -9% | | |
+| rack with PyTorch's product | 9.09 | -7% | -11% | 0% |
+| rack, zb-v | 5.55 | -13% | -4% | +6% |
+| rack, zb-h1 and 1f1b | 5.52, 5.76 | **-22%, -24%** | -10% | -5% |
+| larkspur on 8, 16 and 32 hosts | 7.89, 6.96, 8.28 | **-30%, -25%, -24%** | | |
+| on 512 | 9.59 | **-35%** | -23% | -10% |
+| on 997 | 6.06 | **-37%** | | |
+
+So the waits are now about right, and the rest of the miss is in the passes. All seven ran on AMD hosts with our product, where a pass in a run took much longer than
+that ideal suggests. We do not know how much of that a survey on such a host would see, since none was recorded, and on
+larkspur's hosts the product's gain was never measured. We did not add a factor for it.
+
+**Oversize is still missed.** Its step is mostly the exchange, and the plan now says 16.0 s. Three runs of that one job on such hosts took 16.6, 18.7 and
+23.6 s, and no figure is within 15% of all three. In the last, state also moved at half the speed. The plan does not measure the network,
+so a slow one has to be described with `link`.
