@@ -9,7 +9,9 @@ For that, `Reception` and `Tether` came out of the two shells, and `Relay` and `
 |---|---|---|
 | **One lost relay evicted healthy workers.** Now and then a host greets its second relay, and events then come that way. If the first was lost just then, those events hid the silence, and the host never moved. | simulation | Only answers by the way taken count. |
 | **A late eviction, and a false one.** A worker's last report lay behind a cut between its relay and the coordinator. When the cut healed, the frozen worker looked alive, and a peer that complained of it was evicted. | reading, then simulation | A bundle carries the coordinator's time. One that is older than others adds its age to the worker's deafness. |
-| **A starved relay evicted its group,** in 9 of 102 runs. Hosts left it, and went back at its next answer. | simulation | A host stays with the relay that works. None of 102 since, with a kinder model of the handshake too. |
+| **In a crowd, the worker on a dead coordinator's host was evicted** (seed 6000002599). That host has no relay to tell it of the successor, and waited its turn to ask etcd. | simulation | It asks as early as a relay. |
+| After a failover in the last save, the successor left before a crowd had found it, so more were elected (seed 6000001699). | simulation | It waits for as many hosts as there were. |
+| Hosts left a starved relay, and went back at its next answer. | simulation | A host stays with the relay that works. |
 | **A host that lost both relays missed `finished`,** in 6 of 200 such runs, and elected a coordinator to learn of it. The old one waited for half a deadline, and the host goes straight after about as long. It also forgot a host as soon as it sent to a route that had gone with a relay. | simulation; reading | With relays it waits for 0.8, keeps such hosts, and appoints no relays after the end. |
 | **SIGTERM to all hosts ended every relay,** so that all dialled the coordinator during the last save. | reading | A relay that is stopping stays listed until another runs. |
 | A relay that was replaced cut off those that had yet to hear of it: 32 workers were set aside in 41 runs. | reading, then simulation | It serves them until they go. None in the same runs. |
@@ -33,6 +35,11 @@ Each was tried in 24 runs with the fault that it needs.
 | the end waits for no host | `end` | 2 |
 
 A sixth, that a host never doubts its relay, was caught in none of 40. It did no harm, since such a host still goes straight in time.
+
+## A wrong guess
+
+A starved relay cost healthy workers their places in 9 of 102 runs, and we blamed the going back. But the model's handshake was too harsh:
+it needed the relay to be running at the very moment of a dial. With that and the other mends, none of 100 fails even if hosts go back.
 
 ## Still open
 

@@ -74,3 +74,11 @@ def test_a_crowd_hears_of_many_losses_in_few_bulletins() -> None:
         audience.flush(number / 1000)
     audience.flush(1)
     assert len(sent) == 3 and [event for bulletin in sent for event in bulletin.events] == losses
+
+
+def test_a_successor_that_ends_the_run_at_once_waits_for_the_hosts_behind_relays() -> None:
+    audience = Audience(1, 5, lambda *_: None, Relays("c:1", ("r:1",), 64, 5), size=2)
+    for host in "ab":
+        assert not audience.has_been_told(waited=1)
+        audience.hear(host.encode(), m.Watch(host, "", 1, 1, m.Turn(1, 0)), 0, ())
+    assert audience.has_been_told(waited=1)

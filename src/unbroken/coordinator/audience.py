@@ -40,6 +40,8 @@ class Audience:
         self._unsent: list[Event] = []
         self._due = 0.0
         self._hosts: dict[str, _Host] = {}
+        self._unmet = size if relays.ways.relays else 0
+        """Hosts of the last coordinator that are still on their way. Each would elect another to hear of the end."""
         self.workers = 0
         """How many the hosts say that they have."""
         self.size = size
@@ -62,6 +64,7 @@ class Audience:
         """Answers with what the host has missed. One that has seen nothing yet gets the `present` state."""
         known = self._hosts.get(watch.host)
         self.workers += watch.workers - (known.watch.workers if known else 0)
+        self._unmet -= known is None
         self._hosts[watch.host] = _Host(route, now, watch)
         self.size = max(self.size, len(self._hosts))
         missed: tuple[Event, ...]
@@ -86,6 +89,8 @@ class Audience:
         for name, host in list(self._hosts.items()):
             if now - host.heard > _GONE * self._deadline or host.route in closed:
                 self.workers -= self._hosts.pop(name).watch.workers
+        if now > self._deadline:
+            self._unmet = 0
         if now > _FOUND * self._deadline and 2 * len(self._hosts) < self.size:
             self.size = len(self._hosts)
 
@@ -94,4 +99,4 @@ class Audience:
         if waited > self._deadline * (_PAST_RELAYS if self._relays.ways.relays else _LAST_WAIT):
             return True
         seen = Turn(self._generation, self._count)
-        return not self._unsent and all(host.watch.seen == seen for host in self._hosts.values())
+        return not self._unsent and self._unmet <= 0 and all(host.watch.seen == seen for host in self._hosts.values())

@@ -65,7 +65,7 @@ class Liaison:
 
     @property
     def _manners(self) -> Manners:
-        luck = 0 if self.uplink.relaying else self.uplink.luck
+        luck = 0 if self.uplink.relaying or self.uplink.coordinating else self.uplink.luck
         return manners(self._candidacy.hosts, luck, self._candidacy.settings.workers > 0, self._deadline)
 
     @property

@@ -56,11 +56,6 @@ def test_the_promises_hold_under_relays(seeds: range) -> None:
     assert [path for path in _PATHS if seeds[0] % 2 and not paths[path]] == []
 
 
-def test_the_usual_fan_in_gives_a_crowd_relays() -> None:
-    result = simulate(min(RELAYED[99:1000:100], key=workers_for))
-    assert not result.check and result.paths["host moved: straight to relay"], str(result)
-
-
 @pytest.mark.parametrize("name", _BUGS)
 def test_a_planted_bug_is_caught(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
     bug = _BUGS[name]
@@ -68,3 +63,8 @@ def test_a_planted_bug_is_caught(name: str, monkeypatch: pytest.MonkeyPatch) -> 
     seeds = sorted(RELAYED[:10_000], key=lambda seed: seed not in _TRIED_FIRST)
     seeds = (s for s in seeds if workers_for(s) < 100 and scenario_for(s, random.Random(s)).kinds == (bug.needs,))
     assert bug.caught_by in (simulate(seed).check for seed in seeds)
+
+
+def test_a_failover_in_a_crowd_with_the_usual_fan_in_evicts_nobody() -> None:
+    result = simulate(RELAYED[2599])
+    assert not result.check and result.paths["fault: elect_relay"], str(result)
