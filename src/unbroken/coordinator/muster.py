@@ -116,7 +116,8 @@ class Muster:
         """Its hosts find us in turns, and when all dial one machine, some get through only after seconds."""
         if not self.crowded or not (absent := set(layout.workers) - team):
             return 0
-        return self._charter.deadline * (_STRAGGLERS if len(absent) <= _FEW * len(layout.workers) else 1)
+        few = len(absent) <= _FEW * len(layout.workers) and self.absent.isdisjoint(self._roster.vouched_for())
+        return self._charter.deadline * (_STRAGGLERS if few else 1)
 
     def _patience(self, team: Set[str], layout: Layout | None, whole: bool) -> float:
         deadline, all_here = self._charter.deadline, len(team) >= self._expected

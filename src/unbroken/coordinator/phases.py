@@ -107,7 +107,8 @@ class Phases:
         if self.muster.should_wait(self.team.members, self.placement.layout, whole=state is not None):
             return None
         self.note_absent()
-        self.evict_absent(self.muster.absent if state is None else self.muster.overdue())
+        # A crowd's layout takes so long to make that an eviction must not have to wait for it.
+        self.evict_absent(self.muster.absent if state is None or self.muster.crowded else self.muster.overdue())
         if agreement.dissenters:
             return self._expel(agreement.dissenters)
         if state:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Collection, Container, Iterable
 from dataclasses import dataclass, field
 
 from unbroken.wire.messages import Holding, Report
-from unbroken.wire.timings import heartbeat
+from unbroken.wire.timings import heartbeat, slack
 
 CLOSED = "its connection closed"
 
@@ -180,8 +180,9 @@ class Roster:
 
     def quiet(self, workers: Iterable[str], heartbeat: float) -> set[str]:
         """Those that have missed a few heartbeats. If false alarms are common, it takes more."""
-        self._hiccups = [then for then in self._hiccups if self.now - then < _HICCUPS * self._deadline]
-        patience = least_patience(heartbeat) * 2 ** min(len(self._hiccups) // 3, 8)
+        weight = slack(self.crowd)  # A false alarm costs a crowd more.
+        self._hiccups = [then for then in self._hiccups if self.now - then < weight * _HICCUPS * self._deadline]
+        patience = least_patience(heartbeat) * 2 ** min(weight * len(self._hiccups) // 3, 8)
         long_ago, detour = self.now - patience, self.now - _DETOUR * self._deadline
         return {
             worker
