@@ -1,0 +1,126 @@
+"""The checker passes the record of the last audit, and each of its checks fails on a doctored one."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from .check import CHECKS
+from .record import Note, Run, read, runs
+
+Notes = list[Note]
+Doctor = Callable[[Notes], Notes]
+
+
+def matches(note: Note, kind: str, where: dict[str, Any]) -> bool:
+    return kind == (note["event"] if note["kind"] == "event" else note["kind"]) and where.items() <= note.items()
+
+
+def change(kind: str, changes: Note | Callable[[Note], Note], **where: Any) -> Doctor:
+    """Changes the middle one of the notes that match."""
+
+    def doctor(notes: Notes) -> Notes:
+        found = [note for note in notes if matches(note, kind, where)]
+        chosen = found[len(found) // 2]
+        return [note | (changes(note) if callable(changes) else changes) if note is chosen else note for note in notes]
+
+    return doctor
+
+
+def drop(kind: str, begin: float = 0, end: float = 1e9, **where: Any) -> Doctor:
+    return lambda notes: [note for note in notes if not (matches(note, kind, where) and begin <= note["t"] <= end)]
+
+
+def edit_history(old: str, new: str) -> Doctor:
+    return change("answer", lambda note: {"out": note["out"].replace(old, new, 1)}, label="history")
+
+
+def late(notes: Notes) -> Notes:
+    """Every eviction is printed 1.5 s later."""
+    return [n | {"seen": {p: t + 1.5 for p, t in n["seen"].items()}} if matches(n, "evicted", {}) else n for n in notes]
+
+
+def without(host: str) -> Doctor:
+    def doctor(notes: Notes) -> Notes:
+        after = [n["t"] > 45 and matches(n, "layout", {}) for n in notes]
+        return [
+            note | {"workers": [w for w in note["workers"] if not w["host"].endswith(host)]} if gone else note
+            for note, gone in zip(notes, after, strict=True)
+        ]
+
+    return doctor
+
+
+def first_worker(**changes: Any) -> Callable[[Note], Note]:
+    return lambda layout: {"workers": [layout["workers"][0] | changes, *layout["workers"][1:]]}
+
+
+DOCTORED: list[tuple[str, Doctor]] = [
+    ("saves_hold_one_whole_step", change("save", lambda save: {"sums": save["sums"] | {"4": None}})),
+    ("saves_hold_one_whole_step", change("save", {"step": 8})),
+    ("reported_saves_exist", change("saved", lambda event: {"step": event["step"] + 8})),
+    ("recovery_is_never_older", change("restored", lambda event: {"step": event["step"] - 8})),
+    ("room_for_four_is_enough", change("look", {"folders": 5}, folders=3)),
+    ("a_stop_saves_first", drop("saved", 679, 692)),
+    ("a_bad_store_only_delays_saves", drop("warning", 270, 300)),
+    ("a_bad_store_only_delays_saves", drop("step", 400, 415)),
+    ("damage_is_named_and_refused", change("answer", {"status": 0}, label="changed shard")),
+    ("damage_is_named_and_refused", change("answer", {"out": "", "err": "no"}, label="lost manifest")),
+    ("export_is_the_last_step", change("export", lambda export: {"sums": export["sums"] | {"2": 1}})),
+    ("every_update_is_the_references", change("run update", lambda update: {"sums": [update["sums"][0], 1]})),
+    ("events_equal_the_reference", change("step", lambda event: {"loss": event["loss"] * (1 + 2**-52)})),
+    ("events_equal_the_reference", change("evaluated", {"count": 1})),
+    ("events_equal_the_reference", edit_history('"hash":"', '"hash":"0')),
+    ("history_has_no_gap", edit_history('"step":7,"loss"', '"step":6,"loss"')),
+    ("examples_come_once_an_epoch", edit_history('"examples":[', '"examples":[5,')),
+    ("examples_come_once_an_epoch", edit_history('"step":7,"loss"', '"step":50000,"loss"')),
+    ("every_host_prints_every_step", change("step", lambda e: {"seen": dict(list(e["seen"].items())[1:])}, step=30)),
+    ("the_run_finishes_everywhere", change("finished", {"hash": "0"})),
+    ("the_commands_agree", change("answer", {"status": 1}, label="verify")),
+    ("the_commands_agree", change("answer", {"out": '{"step": 5, "loss": 1}'}, label="status")),
+    ("the_silent_are_evicted_in_time", late),
+    ("the_silent_are_evicted_in_time", drop("evicted", 137, 145)),
+    ("only_the_struck_are_evicted", change("evicted", {"t": 25})),
+    ("training_goes_on", drop("step", 150, 160)),
+    ("too_few_pause_and_resume", drop("paused")),
+    ("too_few_pause_and_resume", change("layout", lambda layout: {"workers": layout["workers"][:1]})),
+    ("only_a_lost_layer_restores", change("restored", {"t": 25})),
+    ("the_struck_come_back", without("3")),
+    ("no_survivor_is_restarted", drop("fault", what="kill worker")),
+    ("exits_are_as_documented", change("exit", {"status": 1}, status=143)),
+    ("exits_are_as_documented", change("answer", {"err": "Traceback (most recent call last):"})),
+    ("strangers_are_refused", change("answer", {"status": 137}, label="wrong token")),
+    ("strangers_are_refused", change("layout", first_worker(host="stranger"))),
+    ("junk_disturbs_nobody", change("evicted", {"t": 340})),
+    ("secrets_are_nowhere", change("scan", {"secrets": ["UNBROKEN_TOKEN"]})),
+    ("tensors_are_not_in_the_clear", change("sniff", {"marks": 1})),
+    ("ports_are_as_documented", change("survey", {"listens": [["0.0.0.0", 9001]]})),
+    ("relays_were_there_to_strike", drop("fault", who="relay")),
+    ("gloo_is_warned_of", lambda notes: drop("warning")(drop("stderr")(notes))),
+    ("the_dashboard_gives_nothing_away", change("browse", {"told": True})),
+]
+
+
+@pytest.fixture(scope="module")
+def record() -> dict[str, Run]:
+    return dict(runs(read(Path(__file__).with_name("record.json.xz"))))
+
+
+def failures(name: str, run: Run) -> int:
+    return sum(not kept for kept, _ in CHECKS[name](run))
+
+
+def test_the_record_fails_only_what_the_journal_reports(record: dict[str, Run]) -> None:
+    assert {name for name in CHECKS for run in record.values() if failures(name, run)} == {
+        "room_for_four_is_enough",
+        "the_commands_agree",
+    }
+
+
+def test_each_check_fails_on_a_doctored_record(record: dict[str, Run]) -> None:
+    assert {name for name, _ in DOCTORED} == set(CHECKS)
+    alone = next(run for run in record.values() if run["damage"])
+    for number, (name, doctor) in enumerate(DOCTORED):
+        run = alone if name == "damage_is_named_and_refused" else record["cluster"]
+        assert failures(name, Run(doctor(run.notes))) > failures(name, run), (number, name)
