@@ -118,6 +118,10 @@ is not mended. The crowd's recorded passes all belong to the eased form.
 
 ## What two cores showed
 
+At d696882, on two cores of a busy machine, 890 of 892 tests passed, in 77 minutes. One failure was the system's: after a slow
+failover, a dead worker's replacement could be training before the dead one was evicted. It is now evicted when the replacement
+reports, and that test is unchanged. The other is below. Both then passed on two cores, as did the tests added up to 7ca3393.
+
 **Nobody else has checked these yet.**
 
 | change | why |
