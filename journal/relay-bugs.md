@@ -8,8 +8,9 @@ For that, `Reception` and `Tether` came out of the two shells, and `Relay` and `
 | bug | found by | mend |
 |---|---|---|
 | **One lost relay evicted healthy workers.** Now and then a host greets its second relay, and events then come that way. If the first was lost just then, those events hid the silence, and the host never moved. | simulation | Only answers by the way taken count. |
-| **A late eviction, and a false one.** A worker's last report lay behind a cut between its relay and the coordinator. When the cut healed, the frozen worker looked alive, and a peer that complained of it was evicted. | reading, then simulation | A bundle carries the coordinator's time. One that is older than others adds its age to the worker's deafness. |
+| **A late eviction, and a false one.** A worker's last report lay behind a cut between its relay and the coordinator. When the cut healed, the frozen worker looked alive, and a peer that complained of it was evicted. | reading, then simulation | A bundle carries the coordinator's time. One that is older than others, or than the last time that it had read all (seed 6000001330), adds its age to the worker's deafness. |
 | **In a crowd, the worker on a dead coordinator's host was evicted** (seed 6000002599). That host has no relay to tell it of the successor, and waited its turn to ask etcd. | simulation | It asks as early as a relay. |
+| **A killed coordinator and a frozen relay together evicted that relay's group** (seed 6000001034). The successor gave up on them just before they doubted the relay. | simulation | A host greets a new second relay at once, and doubts the first sooner when the second has found a coordinator. |
 | After a failover in the last save, the successor left before a crowd had found it, so more were elected (seed 6000001699). | simulation | It waits for as many hosts as there were. |
 | Hosts left a starved relay, and went back at its next answer. | simulation | A host stays with the relay that works. |
 | **A host that lost both relays missed `finished`,** in 6 of 200 such runs, and elected a coordinator to learn of it. The old one waited for half a deadline, and the host goes straight after about as long. It also forgot a host as soon as it sent to a route that had gone with a relay. | simulation; reading | With relays it waits for 0.8, keeps such hosts, and appoints no relays after the end. |

@@ -43,6 +43,8 @@ class Reception:
                     if self._routes.get(message.worker) == route:
                         self._forget(message.worker)
                     self._machine.farewell(message)
+        if not messages:
+            self._switchboard.has_read_all(now)
         return len(messages)
 
     def call_roll(self, now: float) -> None:

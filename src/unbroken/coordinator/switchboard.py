@@ -15,7 +15,7 @@ Heard = m.Report | m.Farewell | m.Watch
 
 _LONG = 1000
 _HELD_UP = 0.1
-"""Share of the deadline. A bundle that is older than another by so much has lain behind a cut."""
+"""Share of the deadline. A bundle that is so old has lain behind a cut."""
 
 
 class Switchboard:
@@ -37,6 +37,9 @@ class Switchboard:
                 yield from self._open(route, message)
             elif heard := self._in_full(route, message):
                 yield route, heard
+
+    def has_read_all(self, now: float) -> None:
+        self._newest = max(self._newest, now)
 
     def send(self, route: Route, message: msgspec.Struct) -> None:
         """A long message is encoded once, however many get it. What goes through a relay waits for `flush`."""
@@ -77,7 +80,7 @@ class Switchboard:
         self._closed += [relay + route for route in bundle.closed]
 
     def _age(self, bundle: m.Bundle) -> float:
-        """Against other bundles and not our clock, so that a backlog of our own counts against nobody."""
+        """Against other bundles and the last time that we had read all, so that our backlog counts against nobody."""
         if bundle.sent is None:
             return 0
         self._newest = max(self._newest, bundle.sent)

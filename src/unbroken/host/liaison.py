@@ -79,7 +79,7 @@ class Liaison:
         if self._inbox.bell in ready:
             self._inbox.run()
         uplink = self.uplink
-        events = [event for address, message in uplink.receive() for event in self._take(address, message)]
+        events = [event for address, message in uplink.receive(now) for event in self._take(address, message)]
         if dropped := uplink.dropped():
             self._open_to = ""
         if uplink.is_lost(now, dropped or self.silence > self._patience) and not self._lost.is_set():

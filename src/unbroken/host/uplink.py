@@ -12,6 +12,9 @@ from unbroken.wire import messages as m
 from unbroken.wire.settings import Settings
 from unbroken.wire.sockets import Line, Network
 
+_HEAD_START = 0.12
+"""Share of the deadline by which we doubt our relay sooner, when the other has found a new coordinator."""
+
 
 class Uplink:
     def __init__(
@@ -74,11 +77,13 @@ class Uplink:
         for address in sorted(targets & self._lines.keys()):
             self._lines[address].send(watch)
 
-    def receive(self) -> Iterator[tuple[str, m.Bulletin | m.Refusal]]:
+    def receive(self, now: float) -> Iterator[tuple[str, m.Bulletin | m.Refusal]]:
         for address, line in list(self._lines.items()):
             for message in line.receive() if address in self._lines else ():
                 if isinstance(message, m.Resend):
                     self.impatient = True
+                    if address in self._ways.relays and self.way and address != self.way.address:
+                        self._answered = min(self._answered, now - _HEAD_START * self._settings.deadline)
                 elif address in self._lines:
                     yield address, message
 

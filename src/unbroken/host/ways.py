@@ -32,6 +32,8 @@ class Ways:
     def choose(self, known: m.Ways, alone: bool) -> None:
         """Each host ranks the relays by a hash, so that all get a like share and a change moves few."""
         ranked = sorted(known.relays, key=lambda relay: hashlib.blake2s(f"{self._host} {relay}".encode()).digest())
+        if not alone and set(ranked[:2]) != set(self.relays):
+            self._warm_at = 0.0  # A relay tells of a new coordinator only those that it has heard from.
         self.known, self.relays = known, () if alone else tuple(ranked[:2])
 
     def to_try(self, now: float, silence: float) -> list[str]:

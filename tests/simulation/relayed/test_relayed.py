@@ -68,3 +68,8 @@ def test_a_planted_bug_is_caught(name: str, monkeypatch: pytest.MonkeyPatch) -> 
 def test_a_failover_in_a_crowd_with_the_usual_fan_in_evicts_nobody() -> None:
     result = simulate(RELAYED[2599])
     assert not result.check and result.paths["fault: elect_relay"], str(result)
+
+
+def test_the_seeds_that_found_bugs_pass() -> None:
+    results = [simulate(RELAYED[index]) for index in (1034, 1330, 1483, 1610)]
+    assert [str(result) for result in results if result.check] == []
