@@ -14,6 +14,7 @@ For that, `Reception` and `Tether` came out of the two shells, and `Relay` and `
 | After a failover in the last save, the successor left before a crowd had found it, so more were elected (seed 6000001699). | simulation | It waits for as many hosts as there were. |
 | Hosts left a starved relay, and went back at its next answer. | simulation | A host stays with the relay that works. |
 | **A host that lost both relays missed `finished`,** in 6 of 200 such runs, and elected a coordinator to learn of it. The old one waited for half a deadline, and the host goes straight after about as long. It also forgot a host as soon as it sent to a route that had gone with a relay. | simulation; reading | With relays it waits for 0.8, keeps such hosts, and appoints no relays after the end. |
+| A host that had just closed its line to a former relay was taken for gone, and could miss `finished` too. | simulation | The coordinator remembers two routes for each host. |
 | **SIGTERM to all hosts ended every relay,** so that all dialled the coordinator during the last save. | reading | A relay that is stopping stays listed until another runs. |
 | A relay that was replaced cut off those that had yet to hear of it: 32 workers were set aside in 41 runs. | reading, then simulation | It serves them until they go. None in the same runs. |
 | A newcomer's workers dialled the coordinator before their relay, against the code's intent. | simulation | The host waits for its relays for 0.18 of a deadline. |

@@ -82,3 +82,13 @@ def test_a_successor_that_ends_the_run_at_once_waits_for_the_hosts_behind_relays
         assert not audience.has_been_told(waited=1)
         audience.hear(host.encode(), m.Watch(host, "", 1, 1, m.Turn(1, 0)), 0, ())
     assert audience.has_been_told(waited=1)
+
+
+def test_a_host_that_closes_one_of_its_two_routes_is_not_forgotten() -> None:
+    audience = Audience(1, 5, lambda *_: None, Relays("c:1", (), 64, 5))
+    for route in (b"new", b"old"):
+        audience.hear(route, m.Watch("host", "", 1, 1, m.Turn(1, 0)), 0, ())
+    audience.forget({b"old"}, 0)
+    assert audience.workers == 1
+    audience.forget({b"new"}, 0)
+    assert audience.workers == 0

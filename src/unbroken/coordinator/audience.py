@@ -28,6 +28,8 @@ class _Host:
     route: bytes
     heard: float
     watch: Watch
+    other: bytes
+    """The route that it took before, if that is still open."""
 
 
 class Audience:
@@ -65,7 +67,8 @@ class Audience:
         known = self._hosts.get(watch.host)
         self.workers += watch.workers - (known.watch.workers if known else 0)
         self._unmet -= known is None
-        self._hosts[watch.host] = _Host(route, now, watch)
+        other = b"" if known is None else known.other if known.route == route else known.route or known.other
+        self._hosts[watch.host] = _Host(route, now, watch, other)
         self.size = max(self.size, len(self._hosts))
         missed: tuple[Event, ...]
         if known and known.route == route:  # What it has not seen is on its way.
@@ -85,9 +88,10 @@ class Audience:
         self._relays.review({name: (host.watch, host.heard) for name, host in self._hosts.items()}, now)
 
     def forget(self, closed: Container[bytes], now: float) -> None:
-        """Those whose connections have closed, and the silent."""
+        """The silent, and those whose connections have closed. One that changes relays closes only one."""
         for name, host in list(self._hosts.items()):
-            if now - host.heard > _GONE * self._deadline or host.route in closed:
+            host.route, host.other = (b"" if route in closed else route for route in (host.route, host.other))
+            if now - host.heard > _GONE * self._deadline or not (host.route or host.other):
                 self.workers -= self._hosts.pop(name).watch.workers
         if now > self._deadline:
             self._unmet = 0
