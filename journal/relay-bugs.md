@@ -38,6 +38,20 @@ Each was tried in 24 runs with the fault that it needs.
 
 A sixth, that a host never doubts its relay, was caught in none of 40. It did no harm, since such a host still goes straight in time.
 
+## The storm
+
+`make storm` ends with eight more runs, seeds 1000 to 1007, on 9 or 12 hosts with `--fan-in` 2 or 3. `--faults 0 --seeds 0` plays only those.
+
+| pass | runs | result |
+|---|---|---|
+| first, beside a crowd of 1,000 on the same machine | 4, then stopped | All failed. Three on descriptors: two hosts, and a worker that gained 10. Seed 1002 had the traceback above, and a wait of 1.40 s where 1.10 are allowed. |
+| second | 1, then stopped | A host gained 10 descriptors. |
+| third, with [relays watched as a role of their own](changed-tests.md#relays-and-the-farewell) | 8 | All passed: 727 faults, and at most 0.95 s of waiting, or 2.49 s with a new coordinator. It came before the mends of seeds 6000001034 and later. |
+
+**Two of those failures are not mended, and may come back.** A worker's descriptors follow its peers, from 33 to 72 with 9 hosts, which
+is [a known weakness of the check](chaos.md#still-open). And the late wait was for a host that was cut off 0.17 s after the coordinator's host got SIGTERM.
+A successor evicted it, but a layout had come between, so `chaos` did not allow for a failover.
+
 ## A wrong guess
 
 A starved relay cost healthy workers their places in 9 of 102 runs, and we blamed the going back. But the model's handshake was too harsh:
