@@ -59,6 +59,12 @@ it needed the relay to be running at the very moment of a dial. With that and th
 
 ## Still open
 
+- **`make simulate` fails on four of its 3,000 runs with relays** (at 01bc305, with 54 runs of 130 to 400 workers and six of 1,000). All four are late
+  evictions under faults that pile up. The 1,500 runs with one fault pass. We have excused none.
+  - In seeds 6000000566 and 6000001246 a worker freezes while its last reports lie behind a cut. They arrive when that heals, and count as fresh.
+    The cut seems to be below the relay, where nothing carries the time. A straight connection should have the same hole, which the other seeds
+    cannot show, since their cuts drop messages. A time in each `Ping`, sent back in each report, would close both.
+  - In seeds 6000000444 and 6000002686 a worker runs on under several overlapping cuts. We have not found whether the code or the check is wrong.
 - A worker that is changing relays as the run ends is reported as "silent when the run ended".
 - A host tells of a crash in the job's code once. If its relay is lost just then, the crash does not count against the job.
 - A relay that has been replaced keeps its thread and its port until its host ends.
