@@ -6,13 +6,13 @@ from typing import TYPE_CHECKING
 
 from tests.simulation.store import Client
 from tests.simulation.world import DEADLINE, Activity, Thread
-from unbroken.coordinator.effects import FindSave, Seal
+from unbroken.coordinator.effects import Discard, FindSave, Seal
 from unbroken.errors import UnbrokenError
 from unbroken.events import Event, Stepped
 from unbroken.saves import catalogue
 from unbroken.saves.contract import Store, StoreError
 from unbroken.saves.logs import history_log
-from unbroken.saves.manifest import Manifest
+from unbroken.saves.manifest import Manifest, shard_prefix
 
 if TYPE_CHECKING:
     from tests.simulation.coordinator import Leader
@@ -45,6 +45,11 @@ class Clerk:
     def take_on(self, chore: FindSave | Seal) -> None:
         self._chores.append(chore)
         self._hurry()
+
+    def discard(self, save: Discard) -> None:
+        """At once, which is the worst for a save that is still needed. It draws nothing, so seeds keep their runs."""
+        self._leader.world.paths["abandoned save discarded"] += 1
+        catalogue.discard(self._storage.files, (shard_prefix(save.step, save.turn),))
 
     def close(self) -> None:
         self.closing = True

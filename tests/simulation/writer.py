@@ -13,7 +13,7 @@ from unbroken.errors import Damaged
 from unbroken.exact.digests import digest
 from unbroken.saves.catalogue import read_manifest, read_shard, saved_steps
 from unbroken.saves.contract import Store, StoreError
-from unbroken.saves.manifest import folder
+from unbroken.saves.manifest import shard_prefix
 from unbroken.wire import messages as m
 
 _RETRY_SECONDS = 0.5
@@ -36,7 +36,7 @@ class Writer:
                 if writers[(2 * place + index) % len(writers)] == self._process.name:
                     tensors.setdefault(part, {})[tensor_name(part, index)] = str(states[part][index])
         data = msgspec.json.encode(tensors)
-        path = f"{folder(step)}/{turn.generation}-{turn.number}-{self._process.name}-0.safetensors"
+        path = f"{shard_prefix(step, turn)}{self._process.name}-0.safetensors"
         self._next = (turn, m.Shard(path, len(data), digest(data), tensors), data)
         self._thread.wake()
 

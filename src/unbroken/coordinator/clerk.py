@@ -6,13 +6,13 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
-from unbroken.coordinator.effects import FindSave, Seal
+from unbroken.coordinator.effects import Discard, FindSave, Seal
 from unbroken.coordinator.machine import Coordinator
 from unbroken.errors import UnbrokenError
 from unbroken.events import Event, Stepped
 from unbroken.saves import catalogue
 from unbroken.saves.logs import history_log
-from unbroken.saves.manifest import Manifest
+from unbroken.saves.manifest import Manifest, shard_prefix
 from unbroken.saves.record import Status, write_status
 from unbroken.saves.store import Store, StoreError
 from unbroken.saves.watchdog import Watchdog
@@ -36,7 +36,9 @@ class Clerk:
         self._logged = 0
         self._urgent = self._closing = False
         self._untidy = threading.Event()
-        self._tidying = threading.Lock()
+        self._tidying, self._sealed = threading.Lock(), False
+        self._abandoned: tuple[str, ...] = ()
+        """Their writers may go on for a while, so these are discarded again and again until a save is sealed."""
         self._watchdog = Watchdog(
             store, machine.charter.deadline, lambda error, silence: post(partial(machine.store_silent, error, silence))
         )
@@ -55,6 +57,11 @@ class Clerk:
         with self._changed:
             self._chores.append(chore)
             self._changed.notify()
+
+    def discard(self, save: Discard) -> None:
+        with self._changed:
+            self._abandoned += (shard_prefix(save.step, save.turn),)
+        self._untidy.set()
 
     def close(self, patience: float) -> None:
         """Writes what is left, unless that takes too long."""
@@ -88,6 +95,7 @@ class Clerk:
         self._flush()
         for seal in (chore for chore in chores if isinstance(chore, Seal)):
             newest = catalogue.seal(self._store, seal.manifest)
+            self._sealed = True
             self._untidy.set()
             self._finish(seal, partial(self._machine.sealed, seal.manifest, newest))
         if status := self.status:
@@ -123,11 +131,16 @@ class Clerk:
         self._post(partial(self._machine.recorded, self._logged))
 
     def _sweep(self) -> None:
-        while self._untidy.wait():
+        while True:
+            self._untidy.wait(self._machine.charter.deadline if self._abandoned else None)
             self._tidy()
 
     def _tidy(self) -> None:
         with self._tidying, suppress(UnbrokenError):  # What is left now goes after the next save.
-            if self._untidy.is_set():
-                self._untidy.clear()
+            self._untidy.clear()
+            with self._changed:
+                abandoned, sealed, self._sealed = self._abandoned, self._sealed, False
+                self._abandoned = () if sealed else abandoned
+            catalogue.discard(self._store, abandoned)
+            if sealed:
                 catalogue.clean(self._store, self._keep)

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from unbroken.events import Event, Evicted, Failed, Finished, Warned
 from unbroken.saves.manifest import Manifest
-from unbroken.wire.messages import ToWorker
+from unbroken.wire.messages import ToWorker, Turn
 from unbroken.wire.names import machine_of
 
 _MOST_MISSING = 1000
@@ -41,6 +41,14 @@ class Seal:
 
 
 @dataclass(frozen=True)
+class Discard:
+    """Remove the shards of a save of ours that was given up. Nobody else could have sealed it."""
+
+    step: int
+    turn: Turn
+
+
+@dataclass(frozen=True)
 class Resign:
     """A later coordinator has been at work. Or we are `unfit`: other hosts can write to the store, and ours cannot."""
 
@@ -48,7 +56,7 @@ class Resign:
     unfit: bool = False
 
 
-Effect = Send | Emit | FindSave | Seal | Resign
+Effect = Send | Emit | FindSave | Seal | Discard | Resign
 
 
 class Outbox:
@@ -70,7 +78,7 @@ class Outbox:
         effects, self._effects = self._effects, []
         return effects
 
-    def ask(self, effect: FindSave | Seal | Resign) -> None:
+    def ask(self, effect: FindSave | Seal | Discard | Resign) -> None:
         self._effects.append(effect)
 
     def send(self, workers: Iterable[str], message: ToWorker) -> None:

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 
 from unbroken import events
 from unbroken.coordinator.charter import Charter
-from unbroken.coordinator.effects import Effect, Resign
+from unbroken.coordinator.effects import Discard, Effect, Resign
 from unbroken.coordinator.muster import ABSENT
 from unbroken.coordinator.phases import Phases
 from unbroken.coordinator.roster import CLOSED, least_patience
@@ -60,6 +60,9 @@ class Coordinator(Phases):
         return isinstance(self.order, m.Work) and not self.order.compute
 
     def effects(self) -> list[Effect]:
+        while self.saving.abandoned:
+            save = self.saving.abandoned.pop()
+            self.out.ask(Discard(save.step, save.turn))
         return self.out.collect()
 
     def tick(self, reading: float, wall: float, busy: float = 0.0) -> None:

@@ -45,6 +45,8 @@ class Saving:
         self.save: Save | None = None
         self.finished: dict[str, float] = {}
         """When each worker last finished writing shards, since the last save was sealed."""
+        self.abandoned: list[Save] = []
+        """Those whose shards have yet to be discarded."""
         self._cadence = cadence
         self._owed = False
         self._last_start = 0.0
@@ -94,4 +96,6 @@ class Saving:
             self.abandon()
 
     def abandon(self) -> None:
+        if self.save and not self.save.sealing:
+            self.abandoned.append(self.save)
         self.save, self._owed = None, True

@@ -4,11 +4,9 @@ import ctypes
 import os
 import resource
 import signal
-from contextlib import suppress
 
 PR_SET_PDEATHSIG = 1
 PR_SET_CHILD_SUBREAPER = 36
-_URGENT = -13
 
 
 def die_with_parent(parent: int | None = None) -> None:
@@ -37,15 +35,3 @@ def _prctl(option: int, value: int) -> None:
     arguments = [ctypes.c_ulong(argument) for argument in (value, 0, 0, 0)]
     if ctypes.CDLL(None, use_errno=True).prctl(option, *arguments) != 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
-
-
-def set_urgent(urgent: bool) -> None:
-    """Puts this thread, and all that it starts, ahead of training or level with it. It may lack the right to.
-
-    Heartbeats and elections take little time, but on a host with more workers than cores they would wait long for it.
-    A priority that the user has chosen is left alone.
-    """
-    old, new = (0, _URGENT) if urgent else (_URGENT, 0)
-    with suppress(PermissionError):
-        if os.getpriority(os.PRIO_PROCESS, 0) == old:
-            os.setpriority(os.PRIO_PROCESS, 0, new)

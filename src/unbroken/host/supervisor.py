@@ -23,7 +23,7 @@ from unbroken.host.etcd_server import EtcdServer
 from unbroken.host.feed import Feed
 from unbroken.host.forker import Forker, Worker
 from unbroken.host.liaison import Liaison
-from unbroken.host.linux import adopt_orphans, allow_many_descriptors, set_urgent
+from unbroken.host.linux import adopt_orphans, allow_many_descriptors
 from unbroken.host.uplink import Uplink
 from unbroken.plan.planner import Planner
 from unbroken.saves.catalogue import check_save_exists, saved_steps
@@ -33,6 +33,7 @@ from unbroken.saves.store import open_store
 from unbroken.wire.clock import Stopwatch
 from unbroken.wire.etcd import Etcd, EtcdAway
 from unbroken.wire.messages import Incident, Watch
+from unbroken.wire.priority import set_urgent
 from unbroken.wire.settings import Membership, Settings
 from unbroken.wire.sockets import Keys, Network
 

@@ -18,8 +18,9 @@ from unbroken.errors import UnbrokenError
 from unbroken.exact.split import backward
 from unbroken.host import compiler
 from unbroken.host.forker import Candidate, Role, Surveyed, Surveyor, Worker
-from unbroken.host.linux import die_with_parent, set_urgent
+from unbroken.host.linux import die_with_parent
 from unbroken.host.surveyor import open_surveyed, survey
+from unbroken.wire.priority import set_urgent
 from unbroken.wire.settings import Settings
 from unbroken.worker.shell import work
 

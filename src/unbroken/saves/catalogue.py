@@ -102,6 +102,13 @@ def clean(store: Store, keep: int = KEPT) -> None:
             store.delete(path)
 
 
+def discard(store: Store, prefixes: tuple[str, ...]) -> None:
+    """Removes the shards of tries that will never be sealed. In a full store they would keep out every later one."""
+    for path in store.list("saves") if prefixes else ():
+        if path.startswith(prefixes):
+            store.delete(path)
+
+
 def go_back(store: Store, step: int) -> Manifest | None:
     """Makes an older save the newest, on purpose. Newer manifests are set aside, not destroyed."""
     steps = saved_steps(store)

@@ -7,7 +7,7 @@ import msgspec
 
 from unbroken.errors import Damaged
 from unbroken.exact.digests import Digests, combine, digest, model_hash
-from unbroken.wire.messages import Shard
+from unbroken.wire.messages import Shard, Turn
 
 LARGEST_MANIFEST = 256 << 20
 
@@ -33,6 +33,11 @@ class Manifest(msgspec.Struct, frozen=True):
 
 def folder(step: int) -> str:
     return f"saves/step-{step:09}"
+
+
+def shard_prefix(step: int, turn: Turn) -> str:
+    """Of the paths of one try at a save. The generation is in it, so a stale writer replaces nothing."""
+    return f"{folder(step)}/{turn.generation}-{turn.number}-"
 
 
 def manifest_path(step: int) -> str:

@@ -23,6 +23,7 @@ from unbroken.wire import messages as m
 from unbroken.wire import timings
 from unbroken.wire.clock import Stopwatch
 from unbroken.wire.inbox import Inbox
+from unbroken.wire.priority import hurry_sockets
 from unbroken.wire.settings import Membership, Settings
 from unbroken.wire.sockets import Keys, Network
 from unbroken.worker.board import Board
@@ -108,7 +109,9 @@ class _Shell:
                 lost = f"a message from {self._mail.lost_from} was lost"
                 self.member.trouble(m.Problem("broken", lost, self.member.turn.generation))
             if now >= ping:
-                self._mail.slack = self.writer.slack = timings.slack(self._crowd())
+                if (slack := timings.slack(self._crowd())) > 1 == self._mail.slack:
+                    hurry_sockets()  # A crowd's new layout may bring a hundred handshakes, all within the deadline.
+                self._mail.slack = self.writer.slack = slack
                 ping = now + self._mail.ping_seconds
                 self._mail.ping()
             if now >= beat:

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from unbroken.errors import UnbrokenError, vital
 from unbroken.exact.parts import State
 from unbroken.saves.logs import Evidence, evidence_log
-from unbroken.saves.manifest import folder
+from unbroken.saves.manifest import shard_prefix
 from unbroken.saves.shards import Contents, serialise, write_shard
 from unbroken.saves.store import Store, StoreError
 from unbroken.saves.traces import StepTrace, write_trace
@@ -106,9 +106,7 @@ class Writer:
                     self._flush_evidence()
                     return self._tell(Writing(copy.turn, tuple(copy.written)))
                 data, contents = copy.unwritten[0]
-                # The generation is in the name, so a stale writer replaces nothing.
-                name = f"{copy.turn.generation}-{copy.turn.number}-{self._worker}-{len(copy.written)}"
-                path = f"{folder(copy.step)}/{name}.safetensors"
+                path = f"{shard_prefix(copy.step, copy.turn)}{self._worker}-{len(copy.written)}.safetensors"
                 with self._watchdog.watching():
                     copy.written.append(write_shard(self._store, path, read(data), contents))
                 del data
