@@ -3,8 +3,8 @@
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence, Set
-from functools import partial
+from collections.abc import Callable, Iterable, Mapping, Sequence, Set
+from functools import cache, partial
 
 import msgspec
 
@@ -110,14 +110,19 @@ class Placement:
     ) -> tuple[Layout, m.Repair | None]:
         proposal, self._proposal, self._stale = self._proposal, None, True
         considered, self._considered, self.halt_wanted, self._faster = self._considered, set(workers), False, False
-        if may_repair and (mended := self._mend(reports, state)):
+
+        @cache
+        def planned() -> Layout:
+            candidates = [self._candidate(w, current_parts(reports[w].holding, state)) for w in workers]
+            return self.planner.plan(candidates, self.layout, hurry=True).layout
+
+        if may_repair and (mended := self._mend(reports, state, lambda: self._busiest(planned()))):
             return mended.layout, mended.repair
         if proposal and set(proposal.workers) <= set(workers) <= considered:
             if self.layout and set(proposal.workers) == set(self.layout.workers):
                 self._rebalanced.append(state.step)
             return proposal, None
-        candidates = [self._candidate(worker, current_parts(reports[worker].holding, state)) for worker in workers]
-        return self.planner.plan(candidates, self.layout, hurry=True).layout, None
+        return planned(), None
 
     def describe(self, layout: Layout) -> tuple[events.Placement, ...]:
         return tuple(
@@ -126,7 +131,13 @@ class Placement:
             for peer in (self._roster.live[worker].peer for worker in pool)
         )
 
-    def _mend(self, reports: Mapping[str, m.Report], state: m.Holding) -> Mended | None:
+    def _busiest(self, layout: Layout) -> float:
+        """The seconds of passes in a step."""
+        work = [sum(self._facts.layers[i].seconds for i in layout.layers_of(s)) for s in range(len(layout.pools))]
+        seats = (zip(pool, quotas, strict=True) for pool, quotas in zip(layout.pools, layout.quotas, strict=True))
+        return max(work[stage] * quota / self.speeds.of(w) for stage, own in enumerate(seats) for w, quota in own)
+
+    def _mend(self, reports: Mapping[str, m.Report], state: m.Holding, afresh: Callable[[], float]) -> Mended | None:
         if self.layout is None:
             return None
         offers = {}
@@ -135,7 +146,8 @@ class Placement:
             for report in (reports[worker] for worker in pool if worker in reports):
                 if isinstance(report.answer, m.Inventory) and current_parts(report.holding, state).issuperset(parts):
                     offers[report.peer.id] = report.answer.progress
-        mended = mend(self._facts, self.layout, state.step + 1, offers, {w: self.speeds.of(w) for w in offers})
+        speeds = {worker: self.speeds.of(worker) for worker in offers}
+        mended = mend(self._facts, self.layout, state.step + 1, offers, speeds, afresh)
         return mended if mended and self._fits(mended.layout) else None
 
     def _fits(self, layout: Layout) -> bool:

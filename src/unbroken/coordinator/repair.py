@@ -6,7 +6,7 @@ computed once more by exactly one survivor, and the order makes no difference.
 
 import heapq
 from collections import Counter
-from collections.abc import Container, Mapping
+from collections.abc import Callable, Container, Mapping
 from dataclasses import dataclass
 
 import msgspec
@@ -27,9 +27,17 @@ class Mended:
 
 
 def mend(
-    facts: Facts, layout: Layout, step: int, offers: Mapping[str, Progress | None], speeds: Mapping[str, float]
+    facts: Facts,
+    layout: Layout,
+    step: int,
+    offers: Mapping[str, Progress | None],
+    speeds: Mapping[str, float],
+    afresh: Callable[[], float] = float,
 ) -> Mended | None:
-    """`offers` has every worker that still holds its place in `layout`. None if starting afresh is as quick."""
+    """`offers` has every worker that still holds its place in `layout`. None if starting afresh is as quick.
+
+    `afresh` is what the busiest would then have to do. With few workers that is well above an even share.
+    """
     pools = tuple(_closed_up(pool, offers) for pool in layout.pools)
     keepers = _keepers(layout, step, offers)
     # A stage that is down to one holder gets another first, since its loss would cost far more than a step.
@@ -56,7 +64,8 @@ def mend(
         _deal_lost(owners, pools[span.stage], sum(facts.layers[i].seconds for i in span.layers), left, speeds)
     batches = facts.order.micro_batches
     pace = sum(speeds[worker] for worker in offers)
-    if max(left.values()) > _REDO * batches * sum(layer.seconds for layer in facts.layers) / pace:
+    longest = max(left.values()) / _REDO
+    if longest > batches * sum(layer.seconds for layer in facts.layers) / pace and longest > afresh():
         return None
     places = {worker: place for pool in pools for place, worker in enumerate(pool)}
     quotas = tuple(share_out(batches, [speeds[worker] for worker in pool]) for pool in pools)
