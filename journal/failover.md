@@ -49,6 +49,10 @@ Seconds to the next layout, three runs each:
 | the coordinator is killed | 0.14-1.02 | 0.14-0.43 |
 | its whole host is killed | 0.81-0.98 | 0.82-0.97 |
 
+A successor then waited 0.7 s for the frozen host's workers, which cannot come. If they are of one host and the rest hold the state, it now waits
+0.1 s. On desk, five such freezes had cost 2.0 to 3.7 s, two of them together with a second freeze. Of five since, four cost 0.9 to 1.7 s. One cost 3.4 s, which we have not explained.
+The 1.5 s of doubt remain.
+
 Above 250 hosts both waits grow, but only to 0.2 deadlines: [longer ones broke promise 4](scale.md#the-deadline-at-every-size).
 
 ## What went wrong on the way

@@ -49,6 +49,20 @@ It is not set aside if it alone holds some layer, or if more than half are quiet
 likelier trouble. Every third false alarm within twelve deadlines doubles the patience. A hung call in a process that
 still answers is not covered: nothing tells it from a long call before the deadline.
 
+### The only witness
+
+One cut of what came in to a worker cost 4.9 s on desk. Its logs were gone, and 62 more on a job that only sleeps did not show it again. So we read the rules, and found one way to it. A worker
+that hears nothing can still vote. Once the step is decided, one of a pool of two is the [only witness](commit.md#what-remains) of its mate's update, and is waited for.
+Desk has such pools whenever a worker is missing. A cut aimed between vote and decision showed it: 3.41 to 3.45 s to the next layout, with a deadline of 4 s.
+
+| option | |
+|---|---|
+| Go round it anyway, or after a shorter wait | A hiccup could hide a wrong update. |
+| Its mate keeps the old state, and updates twice | 12 more bytes a parameter, and a faulty processor agrees with itself. |
+| **Call both back before deciding** | Chosen. One round trip a step, and only for pools of two. |
+
+The aimed cut now takes 0.59 to 0.67 s (three times each), and the worst of 34 cuts on desk cost 1.9 s. A stall during the update itself is still waited out.
+
 ### Taking it back
 
 At first it came back like any newcomer: it dropped its state, was sent all of it at the end of that step, and joined a
@@ -102,10 +116,28 @@ It now fails a worker that stops with an overfull window.
 
 ## On desk
 
-On AMD, with steps of 1.4 to 1.7 s, 32 crashes cost a median of 0.67 s, and at worst 1.7. With `--no-repair`, 18 cost a median of 0.87 s.
-The noise in one figure is about 1 s, so **on desk we cannot tell repair from a redo.** Pools of three are its worst case: the
-survivors end the step in an uneven layout, and then halt again for a better one. With no faults the shares were 67.9% with repair and
-67.8% without, as medians of three runs. The fullest worker peaked at 499 to 567 MiB with it, and at 490 to 491 without.
+All on AMD, with steps of 1.4 to 1.7 s. At first we could not tell repair from a redo: 32 crashes cost a median of 0.67 s, and 18 with
+`--no-repair` 0.87 s. We see three reasons.
+
+- **Pools of three leave little to gain.** Two survivors do 1.5 shares, so a repair costs up to 0.4 steps wherever the death falls. A redo
+  costs what was done, which is half a step in the median. They differ mostly in the worst case.
+- **Repairs were [often refused](#repairs-that-were-refused),** which was mended between the two rounds. We did not count that on desk.
+- **The measure was too coarse for that.** The runs were made apart, on a machine that drifts, and one figure is off by up to half a second even with no fault.
+
+So we ran both at once, on two sets of cores that then changed places. At `328cda6`, 32 crashes cost a median of **0.15 s with repair, and 0.64 s
+without**; the means are 0.22 and 0.74, with standard errors of 0.07 and 0.11. The worst were 1.1 and 2.2 s. A job that only sleeps, which has
+less noise, had given about 0.5 and 1.0 s at `f0cf764`.
+
+| also tried | |
+|---|---|
+| A full search in place of the hurried plan after a crash | On the sleeping job the hurried layout's step was 0.3 s or more too long. But for desk the search predicts a gain of at most 3.4% of a step, and moves up to five times the layers. Not done. |
+| Not waiting 0.7 s for the workers of a crashed coordinator's host | That is the worst crash. But nothing tells a successor that they died too, and it would have to put off evictions. Not done. |
+
+**Joins.** The worst cost 1.05 s in the first round and 1.9 s in the second. So we timed the halt itself: 0.06 to 0.16 s in 102 joins, and
+the first step with the newcomers was hardly slower than the next. We found nothing to mend. Both joins over half a step were the last of their runs. When the benchmark
+on the other cores ends, steps get 15% quicker, and a loss is reckoned against the steps after it. That would explain them, but we have not shown it.
+
+With no faults the shares at `e4b89fd` were 67.9% with repair and 67.8% without, as medians of three runs. The fullest worker peaked at 499 to 567 MiB with it, and at 490 to 491 without.
 
 ## On rack
 
