@@ -203,6 +203,15 @@ def test_cuts_are_found_within_the_deadline_at_any_size(crowd: int) -> None:
     assert found.keys() == {"a", "c"}
 
 
+def test_a_report_that_lay_behind_a_cut_does_not_put_off_an_eviction() -> None:
+    """At 0 `a` reports and freezes. That report arrives at 3, and looks fresh."""
+    roster = Roster(5)
+    for serial, roster.now in enumerate((0, 3), 1):
+        roster.hear(_report("a", serial, stamp=m.Stamp(1, 0)), needed=False)
+    for roster.now, evicted in ((4.5, set()), (4.9, {"a"})):
+        assert roster.stalled().keys() == evicted
+
+
 @pytest.mark.parametrize("hosts", [101, 512, 1000])
 def test_a_crowd_can_elect_and_gather_before_the_silent_are_due(hosts: int) -> None:
     deputy, other = manners(hosts, 0, True, 5), manners(hosts, 0.3, True, 5)

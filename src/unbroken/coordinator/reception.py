@@ -1,5 +1,7 @@
 """Who is on which connection: between the switchboard and the rules. No sockets or clocks."""
 
+from msgspec.structs import replace
+
 from unbroken.coordinator.audience import Audience
 from unbroken.coordinator.election import Candidacy
 from unbroken.coordinator.machine import Coordinator
@@ -14,6 +16,8 @@ ROLL_SECONDS = 1.0
 """Between two calls of the roll."""
 _ECHO = 0.05
 """Share of the deadline. A worker that has heard nothing for so long gets an answer to its report."""
+_STAMP = 0.1
+"""Likewise one whose stamp is so old, however many orders it gets."""
 _REPEAT = 0.2
 """Share of the deadline. An order that went over a connection which is still open is not sent again sooner."""
 
@@ -92,8 +96,12 @@ class Reception:
         if self._routes.get(worker, route) != route:
             self._forget(worker)
         self._routes[worker], self._serials[worker], self._heard[route] = route, report.serial, now
-        self._machine.hear(report)
-        if report.deaf > _ECHO * self._machine.charter.deadline:
+        machine, deadline = self._machine, self._machine.charter.deadline
+        if report.stamp and report.stamp.generation != machine.charter.generation:
+            report = replace(report, stamp=None)
+        machine.hear(report)
+        unstamped = report.stamp is None or machine.roster.now - report.stamp.time > _STAMP * deadline
+        if unstamped or report.deaf > _ECHO * deadline:
             self._switchboard.send(route, ping)
 
     def _forget(self, worker: str) -> None:
@@ -119,4 +127,4 @@ class Reception:
                 machine.incident(incident)
 
     def _ping(self) -> m.Ping:
-        return m.Ping(self._machine.roster.crowd)
+        return m.Ping(self._machine.roster.crowd, m.Stamp(self._machine.charter.generation, self._machine.roster.now))

@@ -13,6 +13,8 @@ CLOSED = "its connection closed"
 # As shares of the deadline.
 SILENCE, _BEAT = 0.8, 0.1
 """Workers report ten times a deadline, so this keeps an eviction within it."""
+_STALE = 0.97
+"""For a report's stamp, which is a heartbeat or two older than the report."""
 _DEAF = 0.7
 """How long a worker may go on reporting without taking the order that each of its reports is answered with."""
 _QUIET = 0.4
@@ -157,6 +159,8 @@ class Roster:
                     del self._entries[worker]
             elif silence > SILENCE:
                 found[worker] = f"silent for {self.now - entry.heard:.1f} s"
+            elif (age := self._age(entry.report)) > _STALE * self._deadline:
+                found[worker] = f"out of touch for up to {age:.1f} s: only old reports have come"
             elif entry.report.stuck:
                 found[worker] = f"stuck in {entry.report.stuck}"
             elif entry.heard - entry.lagging_since > _DEAF * self._deadline - (echoes - usual):
@@ -207,6 +211,10 @@ class Roster:
             pairs = {pair for pair in pairs if worst not in pair}
         return found
 
+    def _age(self, report: Report) -> float:
+        """The most that it can have."""
+        return self.now - report.stamp.time if report.stamp else 0.0
+
     def _between_echoes(self) -> float:
         return max(_BEAT * self._deadline, 1.2 * heartbeat(self._deadline, self.crowd))
 
@@ -214,5 +222,5 @@ class Roster:
         doublings = 0 if needed else min(len(entry.evictions) - 1, 8)
         wait = min(_FIRST_WAIT * 3**doublings, _LONGEST_WAIT) * self._deadline
         unreached = (entry.must_reach & self.live.keys()) - set(entry.report.reached)
-        unwell = entry.report.stuck or entry.report.deaf > _QUIET * self._deadline
+        unwell = entry.report.stuck or max(entry.report.deaf, self._age(entry.report)) > _QUIET * self._deadline
         return self.now - entry.evictions[-1] >= wait and not unwell and not unreached

@@ -89,7 +89,7 @@ class Switchboard:
     def _in_full(self, route: Route, message: object) -> Heard | None:
         if isinstance(message, m.Beat):
             if (report := self._reports.get(route)) and report.serial == message.like:
-                return msgspec.structs.replace(report, serial=message.serial, deaf=message.deaf)
+                return msgspec.structs.replace(report, serial=message.serial, deaf=message.deaf, stamp=message.stamp)
             self.send(route, m.Resend())
         if isinstance(message, m.Report):
             self._reports[route] = message

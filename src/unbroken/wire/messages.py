@@ -44,6 +44,13 @@ class Turn(NamedTuple):
     number: int
 
 
+class Stamp(NamedTuple):
+    """A reading of a coordinator's clock. Reports send it back, since one may lie behind a cut and arrive as if new."""
+
+    generation: int
+    time: float
+
+
 class _Message(msgspec.Struct, frozen=True, tag=True):
     pass
 
@@ -193,6 +200,7 @@ class Ping(_Message, frozen=True):
 
     crowd: int = 0
     """As `timings.heartbeat` takes it. A worker that has no layout yet cannot know."""
+    stamp: Stamp | None = None
 
 
 class Resend(_Message, frozen=True):
@@ -304,6 +312,8 @@ class Report(_Message, frozen=True):
     """Seconds since it last heard from the coordinator."""
     hears: tuple[str, ...] = ()
     """Peers that answer. Only a crowd's new coordinator is told, which has to judge those that have not found it."""
+    stamp: Stamp | None = None
+    """The last that it was sent."""
 
 
 class Beat(_Message, frozen=True):
@@ -313,6 +323,7 @@ class Beat(_Message, frozen=True):
     """The serial of the last that was sent in full."""
     serial: int
     deaf: float
+    stamp: Stamp | None = None
 
 
 class Way(msgspec.Struct, frozen=True):

@@ -24,6 +24,7 @@ class Tether:
         self._said: m.Report | None = None
         """The last report that went in full."""
         self._moved = False
+        self._stamp: m.Stamp | None = None
 
     def follow(self, way: m.Way) -> None:
         self._said = None
@@ -47,7 +48,7 @@ class Tether:
             # Until a report says that we hear it again, the coordinator counts our silence from before the move.
             self.asked, self._moved = self.asked or self._moved, False
             if isinstance(message, m.Ping):
-                self.crowd = message.crowd
+                self.crowd, self._stamp = message.crowd, message.stamp
             elif isinstance(message, m.Resend):
                 self._said, self.asked = None, True
         return messages
@@ -57,7 +58,7 @@ class Tether:
         if self.line is None:
             return
         if said and msgspec.structs.replace(report, serial=said.serial, deaf=said.deaf) == said:
-            self.line.send(m.Beat(said.serial, report.serial, report.deaf))
+            self.line.send(m.Beat(said.serial, report.serial, report.deaf, self._stamp))
         else:
             self._said = report
-            self.line.send(report)
+            self.line.send(msgspec.structs.replace(report, stamp=self._stamp))

@@ -75,6 +75,6 @@ class RelayChecks(Checks):
         counts = isinstance(event, events.Evicted) and "when the run ended" not in event.reason
         if counts and faults.spares(self._run.workers[event.worker], leader):
             raise Violation("healthy", f"{event.worker} was evicted for another's fault: {event.reason}")
-        if isinstance(event, events.Finished) and self.ending and faults.spares_the_end():
+        if isinstance(event, events.Finished) and self.ending and faults.spares_the_end(leader):
             raise Violation("end", f"{leader.host} was not told that the run had finished, and elected a coordinator")
         super()._event(leader, event)

@@ -147,11 +147,10 @@ class RelayFaults(Faults):
             return False
         return self._is_plain() and self.harm.touched.isdisjoint((worker.name, worker.host))
 
-    def spares_the_end(self) -> bool:
-        """Whether every host has to hear of it from the coordinator that ended the run."""
+    def spares_the_end(self, last: Leader) -> bool:
+        """Whether the host of `last` had to hear of it from the coordinator that ended the run."""
         run = self._run
         first = next(leader for leader in run.leaders.values() if leader.machine.ended is run.checks.ending)
-        *_, last = run.leaders.values()
         veteran = run.hosts.index(last.home) < len(run.scenario.hosts) and last.host not in self.harm.touched
         undisturbed = self.harm.touched.isdisjoint((first.name, first.host)) and not {"rival", "twin"} & {*self.struck}
         return self._is_plain() and veteran and undisturbed
