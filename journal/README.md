@@ -49,3 +49,18 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [relay-bugs.md](relay-bugs.md) | What a review and a simulation of the relays found. |
 | [second-review.md](second-review.md) | What a review of the matrix product, the cheaper passes and `replay` found. |
 | [changed-tests.md](changed-tests.md) | Whether each fault test that was replaced is as strict as before. |
+
+## Open questions
+
+- **Larkspur on today's code.** The relays and the new order of passes have not run on more than 67 machines. Its targets were all measured before them.
+- **`unbroken plan`** is 22 to 37% too hopeful on separate AMD hosts, where passes take longer than the survey says ([planner.md](planner.md)).
+- **A starved coordinator** keeps its office, though another host is idle ([relays.md](relays.md#on-a-real-network)).
+- **False reports of an eviction.** A coordinator that is cut off, or has a rival while etcd is away, may report workers that train on under another.
+- **Saves of a lost coordinator** keep their room in the store until the next is whole.
+- **Descriptors.** A worker in a larger pool holds more of them, and the storm's check cannot tell that from a leak ([chaos.md](chaos.md)).
+- The simulation has its own model of a worker's passes, beside `worker/attempt.py`.
+
+## The next bottleneck
+
+On one machine it is the Python around each pass ([cost-of-passes.md](cost-of-passes.md)): try one graph for a span. On many it is waiting,
+for inputs and for the slowest host, which takes a third of a step on rack ([rack.md](rack.md)).

@@ -22,7 +22,7 @@ order asked for has come, and sends bad news at once. Downwards, an order or a b
 - **A successor inherits the list** from its own host. In the first failover that we traced, 992 workers had reported 0.55 s after
   the election, and no host but the relays had dialled anybody.
 - **A worker says farewell** on a line that it leaves, and names the coordinator that it follows. That also tells the loser of a double
-  election that it has lost, with no etcd, and so mended [seed 39753](simulation.md).
+  election that it has lost, with no etcd, and so mended [seed 39753](simulation.md). If the worker moves to the rival of the lower generation, it may still be reported as evicted.
 
 [relay-bugs.md](relay-bugs.md) has what a review and the simulation found in all this.
 
@@ -38,6 +38,8 @@ The 20 cores were shared with other work, and the job alone fills them. Rows wit
 | and reports twice a second | 20 | 3 | 4.0 s, **6.3 s** | **137** | failed |
 | and lines kept open, waits for a core counted, [steadier peers](crowds.md) | 20 | 12 | 3.8 s, **6.9 s** | **1** | failed |
 | and a higher priority, a majority of witnesses | 20 | 3 | 3.7 s, 4.2 s | **5** | passed |
+| the same in full, `749fb35` | 20 | 12 | 4.2 s, **6.0 s** | 0 | failed |
+| and the absent evicted before the first plan, `d8ddf69` | 20 | 12 | 4.1 s, 3.5 s | **31** | passed |
 
 We did not run the old code on the 20 cores, so the first two rows do not compare. What the failures showed:
 
@@ -46,7 +48,21 @@ We did not run the old code on the 20 cores, so the first two rows do not compar
 | 5, then 47 healthy workers evicted as closed | A farewell had a second to get out before its line was closed. That was too short. | The old line stays open for a deadline. |
 | An election took 4 s | A candidate shared its host's sixth of a core with eight busy workers, and ran into etcd's timeout. | Heartbeats, relays and coordinators run at a higher priority, where the host may. Elections then took under 1.5 s. |
 | The absent were evicted late | The coordinator took its waits for a core for pauses. And one starved witness of 200 was enough to vouch for the dead. | It reads its time in the run queue. It takes a majority to vouch. |
-| Up to 230 evicted as cut off, after the loss of an eighth | The smaller pools had new peers all round. We think that their handshakes took over 4 s. | Pools keep their rows when they shrink. A few are still evicted so on a starved machine. To wait longer would break promise 4. |
+| Up to 230 evicted as cut off, after the loss of an eighth | The smaller pools had new peers all round. We think that their handshakes took over 4 s. | Pools keep their rows when they shrink. In a crowd, ZeroMQ's thread has the higher priority too. To wait longer would break promise 4. |
+| An eviction waited for the successor's first plan, which took 2.5 s there | We had let a successor go on without the absent before it evicted them. | It waits until their peers miss them, evicts them, and then plans. |
+| Bursts of needless layouts | With reports twice a second, starved workers were gone round too soon. | In a crowd one false alarm doubles the patience. |
+
+## On a real network
+
+We could not get more than 67 one-core virtual machines, so each of 64 ran eight hosts, with the tiny model.
+[The figures](../benchmarks/README.md#since-then) are for the coordinator only. With 1,028 workers it began at once on one core, where it had never begun, and took a
+sixth of it. With 512, no failover evicted anybody: one to the spare coordinator, and one to a worker's host while both were frozen.
+
+- **That is not the same test.** 64 machines have no cold paths, and we did not run the old code on them.
+- **A coordinator cannot share a core with 16 busy workers.** By our mistake one did. It had a sixth of the core, the machine was 80 to 100% busy, and there were 2,663 false evictions
+  and two more elections. The bits stayed right. A coordinator that is starved should hand over to an idle host, and does not.
+- **Up to 56 healthy workers were left out of layouts,** though not evicted. Those layouts came at the ends of steps and left out several workers of each of a few machines,
+  so we think that the planner took them for very slow. With eight workers on a core that may even be right.
 
 ## A jammed disk
 

@@ -101,6 +101,8 @@ cut between workers stopped no step, so it cannot have met a link in use.
 
 ## Not done
 
+This was the state before [relays](relays.md), [the planning for a crowd](crowds.md) and [the quicker start](starting.md), which take up most of it.
+
 - **A restore from a save** had every worker read its whole stage from the store. [Now one of each pool does](starting.md#reading-the-save), which we have not run at this size.
 - **Peers.** A layout gives a worker about 25, of which 21 are its pool's exchange. But one had 362 sockets open, two for
   each peer, since new quotas and layouts bring new neighbours and an idle connection stays for four deadlines.
@@ -123,7 +125,7 @@ machines the network is a tunnel that runs on the host's own core. At one look t
 2,400 closed connections that it had yet to take up. Each eviction and election added traffic. Our stand-ins on one machine had
 said a sixth of a core, but loopback's packets cost nearly nothing. With four cores the run began at once: there the tunnel
 took a whole core. **So we were wrong not to combine heartbeats and votes on the way up.** What counts is the packets at one
-host, not our own code. That is the next thing to build, with a coordinator that sends less when it falls behind.
+host, not our own code. [Relays](relays.md) now do that.
 
 **2. A failover at 1,000 evicts the healthy.** 449 workers had not reached the successor within the deadline. We had chosen the
 promise over patience, and they were back in the next layout, which was a repair. Nothing keeps paths to the deputies warm.
