@@ -22,6 +22,8 @@ class Vigil:
         self._heard: dict[str, tuple[int, float, float]] = {}
         self._in_touch: dict[str, float] = {}
         """When a report last showed that the worker hears us too."""
+        self._fresh: dict[str, float] = {}
+        """When that report was made, which is earlier if it lay behind a cut."""
         self._ordered: dict[str, float] = {}
         self._listened: set[tuple[str, m.Turn]] = set()
         """The turns in which a worker answered just after it had heard us."""
@@ -35,12 +37,13 @@ class Vigil:
         self._evicted: set[str] = set()
         self._elected = leader.awake
 
-    def heard(self, report: m.Report) -> None:
+    def heard(self, report: m.Report, age: float = 0.0) -> None:
         known = self._heard.get(report.peer.id)
         if known is None or report.serial > known[0]:
             self._heard[report.peer.id] = (report.serial, self._leader.awake, self.lost_time)
             if known is None or report.deaf < DEADLINE / 10:
                 self._in_touch[report.peer.id] = self._leader.awake
+                self._fresh[report.peer.id] = self._leader.awake - age
 
     def answered(self, report: m.Report) -> None:
         if report.answer is not None and report.deaf < DEADLINE / 100:
@@ -123,3 +126,5 @@ class Vigil:
             raise Violation("healthy", f"{event.worker} was evicted as deaf, but its last report got no order")
         if event.reason.startswith("silent for") and self._leader.awake - self._in_touch[event.worker] < DEADLINE / 3:
             raise Violation("healthy", f"{event.worker} was evicted as silent, but had only just reported")
+        if event.reason.startswith("out of touch") and self._leader.awake - self._fresh[event.worker] < DEADLINE / 3:
+            raise Violation("healthy", f"{event.worker} was evicted for old reports, but had just made a new one")

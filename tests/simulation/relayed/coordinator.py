@@ -38,7 +38,7 @@ class RelayedLeader(Leader):
     def hear(self, report: m.Report) -> None:
         self.vigil.answered(report)
         self._hear(report)
-        self.vigil.heard(report)
+        self.vigil.heard(report, self.world.now - self.run.workers[report.peer.id].reported_at[report.serial])
 
     def kill(self, quietly: bool = False) -> None:
         if self.alive:

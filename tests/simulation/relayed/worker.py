@@ -16,6 +16,8 @@ if TYPE_CHECKING:
 
 class RelayedWorker(Worker):
     def __init__(self, run: "RelayedRun", name: str, host: str) -> None:
+        self.reported_at: dict[int, float] = {}
+        """By serial: when each report was really made."""
         super().__init__(run, name, host)
         self._sockets = Sockets(run, self, self._read)
         self._tether = Tether(name, self._sockets, zmq.Poller(), DEADLINE)
@@ -33,7 +35,9 @@ class RelayedWorker(Worker):
 
     def report(self) -> None:
         if self.line is not None and self.alive:
-            self._tether.send(self._report())
+            report = self._report()
+            self.reported_at[report.serial] = self.world.now
+            self._tether.send(report)
 
     def _read(self) -> None:
         for message in self._tether.receive(self._now()):
