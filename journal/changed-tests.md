@@ -122,7 +122,7 @@ At d696882, on two cores of a busy machine, 890 of 892 tests passed, in 77 minut
 failover, a dead worker's replacement could be training before the dead one was evicted. It is now evicted when the replacement
 reports, and that test is unchanged. The other is below. Both then passed on two cores, as did the tests added up to 7ca3393.
 
-**Nobody else has checked these yet.**
+These were [checked later](#all-changes-from-d696882-to-8cc9969).
 
 | change | why |
 |---|---|
@@ -140,7 +140,7 @@ Checked by someone who wrote neither the changes of d947b82 nor their code.
 | `test_crowds.py` drops `rest` from two sums. | As strict. The code no longer rests either, and the limits are the same. |
 | `test_switchboard.py` follows the new classes. | As strict. It asks for the same one closed route, now as a set, and the same bulletins. |
 
-**Nobody else has checked these yet.** They are in tests that came with [the review of relays](relay-bugs.md), and were made after a failure.
+These were [checked later](#all-changes-from-d696882-to-8cc9969). They are in tests that came with [the review of relays](relay-bugs.md), and were made after a failure.
 
 | change | why |
 |---|---|
@@ -148,3 +148,27 @@ Checked by someone who wrote neither the changes of d947b82 nor their code.
 | It excuses what a coordinator decides while its own host is cut off from everything (seeds 6000000149 and 6000000311), and a partition. | No relay is at fault, and the coordinator cannot know. |
 | In its runs with relays, `storm.py` watches a host anew once it becomes a relay. | A host has about 19 descriptors and a relay 27 to 42, so the change of role failed the check of growth. Both roles keep the same limits. |
 | `test_relays.py`: a host no longer goes back to its first relay while the second answers. | That was a bug. |
+
+## All changes from d696882 to 8cc9969
+
+Checked by someone who wrote none of them, by reading and by replaying single seeds. What is not listed only adds checks, or moves or renames code.
+
+| change | was the old form wrong? | as strict? |
+|---|---|---|
+| The test that asks for `zb-h1` | Yes. Its fault could not strike under `zb-v`. | Yes. |
+| A known seed is tried first | No, only slow. | Yes. The seeds are the same. |
+| The storm watches a relay as its own role | Yes. A change of role is no leak. | Nearly. The limits are the same, but a life that is split into two parts of under 30 s is not judged. |
+| `healthy` excuses a coordinator that is cut off from everything, and a partition | Yes. It cannot tell that from dead workers. | As strict as without relays. The partition's excuse is older than the first commit. |
+| `healthy` excuses "silent when the run ended" | **No.** A healthy worker is reported as evicted. | **No.** It costs no step, and is [still open](relay-bugs.md#still-open). |
+| A host stays with the relay that works | It asked for the old design. | Yes. It also checks the way back. |
+| `spares_the_end` judges the finishing coordinator's host | Yes. In seed 6000001607 a cut-off coordinator finished second, and the host of the first was blamed. | Yes. Each later `finished` is judged. |
+| An eviction's reason became "out of touch", which `vigil.py` did not look for | Yes. In seed 6000000334 the worker was cut off at 3.6 s, froze, and was rightly evicted at 8.4 s. Only old reports had come. | **No.** With several faults, nothing caught a wrong eviction of this kind. **Restored:** `vigil.py` judges it by when the report was really made. |
+| Seed 6000000444 is put down to the check | Yes. At 57c4a11 a fresh report arrived at 10.241 s, between the cuts, and the eviction came 4.0 s later. | The check is unchanged, and may raise that false alarm again. |
+| The crowd's test with relays took another seed (3926dfe) | No. | It no longer asked that a host goes by a relay. **Restored.** |
+| The stamps hid the planted "a held-up report counts as fresh" | | Its search found nothing in over a minute. It now switches off both guards, and is caught. |
+| The stamps made other runs of `test_the_seeds_that_found_bugs_pass` | | **No.** All four seeds pass with their mend (75ad392) taken out, so they no longer guard it. |
+| The second audit's two changes | Yes. Both were faults of its recorder. | Yes, by its own account, as the earlier form was never committed. Its test still shows both failed checks. |
+| docs/saves.md asks for room for one more save for each failover | **No.** The audit held the system to what was written. | **No, the promise is weaker.** Abandoned saves are now removed, but not a lost coordinator's. The audit's check of four is kept. |
+
+The new reason has one more effect: `Roster.outnumbered` counts only reasons that begin with "silent", and so not these evictions.
+The three repairs above are the checker's own, and nobody else has checked them.
