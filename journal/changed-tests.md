@@ -172,3 +172,5 @@ Checked by someone who wrote none of them, by reading and by replaying single se
 
 The new reason has one more effect: `Roster.outnumbered` counts only reasons that begin with "silent", and so not these evictions.
 The three repairs above are the checker's own, and nobody else has checked them.
+
+The checker's own three repairs (79f6929) were read by someone else. Two only add checks. The third plants its bug in both guards, since either now hides the lack of the other.

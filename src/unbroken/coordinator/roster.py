@@ -137,7 +137,8 @@ class Roster:
         absent *= self.now < _MEMORY * self._deadline
         if len(self._entries) + absent <= 2 * len(self.live):
             return False
-        return absent + sum(entry.reason.startswith("silent") for entry in self._entries.values()) > len(self.live)
+        silent = sum(entry.reason.startswith(("silent", "out of touch")) for entry in self._entries.values())
+        return absent + silent > len(self.live)
 
     def losing_touch(self) -> bool:
         """Whether most of those that are still in have missed our word, or we theirs."""
