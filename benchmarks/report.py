@@ -45,6 +45,7 @@ def newest_records() -> dict[str, Record]:
 def _merge(kept: Record, older: Record) -> None:
     kept["ideal"] += older["ideal"]
     kept["failures"] += older["failures"]
+    kept["runs"] = dict.fromkeys(name for name in older["runs"] if name in kept["runs"]) | kept["runs"]  # Its order.
     for name, columns in older["runs"].items():
         ours = kept["runs"].setdefault(name, {"as": columns["as"]})
         for key in columns.keys() - {"as"} if ours["as"] == columns["as"] else ():
