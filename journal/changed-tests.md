@@ -171,6 +171,5 @@ Checked by someone who wrote none of them, by reading and by replaying single se
 | docs/saves.md asks for room for one more save for each failover | **No.** The audit held the system to what was written. | **No, the promise is weaker.** Abandoned saves are now removed, but not a lost coordinator's. The audit's check of four is kept. |
 
 The new reason has one more effect: `Roster.outnumbered` counts only reasons that begin with "silent", and so not these evictions.
-The three repairs above are the checker's own, and nobody else has checked them.
-
-The checker's own three repairs (79f6929) were read by someone else. Two only add checks. The third plants its bug in both guards, since either now hides the lack of the other.
+That is mended.
+The three repairs above are the checker's own (79f6929), and someone else has read them. Two only add checks. The third plants its bug in both guards, since either now hides the lack of the other.

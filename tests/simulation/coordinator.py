@@ -172,6 +172,8 @@ class Leader(Process):
                 self.clerk.take_on(effect)
             case Discard():
                 self.clerk.discard(effect)
+            case Resign(unfit=True) if not self.tenure.replaceable:
+                self.world.note(self.name, "stayed for want of etcd")
             case Resign(unfit=True):
                 self.home.abstain()
                 self._resign(effect.term, "resigned for want of the store")

@@ -200,7 +200,7 @@ class _Shell:
                     self._clerk.take_on(effect)
                 case Discard():
                     self._clerk.discard(effect)
-                case Resign():
+                case Resign() if self._tenure.replaceable or not effect.unfit:
                     self._resign(effect.term, effect.unfit)
                     break
         self._reception.flush(now, at_once=self._outranked or self._leave_at is not None)

@@ -18,6 +18,8 @@ class Tenure:
         self.weak = False
         self.yielding = False
         """We are losing touch with most workers. A host that doubts us is then probably right, and is left to win."""
+        self.replaceable = True
+        """Whether etcd answered at our last look. If not, to step down would leave the run with no coordinator."""
         self.hosts = 0
         self.lapsed = False
         """The office has been out of our hands, so a rival may have come and gone. The shell clears this."""
@@ -49,8 +51,13 @@ class Tenure:
 
     def rival(self) -> int:
         """Renews our claim, and returns the term of a later one, or 0."""
-        with suppress(EtcdAway):
+        try:
             office = self._election.look()
+        except EtcdAway:
+            self.replaceable = False
+            return 0
+        self.replaceable = True
+        with suppress(EtcdAway):
             if office.claim and office.claim.generation > self._claim.generation:
                 return term_of(office.claim.generation)
             lapsed = office.claim is None or office.claim.generation != self._claim.generation
