@@ -37,6 +37,8 @@ JOBS = {
 }
 CHAOS = ["--workers=6", "--spare=2", "--deadline=1", "--gap=1.8", "--save-every=25", "--json"]
 
+PER_PEER = 3
+"""Descriptors: a connection each way, and the mailbox of a ZeroMQ socket."""
 RELAYED = 1000
 """From this seed on, a run has enough hosts for relays. These come on top of the others."""
 
@@ -105,6 +107,8 @@ def watch(chaos: "subprocess.Popen[bytes]", relays: bool) -> list[Growth]:
             for process in psutil.Process(chaos.pid).children(recursive=True):
                 with suppress(psutil.Error, OSError):
                     if role := role_of(process):
+                        if relays and role == "worker":
+                            held = *held[:2], held[2] - PER_PEER * peers_of(process)
                         role = "relay" if relays and role == "host" and listens(process) else role
                         held = process.memory_info().rss / 2**20, process.num_threads(), process.num_fds()
                         samples[process, role].append(held)
@@ -117,6 +121,14 @@ def role_of(process: psutil.Process) -> str:
     if name.startswith("python") and os.getsid(process.pid) == process.pid:
         return "host"
     return {"ub-worker": "worker", "ub-candidate": "coordinator"}.get(name, "")
+
+
+def peers_of(process: psutil.Process) -> int:
+    """The hosts that it is connected to. Among twelve, a new place can bring more of them than the limit allows for."""
+    proc = Path(f"/proc/{process.pid}")
+    own = set(map(os.readlink, (proc / "fd").iterdir()))
+    rows = map(str.split, (proc / "net/tcp").read_text().splitlines())
+    return len({row[2].partition(":")[0] for row in rows if row[3] == "01" and f"socket:[{row[9]}]" in own})
 
 
 def listens(process: psutil.Process) -> bool:

@@ -173,3 +173,9 @@ Checked by someone who wrote none of them, by reading and by replaying single se
 The new reason has one more effect: `Roster.outnumbered` counts only reasons that begin with "silent", and so not these evictions.
 That is mended.
 The three repairs above are the checker's own (79f6929), and someone else has read them. Two only add checks. The third plants its bug in both guards, since either now hides the lack of the other.
+
+## Descriptors in the storm's runs with relays
+
+At 8cc9969 seed 1000 failed: a worker among twelve gained 9 descriptors, where 8 are allowed. We ran that seed again and counted a worker's
+descriptors beside the hosts that it was connected to. They rose and fell together: 38 with 4 hosts, 46 with 7, 57 with 10, 59 with 12. So the check took
+three more peers for a leak. In the runs with relays it now takes three off for each host that a worker is connected to. The limit is still 8, and the other runs are judged as before.
