@@ -101,17 +101,16 @@ def problems_in(report: Report, growths: list[Growth], directory: Path) -> Itera
 
 def watch(chaos: "subprocess.Popen[bytes]", relays: bool) -> list[Growth]:
     """Samples all that `chaos` starts, until it exits."""
-    samples: dict[tuple[psutil.Process, str], list[tuple[float, int, int]]] = defaultdict(list)
+    samples: dict[tuple[psutil.Process, str], list[tuple[float, int, int, int]]] = defaultdict(list)
     while chaos.poll() is None:
         with suppress(psutil.Error):
             for process in psutil.Process(chaos.pid).children(recursive=True):
                 with suppress(psutil.Error, OSError):
                     if role := role_of(process):
-                        if relays and role == "worker":
-                            held = *held[:2], held[2] - PER_PEER * peers_of(process)
+                        peers = peers_of(process) if relays and role == "worker" else 0
                         role = "relay" if relays and role == "host" and listens(process) else role
                         held = process.memory_info().rss / 2**20, process.num_threads(), process.num_fds()
-                        samples[process, role].append(held)
+                        samples[process, role].append((*held, peers))
         time.sleep(1)
     return [growth_of(role, held) for (_, role), held in samples.items() if len(held) >= LONG_LIFE]
 
@@ -139,10 +138,12 @@ def listens(process: psutil.Process) -> bool:
     return not listening.isdisjoint(map(os.readlink, (proc / "fd").iterdir()))
 
 
-def growth_of(role: str, samples: list[tuple[float, int, int]]) -> Growth:
+def growth_of(role: str, samples: list[tuple[float, int, int, int]]) -> Growth:
     """What is usual in the last quarter of a life, less the peak of its first half."""
     early, late = samples[: max(len(samples) // 2, WARM_UP)], samples[-len(samples) // 4 :]
     amounts = {what: median(s[i] for s in late) - max(s[i] for s in early) for i, what in enumerate(ALLOWED)}
+    further_peers = median(s[-1] for s in late) - max(s[-1] for s in early)
+    amounts["descriptors"] -= PER_PEER * max(further_peers, 0)
     return Growth(role, len(samples), amounts)
 
 

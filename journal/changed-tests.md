@@ -178,4 +178,11 @@ The three repairs above are the checker's own (79f6929), and someone else has re
 
 At 8cc9969 seed 1000 failed: a worker among twelve gained 9 descriptors, where 8 are allowed. We ran that seed again and counted a worker's
 descriptors beside the hosts that it was connected to. They rose and fell together: 38 with 4 hosts, 46 with 7, 57 with 10, 59 with 12. So the check took
-three more peers for a leak. In the runs with relays it now takes three off for each host that a worker is connected to. The limit is still 8, and the other runs are judged as before.
+three more peers for a leak. In the runs with relays it now takes three off for each host that a worker is connected to beyond its early peak. The limit is still 8, and the other runs are judged as before.
+
+Checked, by reading, by someone who wrote neither ece1b7b nor c05851a:
+
+| change | was the old form wrong? | as strict? |
+|---|---|---|
+| The storm allows for further peers (ece1b7b) | Yes. `Mail` holds three descriptors for a peer, so three more peers break the limit with no leak. That this is what failed seed 1000 is inferred: the two workers that were counted did not grow by the old measure (-3 and -2). One's last sample, 70 with 9 hosts and 29 connections, is not explained. | As committed it did nothing: the count was overwritten. As meant, it was laxer even with no further peers (-9 for that -3). **Mended by the checker:** only hosts beyond the early peak are allowed for. **One gap is left:** it cannot tell a needed peer from an idle one that is never hung up on. That leak is bounded by the hosts, and the runs without relays still count it. |
+| The simulated coordinator stays while etcd is away (c05851a) | It followed the shell, which changed. | Yes. Both drop only an unfit `Resign`, by the real `Tenure.replaceable`, and go on with the other effects. The store's next failure asks again. No check changed. The real flag can lag by etcd's timeout, while the simulated etcd fails at once. No test pins seed 78661, or the real shell's new branch. |
