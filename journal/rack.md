@@ -81,9 +81,9 @@ We left the patience as it is, since a longer one would add to every freeze and 
 
 ## Not done
 
-- **A quick enough start.** After all hosts were killed, the first layout came 16 and 19 s after their return, and a step after
-  25 and 28 s. The target is 15 s. [starting.md](starting.md) says what a start costs.
-- **Healthy workers are still gone round** when they fall quiet for a moment, and are back a step later. None was evicted for
-  it. Once it was 14 at a time, and that step took 9 s for 5. We did not find why they were quiet.
+- **Thirty faults of each kind, and of each storm.** We could not get the machines for long enough. Nor did we run the alternating runs that would show
+  what repair costs with no faults. The loss of power has its 30, and [a quicker start](starting.md) took it from 25 to 28 s down to 13.6 at worst.
+- **Single healthy workers may still be gone round** for a step. None was in the 15 minutes that we ran after the change above, but most of those went on starting.
+- **A host with no workers is not preferred as coordinator** below 100 hosts. So 17 of 20 lost coordinators took a worker with them.
 - With equal speeds and 62 or 56 workers, the planner can propose one stage of 32 workers beside pools of two to seven.
   We saw that only in plans, never in a run. A loss of an eighth of the hosts could take such a pool whole.
