@@ -68,6 +68,18 @@ def room_for_four_is_enough(run: Run) -> Cases:
 
 
 @check
+def leftovers_go_within_a_deadline(run: Run) -> Cases:
+    """The weaker promise that took the place of the one above: one more for each failover since the last save."""
+    tidy = 0.0
+    for look in run["look"] if len(run.hosts) > 1 else []:
+        since = max((event["t"] for event in run.between("saved", 0, look["t"])), default=0)
+        layouts = [run.layout_at(since), *run.between("layout", since, look["t"])]
+        if look["folders"] <= 3 + len({str(layout["coordinator"]) for layout in layouts}):
+            tidy = look["t"]
+        yield look["t"] - tidy <= DEADLINE + 1, look  # The store is listed twice a second.
+
+
+@check
 def a_stop_saves_first(run: Run) -> Cases:
     stops = [f["t"] for f in run.faults("term", "interrupt") if f.get("who", "hosts") == "hosts"]
     if stops:

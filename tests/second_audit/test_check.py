@@ -62,6 +62,7 @@ DOCTORED: list[tuple[str, Doctor]] = [
     ("reported_saves_exist", change("saved", lambda event: {"step": event["step"] + 8})),
     ("recovery_is_never_older", change("restored", lambda event: {"step": event["step"] - 8})),
     ("room_for_four_is_enough", change("look", {"folders": 5}, folders=3)),
+    ("leftovers_go_within_a_deadline", change("look", {"folders": 6, "t": 2000}, folders=3)),
     ("a_stop_saves_first", drop("saved", 679, 692)),
     ("a_bad_store_only_delays_saves", drop("warning", 270, 300)),
     ("a_bad_store_only_delays_saves", drop("step", 400, 415)),
