@@ -1,4 +1,4 @@
-"""The checker passes the record of the last audit, and each of its checks fails on a doctored one."""
+"""The checker finds in the last audit's record what the journal says, and each check fails on a doctored one."""
 
 from collections.abc import Callable
 from pathlib import Path
@@ -8,6 +8,10 @@ import pytest
 
 from .check import CHECKS
 from .record import Note, Run, read, runs
+
+# See journal/second-audit.md for both.
+OPEN_FINDINGS = {"room_for_four_is_enough", "leftovers_go_within_a_deadline", "the_commands_agree"}
+OWN_FAULTS = {"the_struck_come_back", "a_bad_store_only_delays_saves", "only_a_lost_layer_restores"}
 
 Notes = list[Note]
 Doctor = Callable[[Notes], Notes]
@@ -113,10 +117,7 @@ def failures(name: str, run: Run) -> int:
 
 
 def test_the_record_fails_only_what_the_journal_reports(record: dict[str, Run]) -> None:
-    assert {name for name in CHECKS for run in record.values() if failures(name, run)} == {
-        "room_for_four_is_enough",
-        "the_commands_agree",
-    }
+    assert {name for name in CHECKS for run in record.values() if failures(name, run)} == OPEN_FINDINGS | OWN_FAULTS
 
 
 def test_each_check_fails_on_a_doctored_record(record: dict[str, Run]) -> None:
