@@ -45,6 +45,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [planted-bugs.md](planted-bugs.md) | The bugs that each check is shown to catch. |
 | [chaos.md](chaos.md) | A thousand faults against real processes. |
 | [audit.md](audit.md) | The promises checked from outside, on 16 machines. |
+| [second-audit.md](second-audit.md) | A fresh audit on 32 machines, with relays: 26 of its 32 checks pass. |
 | [repair-bugs.md](repair-bugs.md) | What a review of repairs and joins found. |
 | [relay-bugs.md](relay-bugs.md) | What a review and a simulation of the relays found. |
 | [second-review.md](second-review.md) | What a review of the matrix product, the cheaper passes and `replay` found. |
@@ -52,6 +53,9 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 
 ## Open questions
 
+- **`make storm` fails** on a worker's threads under `--exchange torch` ([chaos.md](chaos.md#with-relays)).
+- **The second audit** still finds abandoned shards on a slow store, and a `status` with no loss during a recovery ([second-audit.md](second-audit.md)).
+- **Rack** has fewer than 30 faults of most kinds ([rack.md](rack.md)).
 - **Larkspur on today's code.** The relays and the new order of passes have not run on more than 67 machines. Its targets were all measured before them.
 - **`unbroken plan`** is 22 to 37% too hopeful on separate AMD hosts, where passes take longer than the survey says ([planner.md](planner.md)).
 - **A starved coordinator** keeps its office, though another host is idle ([relays.md](relays.md#on-a-real-network)).

@@ -186,3 +186,5 @@ Checked, by reading, by someone who wrote neither ece1b7b nor c05851a:
 |---|---|---|
 | The storm allows for further peers (ece1b7b) | Yes. `Mail` holds three descriptors for a peer, so three more peers break the limit with no leak. That this is what failed seed 1000 is inferred: the two workers that were counted did not grow by the old measure (-3 and -2). One's last sample, 70 with 9 hosts and 29 connections, is not explained. | As committed it did nothing: the count was overwritten. As meant, it was laxer even with no further peers (-9 for that -3). **Mended by the checker:** only hosts beyond the early peak are allowed for. **One gap is left:** it cannot tell a needed peer from an idle one that is never hung up on. That leak is bounded by the hosts, and the runs without relays still count it. |
 | The simulated coordinator stays while etcd is away (c05851a) | It followed the shell, which changed. | Yes. Both drop only an unfit `Resign`, by the real `Tenure.replaceable`, and go on with the other effects. The store's next failure asks again. No check changed. The real flag can lag by etcd's timeout, while the simulated etcd fails at once. No test pins seed 78661, or the real shell's new branch. |
+
+The checker's change to that replacement (bbf2ec3) was read by someone else: it only takes credit away.

@@ -136,6 +136,17 @@ A seed fixes the faults but not the layouts, so the first table is the better ev
 long as before (0.59 to 1.38) in that job, and 0.92 times (0.79 to 1.15) at width 256. Between hosts letters are encrypted, which
 [about doubles](exchange.md#the-exchange-alone) the CPU time of a large sum. We did not measure a large tied weight there.
 
+## With relays
+
+| commit | faults, runs | wrong bits, lost saves, late evictions, hangs | growth | results |
+|---|---|---|---|---|
+| 8cc9969 | 1,401, 32 | none | Seed 1000: 9 descriptors. [That check was replaced](changed-tests.md#descriptors-in-the-storms-runs-with-relays). | `storm-8cc9969.txt` |
+| 024e0e2 | 1,792, 23 | none | **Seed 1001: a worker gained 3 threads in 37 s, where 2 are allowed.** | `storm-024e0e2.txt` |
+
+**So `make storm` still fails,** and we did not run it again. That run has twelve hosts and `--exchange torch`, and a new layout about every second.
+No worker of that age was alone in its stage, so a change of place does not explain it. We suspect the threads of abandoned Gloo groups, which can wait for twelve
+deadlines, but have not ruled out a leak. In both storms all runs without relays passed, seed 15 among them.
+
 ## Still open
 
 - With a 1 s deadline, replacing a frozen or cut-off coordinator takes longer than the deadline. Under 5 s the check
