@@ -37,8 +37,6 @@ JOBS = {
 }
 CHAOS = ["--workers=6", "--spare=2", "--deadline=1", "--gap=1.8", "--save-every=25", "--json"]
 
-PER_PEER = 3
-"""Descriptors: a connection each way, and the mailbox of a ZeroMQ socket."""
 RELAYED = 1000
 """From this seed on, a run has enough hosts for relays. These come on top of the others."""
 
@@ -79,7 +77,7 @@ def run(seed: int, scratch: Path) -> Outcome:
     directory, words = scratch / f"seed-{seed}", ["chaos", *JOBS[job], *CHAOS, *flags]
     with open(scratch / f"seed-{seed}.out", "w+b") as output:
         command = [*UNBROKEN, *words, f"--dir={directory}", f"--against={scratch / job}"]
-        growths = watch(subprocess.Popen(command, cwd=ROOT, stdout=output, stderr=output), seed >= RELAYED)
+        growths = watch(subprocess.Popen(command, cwd=ROOT, stdout=output, stderr=output))
         output.seek(0)
         last = output.read().strip().rpartition(b"\n")[2]
     report = msgspec.json.decode(last, type=Report) if last.startswith(b'{"event":"verdict"') else None
@@ -99,18 +97,16 @@ def problems_in(report: Report, growths: list[Growth], directory: Path) -> Itera
         yield f"a process printed a traceback; see {directory / HOSTS_LOG}"
 
 
-def watch(chaos: "subprocess.Popen[bytes]", relays: bool) -> list[Growth]:
+def watch(chaos: "subprocess.Popen[bytes]") -> list[Growth]:
     """Samples all that `chaos` starts, until it exits."""
-    samples: dict[tuple[psutil.Process, str], list[tuple[float, int, int, int]]] = defaultdict(list)
+    samples: dict[tuple[psutil.Process, str], list[tuple[float, int, int]]] = defaultdict(list)
     while chaos.poll() is None:
         with suppress(psutil.Error):
             for process in psutil.Process(chaos.pid).children(recursive=True):
                 with suppress(psutil.Error, OSError):
                     if role := role_of(process):
-                        peers = peers_of(process) if relays and role == "worker" else 0
-                        role = "relay" if relays and role == "host" and listens(process) else role
                         held = process.memory_info().rss / 2**20, process.num_threads(), process.num_fds()
-                        samples[process, role].append((*held, peers))
+                        samples[process, role].append(held)
         time.sleep(1)
     return [growth_of(role, held) for (_, role), held in samples.items() if len(held) >= LONG_LIFE]
 
@@ -122,28 +118,10 @@ def role_of(process: psutil.Process) -> str:
     return {"ub-worker": "worker", "ub-candidate": "coordinator"}.get(name, "")
 
 
-def peers_of(process: psutil.Process) -> int:
-    """The hosts that it is connected to. Among twelve, a new place can bring more of them than the limit allows for."""
-    proc = Path(f"/proc/{process.pid}")
-    own = set(map(os.readlink, (proc / "fd").iterdir()))
-    rows = map(str.split, (proc / "net/tcp").read_text().splitlines())
-    return len({row[2].partition(":")[0] for row in rows if row[3] == "01" and f"socket:[{row[9]}]" in own})
-
-
-def listens(process: psutil.Process) -> bool:
-    """A host that becomes a relay takes on a socket for each of its group, so it is watched anew from then."""
-    proc = Path(f"/proc/{process.pid}")
-    rows = map(str.split, (proc / "net/tcp").read_text().splitlines())
-    listening = {f"socket:[{row[9]}]" for row in rows if row[3] == "0A"}
-    return not listening.isdisjoint(map(os.readlink, (proc / "fd").iterdir()))
-
-
-def growth_of(role: str, samples: list[tuple[float, int, int, int]]) -> Growth:
+def growth_of(role: str, samples: list[tuple[float, int, int]]) -> Growth:
     """What is usual in the last quarter of a life, less the peak of its first half."""
     early, late = samples[: max(len(samples) // 2, WARM_UP)], samples[-len(samples) // 4 :]
     amounts = {what: median(s[i] for s in late) - max(s[i] for s in early) for i, what in enumerate(ALLOWED)}
-    further_peers = median(s[-1] for s in late) - max(s[-1] for s in early)
-    amounts["descriptors"] -= PER_PEER * max(further_peers, 0)
     return Growth(role, len(samples), amounts)
 
 
@@ -170,7 +148,7 @@ def summary(outcomes: list[Outcome], seconds: float) -> Iterator[str]:
     for cost in costs(loss for report in reports for loss in report.losses):
         yield f"{cost.kind:14}{cost.count:6}{cost.median:8.2f} s{cost.worst:8.2f} s"
     yield f"\n{'most growth':14}{'watched':>8}{'longest':>9}" + "".join(f"{what:>14}" for what in ALLOWED)
-    for role in ("host", "relay", "worker", "coordinator"):
+    for role in ("host", "worker", "coordinator"):
         if growths := [growth for outcome in outcomes for growth in outcome.growths if growth.role == role]:
             most = "".join(f"{max(growth.amounts[what] for growth in growths):14.1f}" for what in ALLOWED)
             yield f"{role:14}{len(growths):8}{max(growth.seconds for growth in growths):7} s{most}"

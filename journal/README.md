@@ -54,6 +54,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 ## Open questions
 
 - **`make storm` fails** on a worker's threads under `--exchange torch` ([chaos.md](chaos.md#with-relays)).
+- **`make simulate` fails** on one run with relays, and the storm's limit on descriptors is likely to ([changed-tests.md](changed-tests.md#three-easings-are-undone)).
 - **The second audit** still finds abandoned shards on a slow store, and a `status` with no loss during a recovery ([second-audit.md](second-audit.md)).
 - **Rack** has fewer than 30 faults of most kinds ([rack.md](rack.md)).
 - **Larkspur on today's code.** The relays and the new order of passes have not run on more than 67 machines. Its targets were all measured before them.

@@ -188,3 +188,15 @@ Checked, by reading, by someone who wrote neither ece1b7b nor c05851a:
 | The simulated coordinator stays while etcd is away (c05851a) | It followed the shell, which changed. | Yes. Both drop only an unfit `Resign`, by the real `Tenure.replaceable`, and go on with the other effects. The store's next failure asks again. No check changed. The real flag can lag by etcd's timeout, while the simulated etcd fails at once. No test pins seed 78661, or the real shell's new branch. |
 
 The checker's change to that replacement (bbf2ec3) was read by someone else: it only takes credit away.
+
+## Three easings are undone
+
+Each followed a failure, and its checker had found it less strict than before. The system is not mended for any of them.
+
+| undone | what fails now |
+|---|---|
+| The storm's credit of three descriptors for each further peer | Not run again. Seed 1000 failed on this at 8cc9969. |
+| The storm's watching a relay as a new process | Not run again. We expect a host that becomes a relay to pass the limit on descriptors. |
+| The simulation's excuse for "silent when the run ended" | One of the 3,000 runs with relays, seed 6000002501. |
+
+The recorded storms with relays had the second easing, and the last had the first too.

@@ -140,7 +140,7 @@ long as before (0.59 to 1.38) in that job, and 0.92 times (0.79 to 1.15) at widt
 
 | commit | faults, runs | wrong bits, lost saves, late evictions, hangs | growth | results |
 |---|---|---|---|---|
-| 8cc9969 | 1,401, 32 | none | Seed 1000: 9 descriptors. [That check was replaced](changed-tests.md#descriptors-in-the-storms-runs-with-relays). | `storm-8cc9969.txt` |
+| 8cc9969 | 1,401, 32 | none | Seed 1000: 9 descriptors. The check was eased for the next row, [and is restored](changed-tests.md#three-easings-are-undone). | `storm-8cc9969.txt` |
 | 024e0e2 | 1,792, 23 | none | **Seed 1001: a worker gained 3 threads in 37 s, where 2 are allowed.** | `storm-024e0e2.txt` |
 
 **So `make storm` still fails,** and we did not run it again. That run has twelve hosts and `--exchange torch`, and a new layout about every second.

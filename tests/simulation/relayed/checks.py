@@ -71,9 +71,7 @@ class RelayChecks(Checks):
         published = replace(event, examples=None) if isinstance(event, events.Stepped) else event
         self._published[leader.machine.charter.generation].append(published)
         faults = self._run.faults
-        # The end waits for nobody, so it reports a worker that is just changing relays, as it does one with a hiccup.
-        counts = isinstance(event, events.Evicted) and "when the run ended" not in event.reason
-        if counts and faults.spares(self._run.workers[event.worker], leader):
+        if isinstance(event, events.Evicted) and faults.spares(self._run.workers[event.worker], leader):
             raise Violation("healthy", f"{event.worker} was evicted for another's fault: {event.reason}")
         if isinstance(event, events.Finished) and self.ending and faults.spares_the_end(leader):
             raise Violation("end", f"{leader.host} was not told that the run had finished, and elected a coordinator")
