@@ -264,10 +264,13 @@ def only_a_lost_layer_restores(run: Run) -> Cases:
 
 @check
 def the_struck_come_back(run: Run) -> Cases:
+    """The time for which a later fault holds the same host down does not count."""
     for fault in run.faults(*SILENCING, "flip", "term"):
         if fault["host"] in run.hosts:
             end = fault["t"] + fault["seconds"]
-            layouts = [run.layout_at(end + RETURN), *run.between("layout", end, end + RETURN)]
+            later = [f for f in run.faults("kill", "power") if f["host"] == fault["host"] and 0 < f["t"] - end < RETURN]
+            limit = end + RETURN + sum(f["seconds"] for f in later)
+            layouts = [run.layout_at(limit), *run.between("layout", end, limit)]
             yield any(w["host"] == fault["host"] for layout in layouts for w in layout["workers"]), fault
 
 
