@@ -28,8 +28,9 @@ def main() -> None:
         time.sleep(5)
         with contextlib.suppress(psutil.Error, OSError):
             tape.survey(process)
+    began = tape.now()
     with full(tape):
-        tape.note("fault", what="fill store", seconds=20)
+        tape.note("fault", what="fill store", seconds=20, began=began)
         time.sleep(20)
     time.sleep(15)
     asked = tape.now()

@@ -95,7 +95,8 @@ def a_bad_store_only_delays_saves(run: Run) -> Cases:
         yield bool(run.between("step", end - DEADLINE, end)), ("no steps", fault)
         yield bool(run.between("saved", end, end + RETURN)), ("no save afterwards", fault)
         if fault["what"] == "fill store":
-            yield bool(run.between("warning", begin, end)), ("no warning", fault)
+            warnings = run.between("warning", fault.get("began", begin), end)  # Filling takes a moment.
+            yield any("are delayed" in warning["message"] for warning in warnings), ("no warning", fault)
 
 
 @check

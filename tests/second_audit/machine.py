@@ -122,7 +122,7 @@ class Machine:
         self.tape.until(act.at)
         try:
             with getattr(self, act.what.split()[0])(act, peers):
-                self.tape.note("fault", what=act.what, seconds=act.seconds, who=act.who, peers=act.peers)
+                self.tape.note("fault", what=act.what, seconds=act.seconds, who=act.who, peers=act.peers, began=act.at)
                 time.sleep(act.seconds)
         except Exception as error:
             self.tape.note("trouble", what=act.what, error=repr(error))

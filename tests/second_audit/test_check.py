@@ -69,6 +69,10 @@ DOCTORED: list[tuple[str, Doctor]] = [
     ("leftovers_go_within_a_deadline", change("look", {"folders": 6, "t": 2000}, folders=3)),
     ("a_stop_saves_first", drop("saved", 679, 692)),
     ("a_bad_store_only_delays_saves", drop("warning", 270, 300)),
+    (
+        "a_bad_store_only_delays_saves",
+        lambda notes: [n | {"message": "Hello."} if "message" in n else n for n in notes],
+    ),
     ("a_bad_store_only_delays_saves", drop("step", 400, 415)),
     ("damage_is_named_and_refused", change("answer", {"status": 0}, label="changed shard")),
     ("damage_is_named_and_refused", change("answer", {"out": "", "err": "no"}, label="lost manifest")),
