@@ -254,13 +254,22 @@ def too_few_pause_and_resume(run: Run) -> Cases:
         yield layers == set(range(LAYERS)) and len(stages) >= (STAGES if len(run.hosts) > 1 else 1), brief(layout)
 
 
+def resumes(run: Run, event: Note) -> bool:
+    """Whether this is the first restore since all hosts started anew, and comes before any step of theirs."""
+    starts = {start["host"]: start["t"] for start in run.between("start", 0, event["t"]) if start["label"] == "run"}
+    first = min(starts.values())
+    since = [*run.between("step", first, event["t"]), *run.between("restored", first, event["t"])]
+    return since == [event] and event["t"] - first <= RETURN
+
+
 @check
 def only_a_lost_layer_restores(run: Run) -> Cases:
     for event in run["restored"]:
         faults = run.during(event["t"] - RETURN, event["t"] + 1, *SILENCING, "term", "flip", "interrupt")
         struck, layouts = {f["host"] for f in faults}, [run.layout_at(f["t"])["workers"] for f in faults]
         spared = [{n for w in workers if w["host"] not in struck for n in w["layers"]} for workers in layouts]
-        yield not event["step"] or struck >= run.hosts or any(len(held) < LAYERS for held in spared), brief(event)
+        lost = struck >= run.hosts or any(len(held) < LAYERS for held in spared)
+        yield not event["step"] or lost or resumes(run, event), brief(event)
 
 
 @check

@@ -11,7 +11,7 @@ from .record import Note, Run, read, runs
 
 # See journal/second-audit.md for both.
 OPEN_FINDINGS = {"room_for_four_is_enough", "leftovers_go_within_a_deadline", "the_commands_agree"}
-OWN_FAULTS = {"a_bad_store_only_delays_saves", "only_a_lost_layer_restores"}
+OWN_FAULTS = {"a_bad_store_only_delays_saves"}
 
 Notes = list[Note]
 Doctor = Callable[[Notes], Notes]
