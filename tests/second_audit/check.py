@@ -37,6 +37,18 @@ def at_once(run: Run, fault: Note) -> set[str]:
     return {f["host"] for f in run.during(fault["t"], fault["t"] + DEADLINE, *SILENCING, "term")} & run.hosts
 
 
+def undecided(run: Run, moment: float) -> set[str]:
+    """A pool of two in whose update a bit has just flipped. No majority can tell which of them is right."""
+    for flip in run.between("flip", moment - DEADLINE, moment + SLACK):
+        pool = {w["host"] for w in run.layout_at(flip["t"] - SLACK)["workers"] if flip["layer"] in w["layers"]}
+        updates = [u for u in run.between("run update", flip["t"] - 0.1, moment + 0.1) if u["host"] == flip["host"]]
+        wrong = any(update["sums"] != run.sums.get((update["layer"], update["step"])) for update in updates)
+        done = flip["step"] in [event["step"] for event in run.between("step", flip["t"] - DEADLINE, flip["t"])]
+        if len(pool) == 2 and (wrong or not done):
+            return pool
+    return set()
+
+
 # Saves are whole
 
 
@@ -227,6 +239,8 @@ def only_the_struck_are_evicted(run: Run) -> Cases:
         struck = {fault["host"] for fault in faults}
         partial = any(fault.get("peers", "hosts") not in ("everyone", "hosts") for fault in faults)
         unseen = {host_of(process) for process in event["seen"]} <= struck
+        if "corrupt" in event["reason"] and run.between("restored", event["t"], event["t"] + RECOVERY):
+            struck |= undecided(run, event["t"])
         yield homes.get(event["worker"], event["worker"].split("-")[0]) in struck or partial or unseen, brief(event)
 
 
@@ -269,7 +283,7 @@ def only_a_lost_layer_restores(run: Run) -> Cases:
         struck, layouts = {f["host"] for f in faults}, [run.layout_at(f["t"])["workers"] for f in faults]
         spared = [{n for w in workers if w["host"] not in struck for n in w["layers"]} for workers in layouts]
         lost = struck >= run.hosts or any(len(held) < LAYERS for held in spared)
-        yield not event["step"] or lost or resumes(run, event), brief(event)
+        yield not event["step"] or lost or resumes(run, event) or bool(undecided(run, event["t"])), brief(event)
 
 
 @check
