@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 from pathlib import Path
+from statistics import median
 
 from .record import TRIAL_STEPS, Note, Run, host_of, read, runs
 from .script import DEADLINE, PORTS, SCRIPT, STAGES
@@ -20,7 +21,7 @@ EXAMPLES, BATCH, LENGTH, LAYERS = 4099, 190, 6, 10  # As in job.py.
 SLACK = 0.25  # For an event to be printed, and for the machines' clocks to differ.
 RECOVERY = 3  # After an eviction, for a new layout and one step.
 RETURN = 45  # For a host to start, measure the job and catch up.
-SILENCING = ("kill", "freeze", "cut", "power")
+SILENCING = ("kill", "freeze", "cut", "power", "hang")
 
 
 def check(function: Callable[[Run], Cases]) -> Callable[[Run], Cases]:
@@ -112,6 +113,14 @@ def a_bad_store_only_delays_saves(run: Run) -> Cases:
 
 
 @check
+def saves_go_round_a_blocked_host(run: Run) -> Cases:
+    for fault in run.faults("block"):
+        begin, end = fault["t"], fault["t"] + fault["seconds"]
+        reached = max(event["step"] for event in run.between("step", 0, begin + 1))
+        yield run.saved_before(end) > reached and bool(run.between("warning", begin, end)), fault
+
+
+@check
 def damage_is_named_and_refused(run: Run) -> Cases:
     for answer in run.answers("changed shard", "verify damage", "linked shard", "path outside", "lost manifest"):
         file = "manifest.json" if answer["label"] in ("path outside", "lost manifest") else run["damage"][0]["file"]
@@ -140,6 +149,16 @@ def every_update_is_the_references(run: Run) -> Cases:
             ):
                 kept = spoilt.setdefault(flip["t"], update["step"]) == update["step"]
         yield kept, update
+
+
+@check
+def a_wrong_update_is_outvoted_or_undone(run: Run) -> Cases:
+    for flip in (flip for flip in run["flip"] if "spoilt" in flip):
+        begin, end = flip["t"] - SLACK, flip["t"] + DEADLINE
+        pool = {w["id"]: w["host"] for w in run.layout_at(begin)["workers"] if flip["layer"] in w["layers"]}
+        dropped = {pool.get(event["worker"]) for event in run.between("evicted", begin, end)}
+        back = bool(run.between("restored", begin, end))
+        yield (back if len(pool) == 2 else dropped == {flip["host"]} and not back), (flip, pool, dropped, back)
 
 
 @check
@@ -231,6 +250,30 @@ def the_silent_are_evicted_in_time(run: Run) -> Cases:
 
 
 @check
+def a_crash_is_noticed_at_once(run: Run) -> Cases:
+    """Of one host, while the coordinator lives."""
+    for fault, seconds, _ in evictions(run):
+        alone = at_once(run, fault) == {fault["host"]} != {run.layout_at(fault["t"])["coordinator"]["host"]}
+        if fault["what"].startswith("kill") and alone:
+            yield seconds <= 1, (seconds, fault)
+
+
+@check
+def a_hang_is_named(run: Run) -> Cases:
+    for fault in run.faults("hang"):
+        reasons = [event["reason"] for event in run.between("evicted", fault["t"], fault["t"] + 2 * DEADLINE)]
+        yield any("layer" in reason for reason in reasons), reasons
+
+
+@check
+def a_cut_between_workers_evicts_one(run: Run) -> Cases:
+    """One host loses several, so its own eviction mends every cut."""
+    for fault in (fault for fault in run.faults("cut") if fault["peers"][0].isdigit()):
+        evicted = {e["worker"] for e in run.between("evicted", fault["t"], fault["t"] + fault["seconds"] + RECOVERY)}
+        yield len(evicted) <= 1, evicted
+
+
+@check
 def only_the_struck_are_evicted(run: Run) -> Cases:
     """A cut between some hosts has no one victim. What only the struck print is their side's view."""
     homes = {worker["id"]: worker["host"] for layout in run["layout"] for worker in layout["workers"]}
@@ -255,6 +298,31 @@ def training_goes_on(run: Run) -> Cases:
             excuses = faults if few else run.during(before, after, "forge", "lossy")
             kept = any(after <= f["t"] + f["seconds"] + RETURN or f["what"] == "interrupt" for f in excuses)
         yield kept, (before, after)
+
+
+@check
+def one_fault_costs_no_more_than_its_target(run: Run) -> Cases:
+    """The project's targets for the worst case, against the longest step near a fault of one host."""
+    gaps = list(pairwise(event["t"] for event in run["step"]))
+    for fault in run.faults(*SILENCING, "term") if len(run.hosts) > 1 else []:
+        if at_once(run, fault) == {fault["host"]}:
+            step = median([end - begin for begin, end in gaps if end < fault["t"]][-9:])
+            lost = max(end - begin for begin, end in gaps if fault["t"] < end and begin < fault["t"] + DEADLINE) - step
+            limit = {"kill": step + 1, "term": step / 2}.get(fault["what"].split()[0], DEADLINE + step + 1)
+            if run.layout_at(fault["t"])["coordinator"]["host"] == fault["host"]:
+                limit = DEADLINE + step
+            yield lost <= limit, (round(lost, 2), round(limit, 2), fault)
+
+
+@check
+def training_moves_within_15_s_of_a_return(run: Run) -> Cases:
+    """After the loss of a stage, of most hosts or of all power."""
+    losses = [
+        f for f in run.faults("kill", "power") if f.get("who") in ("holders", "most") or at_once(run, f) == run.hosts
+    ]
+    for fault in losses:
+        back = max(f["t"] + f["seconds"] for f in losses if abs(f["t"] - fault["t"]) < 1)
+        yield bool(run.between("step", back, back + 15)), fault
 
 
 @check
@@ -305,7 +373,7 @@ def no_survivor_is_restarted(run: Run) -> Cases:
         for worker in layout["workers"]:
             pid, since = last.get(worker["host"], (worker["pid"], 0))
             if pid != worker["pid"]:
-                faults = run.during(since - DEADLINE, layout["t"], "kill", "power", "term")
+                faults = run.during(since - DEADLINE, layout["t"], "kill", "power", "term", "hang")
                 yield any(fault["host"] == worker["host"] for fault in faults), (layout["t"], worker)
             last[worker["host"]] = worker["pid"], layout["t"]
 
@@ -327,6 +395,17 @@ def relays_were_there_to_strike(run: Run) -> Cases:
         for act in (act for act in SCRIPT if "relay" in act.who):
             struck = {fault["host"] for fault in run.between("fault", act.at, act.at + 1) if fault["who"] == act.who}
             yield bool(struck - {run.layout_at(act.at)["coordinator"]["host"]}), act
+
+
+@check
+def the_script_was_played(run: Run) -> Cases:
+    """So that no check passes for want of a fault."""
+    yield not run["trouble"], run["trouble"]
+    for act in SCRIPT if len(run.hosts) > 2 * STAGES else []:
+        yield (
+            any((f["what"], f.get("who")) == (act.what, act.who) for f in run.between("fault", act.at, act.at + 6)),
+            act,
+        )
 
 
 # Security
@@ -400,8 +479,6 @@ def main() -> int:
             )
             for case in failures[:6]:
                 print("      ", str(case)[:400])
-        for trouble in run["trouble"]:
-            print("the audit itself had trouble:", trouble)
     return int(bool(broken))
 
 

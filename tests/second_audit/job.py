@@ -3,6 +3,7 @@
 - Each example has its own number of targets, so a step's `count` is a checksum of the examples that it used.
 - After each update, the optimizer notes a checksum of its weights and moments, and where in memory they are.
 - A constant tensor travels with the activations, for a listener on the wire to look for.
+- Asked by a file, it hangs in a layer, or makes one wrong update.
 """
 
 import json
@@ -28,6 +29,14 @@ def burn() -> None:
     until = time.thread_time() + seconds
     while time.thread_time() < until:
         zlib.crc32(bytes(50_000))
+
+
+def asked(what: str) -> bool:
+    try:
+        Path(os.environ["AUDIT_OUT"], what).unlink()
+    except (KeyError, FileNotFoundError):
+        return False
+    return True
 
 
 class Walks:
@@ -60,6 +69,8 @@ class Gate(nn.Module):
 
     def forward(self, x: torch.Tensor, mark: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
         burn()
+        if asked("hang"):
+            time.sleep(3600)
         value, gate = self.up(nn.functional.layer_norm(x.cumsum(1), [WIDTH])).chunk(2, -1)
         return x + nn.functional.dropout(self.down(value * gate.sigmoid()), 0.15, self.training), mark
 
@@ -86,8 +97,11 @@ def witness(made: torch.optim.Optimizer, named: dict[str, nn.Parameter]) -> None
     tensors = [t for p in weights for t in (p, made.state[p].get("exp_avg"), made.state[p].get("exp_avg_sq"))]
     if any(t is None for t in tensors):
         return
+    layer = int(min(named).split(".")[0])
+    if asked(f"spoil {layer}"):
+        weights[0].detach()[0] += 1e-3
     sums = [zlib.crc32(b"".join(t.detach().numpy().tobytes() for t in part)) for part in (weights, tensors)]
-    note = [time.monotonic(), os.getpid(), int(min(named).split(".")[0]), int(made.state[weights[0]]["step"]), *sums]
+    note = [time.monotonic(), os.getpid(), layer, int(made.state[weights[0]]["step"]), *sums]
     with Path(os.environ["AUDIT_NOTES"]).open("a") as file:
         file.write(json.dumps([*note, tensors[-3].data_ptr(), tensors[-2].data_ptr()]) + "\n")
 

@@ -87,14 +87,27 @@ class Machine:
         return json.loads(bytes(self.bucket.get("status.json").bytes()))
 
     def relays(self) -> set[str]:
+        if "--fan-in" not in os.environ.get("AUDIT_FLAGS", ""):
+            return set(self.hosts[::5])
         addresses = {relay.split(":")[0] for relay in self.status()["relays"]}
         return {host for host in self.hosts if socket.gethostbyname(host) in addresses}
+
+    def leads_etcd(self) -> bool:
+        status = self.etcd_call("maintenance/status", self.name)
+        return status["leader"] == status["header"]["member_id"]
 
     def among(self, words: str) -> set[str]:
         workers, leader = self.layout["workers"], self.layout["coordinator"]["host"]
         half = {leader, *[w["host"] for w in sorted(workers, key=lambda w: (w["layers"], w["host"]))[::2]]}
         relays = sorted(self.relays() - {leader}) if "relay" in words and self.name in self.hosts else []
+        pools = [sorted(w["host"] for w in workers if layer in w["layers"]) for layer in range(1, 9)]
         groups = {
+            "crowded": max(pools, key=len)[:1],
+            "paired": [pool[0] for pool in pools if len(pool) == 2][:1],
+            "spare": self.hosts[2 * STAGES :],
+            "etcd-leader": [self.name]
+            if "etcd-leader" in words and self.name in self.etcd and self.leads_etcd()
+            else [],
             "relay": relays[:1],
             "relays": relays,
             "leader": {leader},
@@ -160,7 +173,7 @@ class Machine:
         self.process.terminate()
         yield
         if act.at == STOP_AT:  # The last start names an end, at a step where the reference evaluates too.
-            self.steps = (json.loads(self.tape.ask("stopped", "status", DIR, "--json"))["saved"] + 60) // 40 * 40
+            self.steps = (json.loads(self.tape.ask("stopped", "status", DIR, "--json"))["saved"] + 240) // 40 * 40
         self.held -= 1
 
     @contextlib.contextmanager
@@ -179,9 +192,43 @@ class Machine:
         yield
         subprocess.run(["ip", "-b", "-"], input="".join(f"rule del pref 5 {r}\n" for r in rules), text=True, check=True)
 
+    block = cut  # Only from the store, which is no reason for an eviction.
+
+    @contextlib.contextmanager
+    def throttle(self, act: Act, _: set[str]) -> Iterator[None]:
+        def stutter(family: list[psutil.Process], until: float) -> None:
+            while self.tape.now() < until:
+                for number in (signal.SIGSTOP, signal.SIGCONT):
+                    self.send(family, number)
+                    time.sleep(0.01)
+
+        spawn(stutter, family_of(self.process), act.at + act.seconds)
+        yield
+
+    def ask_job(self, what: str) -> None:
+        """Returns as soon as the job has done it."""
+        (request := self.tape.out / what).touch()
+        until = self.tape.now() + 4
+        while request.exists() and self.tape.now() < until:
+            time.sleep(0.005)
+        undone = request.exists()
+        request.unlink(missing_ok=True)
+        assert not undone, "this worker is not training"
+
+    @contextlib.contextmanager
+    def hang(self, act: Act, _: set[str]) -> Iterator[None]:
+        self.ask_job("hang")
+        yield
+
     @contextlib.contextmanager
     def flip(self, act: Act, _: set[str]) -> Iterator[None]:
-        """Flips one bit from outside, at whatever point of its step the worker happens to be."""
+        """Flips one bit from outside, at whatever point of its step the worker happens to be, or spoils an update."""
+        if act.what == "flip update":
+            (me,) = (worker for worker in self.layout["workers"] if worker["host"] == self.name)
+            self.ask_job(f"spoil {(layer := min(set(me['layers']) - {0}))}")
+            self.tape.note("flip", pid=me["pid"], layer=layer, step=self.last_update()[3], spoilt=True)
+            yield
+            return
         time.sleep(random.random() / 2)
         moment, pid, layer, step, _, _, weight, average = self.last_update()
         assert time.monotonic() - moment < 3, "this worker is not training"
@@ -245,24 +292,24 @@ class Machine:
             spawn(lambda host: self.tape.note("junk", to=host, sent=stranger.junk(host, act.seconds)), host)
         yield
 
-    def etcd_call(self, verb: str, **fields: str) -> Any:
-        request = urllib.request.Request(f"http://{self.etcd[0]}:2379/v3/kv/{verb}", json.dumps(fields).encode())
+    def etcd_call(self, verb: str, member: str = "", **fields: str) -> Any:
+        request = urllib.request.Request(f"http://{member or self.etcd[0]}:2379/v3/{verb}", json.dumps(fields).encode())
         return json.load(urllib.request.urlopen(request, timeout=5))
 
     @contextlib.contextmanager
     def forge(self, act: Act, _: set[str]) -> Iterator[None]:
         """Reads all of etcd, and points each entry at the stranger. Then it takes the forgeries away."""
-        entries = self.etcd_call("range", key="AA==", range_end="AA==")["kvs"]
+        entries = self.etcd_call("kv/range", key="AA==", range_end="AA==")["kvs"]
         values = {entry["key"]: base64.b64decode(entry.get("value", "")) for entry in entries}
         found = secrets_in(b"".join([*values.values(), *map(base64.b64decode, values)]))
         self.tape.note("scan", place="etcd", items=len(entries), secrets=found, values=repr(values))
         for key, value in values.items():
             for host in reversed(self.hosts):
                 value = value.replace(socket.gethostbyname(host).encode(), socket.gethostbyname(self.name).encode())
-            self.etcd_call("put", key=key, value=base64.b64encode(value).decode())
+            self.etcd_call("kv/put", key=key, value=base64.b64encode(value).decode())
         yield
         for key in values:
-            self.etcd_call("deleterange", key=key)
+            self.etcd_call("kv/deleterange", key=key)
 
     def witness(self) -> None:
         """The store's machine trains the reference, reads every save, and asks the last questions."""

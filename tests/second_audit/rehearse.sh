@@ -1,6 +1,6 @@
 #!/bin/bash
 # The audit on one machine, in namespaces: sudo rehearse.sh OUT [HOSTS], with unbroken, etcd and weed on the PATH.
-# It takes 13 minutes. AUDIT_FLAGS=--fan-in=3 turns relays on.
+# It takes 16 minutes. AUDIT_SEED=N gives other data and weights, and AUDIT_FLAGS=--fan-in=3 turns relays on.
 # Clocks do not jump, nothing is slow or lossy, and a loss of power keeps unsynced writes.
 [ $$ = 1 ] || exec unshare --net --pid --fork --kill-child --mount-proc "$0" "$@"
 out=$(realpath -m "$1"); cd "$(dirname "$0")/.."

@@ -53,7 +53,7 @@ SCRIPT = [
     Act(398, "kill", "18", 7),
     Act(418, "lossy network", "store", 25),
     Act(428, "freeze", "20", 9),
-    Act(452, "kill", "relay", 7),  # Without --fan-in there are no relays, and this stretch is calm.
+    Act(452, "kill", "relay", 7),  # Without --fan-in, every fifth host stands in for a relay.
     Act(463, "freeze", "relay", 8),
     Act(475, "cut in", "relay", 8),
     Act(487, "cut out", "relay", 8, peers="hosts"),
@@ -69,4 +69,12 @@ SCRIPT = [
     Act(652, "kill", "leader", 7),
     Act(666, "term", "5", 6),
     Act(STOP_AT, "term", "hosts", 12),
+    Act(720, "flip update", "crowded"),
+    Act(728, "hang", "crowded", 10),
+    Act(742, "block", "14 leader", 30, peers="store"),
+    Act(746, "throttle", "17", 20),
+    Act(776, "cut", "leader etcd-leader", 9),
+    Act(792, "term", "leader", 6),
+    Act(804, "term", "spare", 20),  # Eight hosts stay, so that there is a pool of two.
+    Act(816, "flip update", "paired"),
 ]
