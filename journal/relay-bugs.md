@@ -63,16 +63,15 @@ The first 3,000 runs with relays had four (at 01bc305).
 
 - **Seeds 6000000566 and 6000001246.** A worker froze while its last reports lay behind a cut. They arrived when that healed, and counted
   as fresh. A straight connection had the same hole. Now each `Ping` has the coordinator's time, reports send it back, and a worker whose
-  stamp is 0.97 deadlines old is evicted. This covers most of what a bundle's own time does, and that could probably go.
+  stamp is 0.97 deadlines old is evicted. A bundle's own time stays, since it also keeps such a worker from being taken back or counted as a witness.
 - **Seed 6000000444.** Two cuts had a gap of 45 ms between them, in which the worker's host did get an answer. The check looks every 50 ms and took them for
   one. We left the check as it is. The stamps change what each seed draws, so that seed is now another run.
-- **Seed 6000002686** was not diagnosed, and had become another run before we looked.
+- **Seed 6000002686** was the first kind again, as a replay at 01bc305 showed: reports made from 11.9 s on arrived at 15.8 s, and counted as fresh.
 
 The next 3,000 had two failures of other kinds, which are in [changed-tests.md](changed-tests.md).
 
 ## Still open
 
-- A worker that is changing relays as the run ends is reported as "silent when the run ended".
 - A host tells of a crash in the job's code once. If its relay is lost just then, the crash does not count against the job.
 - A relay that has been replaced keeps its thread and its port until its host ends.
 - The simulation has no cost for a packet or a handshake, so it says nothing of a swamped coordinator.

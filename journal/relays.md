@@ -22,7 +22,7 @@ order asked for has come, and sends bad news at once. Downwards, an order or a b
 - **A successor inherits the list** from its own host. In the first failover that we traced, 992 workers had reported 0.55 s after
   the election, and no host but the relays had dialled anybody.
 - **A worker says farewell** on a line that it leaves, and names the coordinator that it follows. That also tells the loser of a double
-  election that it has lost, with no etcd, and so mended [seed 39753](simulation.md). If the worker moves to the rival of the lower generation, it may still be reported as evicted.
+  election that it has lost, with no etcd, and so mended [seed 39753](simulation.md).
 
 [relay-bugs.md](relay-bugs.md) has what a review and the simulation found in all this.
 

@@ -106,7 +106,15 @@ further ones, even a worker's to itself. An errand in the last span takes such a
 takes its worker along. 11 ms later etcd is cut off from every host. The first coordinator cannot ask it for a rival, takes the
 closed connection for a death, and reports a healthy worker as evicted. With that one check off, the run finishes with the
 right bits under the other coordinators. Without etcd this looked just like a crash. Since d947b82 a worker that moves
-says farewell, and the seed passes. [One variant of it](changed-tests.md#relays-and-the-farewell) is still open.
+says farewell, and the seed passes.
+
+That left the case in which the host's own winner has the lower generation. It resigns, and without etcd its host cannot find the other again.
+We thought of a host that remembers its former coordinator, but to dial an old address would reset the silence by which it judges a vacancy.
+It is simpler never to leave: a host that is in touch with a later coordinator ends its own winner. Left alive, that one reported a pause of its own.
+
+**A healthy worker was reported at the run's end** (seed 6000002501), as it was just changing relays. The end used to report all who were quiet.
+To report none would hide a worker that froze in the last seconds. So `finished` now waits until each is back or evicted.
+The last save is whole by then. In that seed it costs 2.6 s, since another worker really was frozen.
 
 ## Wrong guesses
 

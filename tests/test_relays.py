@@ -110,7 +110,7 @@ def test_a_relay_that_is_stopping_stays_until_another_runs() -> None:
 
 def test_a_host_keeps_to_a_relay_while_that_answers() -> None:
     ways = Ways("host", 0, 5)
-    ways.choose(m.Ways(1, "c:1", ("a:1", "b:1", "d:1")), alone=False)
+    ways.choose(m.Directions(1, "c:1", ("a:1", "b:1", "d:1")), alone=False)
     first, second = (m.Way(address, 7) for address in ways.relays)
     for way, silence, taken in (
         (m.Way("c:1", 7), 0, None),

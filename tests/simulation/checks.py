@@ -19,7 +19,6 @@ if TYPE_CHECKING:
     from tests.simulation.run import Run
 
 _REASONS = (
-    "when the run ended",
     "silent",
     "stuck",
     "no order reaches",

@@ -179,4 +179,9 @@ class Host(Process):
         self.world.paths["two coordinators at once"] += any(other.alive for other in self.run.leaders.values())
         self.run.leaders[leader.name], self.term = leader, term + 1
         leader.start()
-        return self._connect(leader)
+        return leader.kill() if self._follows_a_later(leader) else self._connect(leader)
+
+    def _follows_a_later(self, leader: Leader) -> bool:
+        line = self.followed
+        in_touch = line and line is self._line and not self._refuses(line) and self.awake - self._heard <= _DOUBT
+        return bool(in_touch) and line.machine.charter.generation > leader.machine.charter.generation

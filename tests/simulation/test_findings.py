@@ -347,6 +347,19 @@ def test_the_successor_of_a_silent_coordinator_hardly_waits_for_one_host(absent:
     assert not desk.machine.out.lost
 
 
+@pytest.mark.parametrize("returns", [False, True])
+def test_at_the_end_a_quiet_worker_is_reported_only_if_it_stays_silent(returns: bool) -> None:
+    desk, parts = _working_pools_of_two()
+    for tick in range(100):
+        desk.machine.tick(tick / 20, 0)
+        for worker in "abcd" if returns and tick > 40 else "abc":
+            desk.say(worker, None, _state(2, parts[worker]))
+        if tick == 20:
+            assert desk.machine.roster.aside == {"d"}
+            desk.machine.sealed(_save(9), 9)
+    assert desk.events() == [events.LaidOut, events.Saved, *[events.Evicted] * (not returns), events.Finished]
+
+
 def test_an_absent_worker_is_evicted_as_soon_as_its_replacement_reports() -> None:
     desk, team = Desk(vacancy=2.0), ["h-0-0", "h-1-0", "h-2-0"]
     for tick in range(10):

@@ -82,6 +82,13 @@ def test_waiting_for_the_deaf_is_caught_by_many_aimed_seeds(monkeypatch: pytest.
     assert checks.count(bug.caught_by) >= len(checks) / 3
 
 
+def test_a_coordinator_without_a_store_stays_while_etcd_is_away(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setitem(AIMED, 7 * 10**9, ("lose_store", "etcd_away", "etcd_away"))
+    results = [simulate(seed) for seed in (78661, *range(7 * 10**9, 7 * 10**9 + 60))]
+    assert [str(result) for result in results if result.check] == []
+    assert any("stayed for want of etcd" in result.paths for result in results[1:])
+
+
 def test_evaluations_are_right_and_whole_through_faults() -> None:
     results = [simulate(seed) for seed in range(EVALUATING, EVALUATING + 300)]
     assert [str(result) for result in results if result.check] == []

@@ -10,7 +10,6 @@ from collections.abc import Iterable
 from unbroken import events
 from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.effects import Discard, Effect, Resign
-from unbroken.coordinator.muster import ABSENT
 from unbroken.coordinator.phases import Phases
 from unbroken.coordinator.roster import CLOSED, least_patience
 from unbroken.coordinator.saving import spare, unable, unanswered
@@ -53,7 +52,7 @@ class Coordinator(Phases):
     @property
     def weak(self) -> bool:
         """Whether a host that cannot reach us might coordinate more workers than we do."""
-        return self.paused is not None or self.roster.outnumbered(list(self.out.missing.values()).count(ABSENT))
+        return self.paused is not None or self.roster.outnumbered(len(self.muster.given_up & self.out.missing.keys()))
 
     @property
     def _resting(self) -> bool:
@@ -142,7 +141,7 @@ class Coordinator(Phases):
         if not isinstance(save, UnbrokenError):
             self.restore.take_answer(save)
             if save and save.step >= self.charter.facts.steps:
-                self.end(events.Finished(self.out.wall, save.step, save.hash))
+                self.finish(save)
             self.advance()
         elif self.restore.needed:
             self.fail(save)
@@ -153,7 +152,7 @@ class Coordinator(Phases):
         if newest == manifest.step >= self.ledger.saved:
             self.out.emit(events.Saved(self.out.wall, newest, manifest_path(newest)))
             if newest == self.charter.facts.steps:
-                self.end(events.Finished(self.out.wall, newest, manifest.hash))
+                self.finish(manifest)
         self.ledger.saved = max(self.ledger.saved, newest)
         self.advance()
 

@@ -43,6 +43,8 @@ class Muster:
         self._overslept = 0.0
         self.absent: set[str] = set()
         """Workers of an earlier coordinator that have not reported. The run goes on, but they are not evicted yet."""
+        self.given_up: set[str] = set()
+        """Those of them that were evicted, and have not reported since."""
         deadline, vacancy = charter.deadline, charter.vacancy
         self._in_a_hurry = doubt_seconds(deadline) < vacancy < deadline
         """The last coordinator fell silent, and its workers' deadline is running. They may only be slow, too."""
@@ -57,8 +59,13 @@ class Muster:
     def arrived(self, report: Report) -> None:
         self._arrival = self._roster.now
         self.absent.discard(report.peer.id)
+        self.given_up.discard(report.peer.id)
         if report.turn.generation:
             self._return = self._roster.now
+
+    def give_up(self, worker: str) -> None:
+        self.absent.remove(worker)
+        self.given_up.add(worker)
 
     def overslept(self, seconds: float) -> None:
         """Nobody could arrive while we were frozen."""

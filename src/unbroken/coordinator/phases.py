@@ -53,6 +53,9 @@ class Phases:
         """Workers that have left in good order since the last layout."""
         self.failure: m.Problem | None = None
         """Held back until a halt has shown that no corrupt state was the cause."""
+        self._last_save: Manifest | None = None
+        self._in_doubt: set[str] = set()
+        """Workers that were neither present nor evicted when the last save became whole."""
         self._step_began = 0.0
         self._may_repair = True
         self._repairing = self._graduating = self._end_evaluated = False
@@ -60,6 +63,9 @@ class Phases:
     def advance(self) -> None:
         """Takes the next turn, if the team has finished this one."""
         team = self.team
+        if self._last_save:
+            self._end_if_none_in_doubt(self._last_save)
+            return
         if isinstance(team.order, m.Work) and (decision := team.order.decision) and not self.out.ended:
             if team.unapplied:
                 return
@@ -114,7 +120,7 @@ class Phases:
         if state:
             self._agreed(state)
         if self.failure:
-            return self.end(events.Failed(self.out.wall, self.failure.message, self.failure.status))
+            return self._end(events.Failed(self.out.wall, self.failure.message, self.failure.status))
         self.saving.abandon_if_unagreed()
         return self._lay_out(state)
 
@@ -126,7 +132,7 @@ class Phases:
     def evict_absent(self, workers: Iterable[str]) -> None:
         for worker in sorted(workers):
             self.out.announce_loss(worker, ABSENT)
-            self.muster.absent.remove(worker)
+            self.muster.give_up(worker)
 
     def _open_if_short(self, whole: bool) -> bool:
         """Calls in the outsiders if the team cannot go on alone, or should not. True if there are any to wait for."""
@@ -324,6 +330,23 @@ class Phases:
             self.warn("shards", f"The shards of step {save.step} do not hold the agreed state, and were dropped.")
             self.saving.abandon()
 
+    # Finishing.
+
+    def finish(self, last_save: Manifest) -> None:
+        """Quiet workers get the rest of their deadline first. Then a stalled one is reported, and no healthy one."""
+        if not self._last_save:
+            self._last_save, self._in_doubt = last_save, self.roster.aside | self.muster.absent
+
+    def _end_if_none_in_doubt(self, last_save: Manifest) -> None:
+        self._in_doubt &= self.roster.aside | self.muster.absent
+        if self.closing or not self._in_doubt:
+            self._end(events.Finished(self.out.wall, last_save.step, last_save.hash))
+
+    def _end(self, event: events.Finished | events.Failed) -> None:
+        if not self.out.ended:
+            self.out.emit(event)
+            self.out.send(self.roster.live, m.Dismiss())
+
     # When things go wrong.
 
     def note_corruption(self, workers: Iterable[str], what: str, generation: int) -> None:
@@ -365,12 +388,5 @@ class Phases:
         self.out.warn(kind, message, self.roster.now)
 
     def fail(self, error: UnbrokenError) -> None:
-        self.end(events.Failed(self.out.wall, str(error), error.status))
-
-    def end(self, event: events.Finished | events.Failed) -> None:
-        if not self.out.ended:
-            self.evict_absent(self.muster.absent)
-            for worker in sorted(self.roster.aside):
-                self.out.announce_loss(worker, "silent when the run ended")
-            self.out.emit(event)
-            self.out.send(self.roster.live, m.Dismiss())
+        if not self._last_save:
+            self._end(events.Failed(self.out.wall, str(error), error.status))

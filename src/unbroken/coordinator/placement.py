@@ -133,9 +133,8 @@ class Placement:
 
     def _busiest(self, layout: Layout) -> float:
         """The seconds of passes in a step."""
-        work = [sum(self._facts.layers[i].seconds for i in layout.layers_of(s)) for s in range(len(layout.pools))]
-        seats = (zip(pool, quotas, strict=True) for pool, quotas in zip(layout.pools, layout.quotas, strict=True))
-        return max(work[stage] * quota / self.speeds.of(w) for stage, own in enumerate(seats) for w, quota in own)
+        loads = layout.loads([layer.seconds for layer in self._facts.layers])
+        return max(load / self.speeds.of(worker) for worker, load in loads.items())
 
     def _mend(self, reports: Mapping[str, m.Report], state: m.Holding, afresh: Callable[[], float]) -> Mended | None:
         if self.layout is None:

@@ -4,7 +4,7 @@ import math
 import zlib
 from collections.abc import Mapping, Sequence
 
-from unbroken.wire.messages import Watch, Ways
+from unbroken.wire.messages import Directions, Watch
 
 _WORTH_IT = 2
 """Relays begin with more workers than so many times the fan-in."""
@@ -50,5 +50,5 @@ class Relays:
         return wanted if wanted > 1 and workers > _WORTH_IT * self._fan_in else 0
 
 
-def _edition(coordinator: str, relays: Sequence[str]) -> Ways:
-    return Ways(zlib.crc32(" ".join([coordinator, *relays]).encode()), coordinator, tuple(relays))
+def _edition(coordinator: str, relays: Sequence[str]) -> Directions:
+    return Directions(zlib.crc32(" ".join([coordinator, *relays]).encode()), coordinator, tuple(relays))

@@ -46,6 +46,8 @@ class _Entry:
     evictions: list[float] = field(default_factory=list)
     reason: str = ""
     """Why it is out. Empty while it is in."""
+    unheard: bool = False
+    """It is out for want of fresh reports, which may be our own fault."""
     must_reach: frozenset[str] = frozenset()
     lagging_since: float = math.inf
     orphaned_since: float = math.inf
@@ -87,7 +89,7 @@ class Roster:
                 self._hiccups.append(self.now)
         if entry.reason and not self._may_return(entry, needed):
             return False
-        entry.reason, entry.must_reach = "", frozenset()
+        entry.reason, entry.unheard, entry.must_reach = "", False, frozenset()
         self.live[worker] = report
         self.crowd = max(self.crowd, len(self.live))
         if report.leaving:
@@ -137,8 +139,7 @@ class Roster:
         absent *= self.now < _MEMORY * self._deadline
         if len(self._entries) + absent <= 2 * len(self.live):
             return False
-        silent = sum(entry.reason.startswith(("silent", "out of touch")) for entry in self._entries.values())
-        return absent + silent > len(self.live)
+        return absent + sum(entry.unheard for entry in self._entries.values()) > len(self.live)
 
     def losing_touch(self) -> bool:
         """Whether most of those that are still in have missed our word, or we theirs."""
@@ -159,9 +160,9 @@ class Roster:
                 if silence > _MEMORY:
                     del self._entries[worker]
             elif silence > SILENCE:
-                found[worker] = f"silent for {self.now - entry.heard:.1f} s"
+                found[worker], entry.unheard = f"silent for {self.now - entry.heard:.1f} s", True
             elif (age := self._age(entry.report)) > _STALE * self._deadline:
-                found[worker] = f"out of touch for up to {age:.1f} s: only old reports have come"
+                found[worker], entry.unheard = f"out of touch for up to {age:.1f} s: only old reports have come", True
             elif entry.report.stuck:
                 found[worker] = f"stuck in {entry.report.stuck}"
             elif entry.heard - entry.lagging_since > _DEAF * self._deadline - (echoes - usual):

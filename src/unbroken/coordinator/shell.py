@@ -81,11 +81,21 @@ def _or_else(default: T, ask: Callable[[], T], patience: float) -> T:
     return found[-1]
 
 
-def _busy_seconds() -> float:
-    """For which this thread has run, or has waited for a core. Neither is a pause, so both count against a deadline."""
-    with suppress(OSError, IndexError), open("/proc/thread-self/schedstat", "rb", buffering=0) as counts:
-        return time.thread_time() + int(counts.read(64).split()[1]) / 1e9
-    return time.thread_time()
+class _Busy:
+    """The time that this thread runs, or waits for a core. Neither is a pause, so both count against a deadline."""
+
+    def __init__(self) -> None:
+        self._counts = -1
+        with suppress(OSError):
+            self._counts = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
+        self._total = 0.0
+        self.since_last()
+
+    def since_last(self) -> float:
+        before, self._total = self._total, time.thread_time()
+        with suppress(OSError, IndexError):
+            self._total += int(os.pread(self._counts, 64, 0).split()[1]) / 1e9
+        return self._total - before
 
 
 def _charter(candidacy: Candidacy, generation: int, store: Store) -> Charter:
@@ -137,7 +147,7 @@ class _Shell:
         for source in (lines.router, lines.monitor, self._inbox.bell, self._host.fileno()):
             poller.register(source, zmq.POLLIN)
         self._tenure.keep(lambda term: self._inbox.post(partial(self._resign, term)))
-        last, worked, standing_due = time.monotonic(), _busy_seconds(), 0.0
+        last, busy, standing_due = time.monotonic(), _Busy(), 0.0
         status_due = last + (0 if self._candidacy.started else ROLL_SECONDS / 2)  # A successor knows nothing yet.
         while not self._outranked and not self._may_leave(last):
             ready = dict(poller.poll(1 if lines.calling else math.ceil(1000 * deadline / _TICKS)))
@@ -149,8 +159,7 @@ class _Shell:
                 self._tenure.lapsed = False
             if self._tenure.contested:
                 self._machine.muster.allow_for_a_rival()
-            before, worked = worked, _busy_seconds()
-            self._machine.tick(now, time.time(), busy=worked - before)
+            self._machine.tick(now, time.time(), busy.since_last())
             if self._host.fileno() in ready:
                 poller.unregister(self._host.fileno())
                 self._leave_at = now + (0 if self._machine.ended else _LINGER)

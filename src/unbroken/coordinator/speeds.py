@@ -106,12 +106,10 @@ class Speeds:
 
     def _measure(self, layout: Layout, busy: Mapping[str, float], local: bool) -> dict[str, float]:
         """A sample for each worker, or none if the steps since the last were too short."""
-        for stage, pool in enumerate(layout.pools):
-            work = sum(self._seconds[index] for index in layout.layers_of(stage))
-            for worker, quota in zip(pool, layout.quotas[stage], strict=True):
-                if quota and work and busy[worker] > 0:
-                    self._work[worker] = self._work.get(worker, 0) + work * quota
-                    self._busy[worker] = self._busy.get(worker, 0) + busy[worker]
+        for worker, load in layout.loads(self._seconds).items():
+            if load and busy[worker] > 0:
+                self._work[worker] = self._work.get(worker, 0) + load
+                self._busy[worker] = self._busy.get(worker, 0) + busy[worker]
         if max(self._busy.values(), default=0) < _SAMPLE_SECONDS:
             return {}
         speeds = {worker: math.log(work / self._busy[worker]) for worker, work in self._work.items()}

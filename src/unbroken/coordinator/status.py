@@ -5,10 +5,10 @@ import math
 from unbroken.coordinator.machine import Coordinator
 from unbroken.events import Failed, Finished
 from unbroken.saves.record import RunState, Status
-from unbroken.wire.messages import Ways, Work
+from unbroken.wire.messages import Directions, Work
 
 
-def describe(machine: Coordinator, time: float, ways: Ways, etcd: str, stopped: bool) -> Status:
+def describe(machine: Coordinator, time: float, ways: Directions, etcd: str, stopped: bool) -> Status:
     state, detail = _state(machine, stopped)
     last, roster = machine.ledger.last, machine.roster
     placed = {worker.id for worker in machine.laid_out.workers} if machine.laid_out else set()

@@ -79,7 +79,7 @@ class Crew:
     def kill_frozen(self) -> None:
         for child in self.children:
             if child.frozen:
-                os.kill(child.pid, signal.SIGKILL)
+                child.kill()
 
     def _may_restart(self, slot: _Slot) -> bool:
         most = self._settings.max_restarts
@@ -109,7 +109,7 @@ class Crew:
             board.restart_clock()
             return []
         if overrun >= _HUNG and (self._may_restart(slot) or not self._restarting):
-            os.kill(child.pid, signal.SIGKILL)
+            child.kill()
         return [Incident(slot.name, call.name, call.generation, overrun)]
 
 

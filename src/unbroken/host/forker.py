@@ -88,6 +88,10 @@ class Child:
         with suppress(OSError):
             self._link.shutdown(socket.SHUT_WR)
 
+    def kill(self) -> None:
+        if self.status is None:  # Until it is reaped, the pid is still its own.
+            os.kill(self.pid, signal.SIGKILL)
+
     def poll(self) -> int | None:
         return self._reap(os.WNOHANG)
 
@@ -129,7 +133,7 @@ class Forker:
         """Kills all that it started."""
         self._stop()
         for child in (child for child in self._children if child.status is None):
-            os.kill(child.pid, signal.SIGKILL)
+            child.kill()
             child.wait()
 
     def _stop(self) -> None:

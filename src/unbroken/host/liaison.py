@@ -110,7 +110,9 @@ class Liaison:
             while data := child.listen():
                 claim = msgspec.msgpack.decode(data, type=Claim)
                 self._note(claim)
-                if claim.address:
+                if claim.address and self._follows_a_later(claim):
+                    child.kill()
+                elif claim.address:
                     self.uplink.own = claim.address
                     self._connect(claim.address)
                 elif claim.weak:
@@ -118,6 +120,11 @@ class Liaison:
                     self._stand_at = self._now + 2 * self._patience
             if child.poll() is not None:
                 self.candidates.remove(child)
+
+    def _follows_a_later(self, claim: Claim) -> bool:
+        """Two may win if etcd is emptied. If we went to the loser, only etcd could show us the way back."""
+        way = self.uplink.way
+        return way is not None and way.generation > claim.generation and not self._lost.is_set()
 
     def _start_seeker(self) -> Inbox:
         inbox = Inbox()

@@ -126,7 +126,7 @@ class Uplink:
             self.connect(ways.known.coordinator)
         return ways.stranded(silence)
 
-    def _goes_straight(self, ways: m.Ways) -> bool:
+    def _goes_straight(self, ways: m.Directions) -> bool:
         """Those that are to elect the next coordinator must be the first to miss this one."""
         relaying = self._relay is not None and self._relay.address in ways.relays
         return relaying or ways.coordinator == self.own or not self._settings.workers

@@ -19,7 +19,7 @@ _WARM_SECONDS = 15
 
 class Ways:
     def __init__(self, host: str, luck: float, deadline: float) -> None:
-        self.known = m.Ways()
+        self.known = m.Directions()
         self.relays: tuple[str, ...] = ()
         """Ours, the first being preferred. None in a small run, or for a host that must hear the coordinator itself."""
         self.taken: m.Way | None = None
@@ -29,7 +29,7 @@ class Ways:
         self._dropped: set[str] = set()
         self._warm_at = 0.0
 
-    def choose(self, known: m.Ways, alone: bool) -> None:
+    def choose(self, known: m.Directions, alone: bool) -> None:
         """Each host ranks the relays by a hash, so that all get a like share and a change moves few."""
         ranked = sorted(known.relays, key=lambda relay: hashlib.blake2s(f"{self._host} {relay}".encode()).digest())
         if not alone and set(ranked[:2]) != set(self.relays):

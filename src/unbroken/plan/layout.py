@@ -69,6 +69,14 @@ class Layout(msgspec.Struct, frozen=True):
     def layers_of(self, stage: int) -> tuple[int, ...]:
         return tuple(index for span in self.spans if span.stage == stage for index in span.layers)
 
+    def loads(self, seconds: Sequence[float]) -> dict[str, float]:
+        """Each worker's passes in a step, given the `seconds` of each layer."""
+        found: dict[str, float] = {}
+        for stage, (pool, quotas) in enumerate(zip(self.pools, self.quotas, strict=True)):
+            each = sum(seconds[index] for index in self.layers_of(stage))
+            found |= {worker: each * quota for worker, quota in zip(pool, quotas, strict=True)}
+        return found
+
     def holders(self, layers: Sequence[int]) -> tuple[str, ...]:
         """The workers that hold any of these layers."""
         stages = {span.stage for span in self.spans if any(index in span.layers for index in layers)}

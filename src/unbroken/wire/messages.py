@@ -370,10 +370,10 @@ class Watch(_Message, frozen=True):
     relay: str | None = None
     """The address of its relay. Empty if it has none yet, and None if it is not to have one."""
     ways: int = 0
-    """The edition of `Ways` that it has."""
+    """The edition of `Directions` that it has."""
 
 
-class Ways(msgspec.Struct, frozen=True):
+class Directions(msgspec.Struct, frozen=True):
     """The addresses through which the coordinator can be reached."""
 
     edition: int = 0
@@ -390,7 +390,7 @@ class Bulletin(_Message, frozen=True):
     catching_up: bool = False
     """These follow whatever the host saw last."""
     hosts: int = 0
-    ways: Ways | None = None
+    ways: Directions | None = None
     """If they are news to this host."""
     start_relay: bool = False
 

@@ -66,6 +66,10 @@ class _Candidate:
     def listen(self) -> bytes:
         return self._said.pop(0) if self._said else b""
 
+    def kill(self) -> None:
+        self._leader.world.note(self._leader.name, "ended by its host for a later one")
+        self._leader.kill()
+
     def poll(self) -> int | None:
         return 0 if self._leader and not self._leader.alive else None
 

@@ -84,5 +84,5 @@ def test_an_eviction_for_old_reports_is_checked(monkeypatch: pytest.MonkeyPatch)
 
 
 def test_the_seeds_that_found_bugs_pass() -> None:
-    results = [simulate(RELAYED[index]) for index in (1034, 1330, 1483, 1610)]
+    results = [simulate(RELAYED[index]) for index in (1034, 1330, 1483, 1610, 2501)]
     assert [str(result) for result in results if result.check] == []

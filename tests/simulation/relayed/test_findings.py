@@ -1,0 +1,79 @@
+"""What the runs with relays found, with each fault struck by hand. Unlike a seed, that outlives a change of timing."""
+
+from collections.abc import Callable
+
+import pytest
+from msgspec.structs import replace
+
+from tests.simulation.network import Cut
+from tests.simulation.relayed.coordinator import RelayedLeader
+from tests.simulation.relayed.host import RelayedHost
+from tests.simulation.run import RelayedRun
+from tests.simulation.scenario import RELAYED
+from tests.simulation.world import DEADLINE
+from unbroken.host.ways import Ways
+from unbroken.wire import messages as m
+
+
+def _under_way(index: int) -> tuple[RelayedRun, RelayedLeader]:
+    """A run that has its relays, and no faults of its own."""
+    run = RelayedRun(RELAYED[index], verbose=False)
+    run.faults._inflict = lambda _: None
+    _until(run, lambda: run.world.now > 0.8 * DEADLINE)
+    (leader,) = run.leaders.values()
+    return run, leader
+
+
+def _until(run: RelayedRun, done: Callable[[], object]) -> None:
+    while not done():
+        assert run.world.now < 20 * DEADLINE
+        run.world.advance()
+
+
+def _evictions(run: RelayedRun) -> list[str]:
+    return [path for path in +run.world.paths if path.startswith("evicted")]
+
+
+def _leaf(run: RelayedRun) -> RelayedHost:
+    return next(host for host in run.hosts if host.uplink._ways.relays)
+
+
+@pytest.mark.parametrize("index", range(3))
+def test_a_host_does_not_leave_the_coordinator_for_a_lesser_twin_of_its_own(index: int) -> None:
+    run, leader = _under_way(index)
+    host, liaison = _leaf(run), _leaf(run)._liaison
+    run.etcd.empty()
+    run.network.cuts.append(Cut(frozenset([leader.name]), frozenset(["etcd"])))
+    host.forgets_terms, liaison._candidacy = True, replace(liaison._candidacy, term=0)
+    run.world.random.getrandbits = lambda bits, draw=run.world.random.getrandbits: 0 if bits == 32 else draw(bits)
+    host.stand(0)
+    _until(run, lambda: len(run.leaders) == 2)
+    assert run.leaders["c1"].machine.charter.generation < leader.machine.charter.generation
+    run.network.cuts.append(Cut(frozenset(["etcd"]), frozenset(other.name for other in run.hosts)))
+    _until(run, lambda: run.world.now > 4 * DEADLINE)
+    assert _evictions(run) == [] and not run.world.paths["paused"]
+
+
+def test_a_host_doubts_its_relay_sooner_when_the_other_has_found_a_new_coordinator() -> None:
+    run, _ = _under_way(0)
+    uplink = _leaf(run).uplink
+    now, other = uplink._answered, uplink._ways.relays[1]
+    uplink._lines[other].receive = lambda: [m.Resend()]
+    list(uplink.receive(now))
+    assert uplink._ways.overdue(now + DEADLINE / 10 - uplink._answered)
+
+
+def test_a_host_greets_a_new_second_relay_at_once() -> None:
+    ways = Ways("host", 0, DEADLINE)
+    for now, relays in enumerate([("a:1", "b:1"), ("a:1", "c:1")]):
+        ways.choose(m.Directions(relays=relays), alone=False)
+        ways.answered(m.Way(ways.relays[0], 1), straight=False, silence=0)
+        assert sorted(ways.to_try(now, silence=0)) == list(relays)
+
+
+def test_a_bundle_that_was_held_up_is_old_even_if_no_other_relay_has_spoken() -> None:
+    run, leader = _under_way(0)
+    board, later = leader.reception._switchboard, run.world.now + DEADLINE / 2
+    while leader.reception.take_messages(later, 256):
+        pass
+    assert board._age(m.Bundle((), (), run.world.now)) == pytest.approx(DEADLINE / 2)
