@@ -1,12 +1,14 @@
 """Races variants of Unbroken against each other and the ideal, on a machine whose speed comes and goes.
 
 All are started, and all but one are kept stopped. They take turns of two steps, so each sees the same noise. That
-ranks variants well, but it is no verified run: take figures to quote from desk.py.
+compares variants well, but it is no verified run: take shares to quote from desk.py. The word `hosts` in a variant
+makes each worker a host of its own, as in `unbroken chaos`.
 
 python benchmarks/race.py desk "--schedule 1f1b" "--schedule zb-v" "PYTHONPATH=build/trees/1a2b3c4/src"
 """
 
 import json
+import math
 import signal
 import statistics
 import sys
@@ -52,9 +54,11 @@ class Runner:
         self._directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="unbroken-race-"))
         last = _WARM_UP + turns * _TURN
         self._traced = range(_WARM_UP + _TURN, last + 1, _TURN)  # These are never stopped half way.
-        words = [sys.executable, "-m", "unbroken", "run", *setting.having(f"steps={last + 1}").job_words(), "--json"]
+        command = ["chaos", "--max-faults", "0", "--cold"] if "hosts" in variant.split() else ["run"]
+        flags = [word for word in variant.split() if "=" not in word and word != "hosts"]
+        words = [sys.executable, "-m", "unbroken", *command, *setting.having(f"steps={last + 1}").job_words(), "--json"]
         words += ["--dir", self._directory, "--workers", str(setting.workers), *setting.flags(), "--deadline", "300"]
-        words += ["--trace", ",".join(map(str, self._traced)), *(word for word in variant.split() if "=" not in word)]
+        words += ["--trace", ",".join(map(str, self._traced)), *flags]
         variables = dict(word.split("=", 1) for word in variant.split() if "=" in word)
         self._process = stack.enter_context(started(words, cores, variables))
         self._layouts: list[Event] = []
@@ -73,11 +77,15 @@ class Runner:
         self.rates.append(steps[-1]["count"] / (steps[-1]["time"] - steps[-2]["time"]))
         self._last = steps[-1]
 
-    def finish(self, ideals: Sequence[float]) -> Event:
+    def finish(self, ideals: Sequence[float], first: Sequence[float]) -> Event:
+        """`first` has the rates of the first variant, in the same turns."""
         workers = self._layouts[-1]["workers"]
         peak = max(peak_memory(worker["pid"]) for worker in workers)
         self._signal(signal.SIGCONT)
+        next(line for line in self._process.stdout if json.loads(line)["event"] == "finished")
+        self._process.terminate()  # `chaos` would go on to compute a reference.
         self._process.communicate()
+        ratios = [math.log(rate / other) for rate, other in zip(self.rates, first, strict=True)]
         shares = [rate / ideal for rate, ideal in zip(self.rates, ideals, strict=True)]
         steps = [breakdown(load_step(self._directory, step)) for step in self._traced]
         spent = {name: seconds / len(workers) / len(shares) / _TURN for name, seconds in self._spent.items()}
@@ -85,6 +93,8 @@ class Runner:
         return {
             "share": round(statistics.harmonic_mean(self.rates) / statistics.fmean(ideals), 3),
             "range": [round(min(shares), 2), round(max(shares), 2)],
+            "of_first": round(math.exp(statistics.fmean(ratios)), 4),
+            "standard_error": round(statistics.stdev(ratios) / math.sqrt(len(ratios)), 4),
             "ms": {name: round(1000 * seconds) for name, seconds in spent.items()},
             "mib": peak >> 20,
             "hash": self._last["hash"][:4],
@@ -129,16 +139,17 @@ def main() -> None:
     rates: dict[int, list[float]] = {size: [] for size in flags.micro_batch}
     with ExitStack() as stack:
         plain = Plain(stack, setting, cores)
-        runners = {variant: Runner(stack, setting, cores, variant, flags.turns) for variant in flags.variants}
-        for _ in range(flags.turns):
+        runners = [Runner(stack, setting, cores, variant, flags.turns) for variant in flags.variants]
+        for turn in range(flags.turns):
             for size, own in rates.items():
                 own.append(plain.turn(size))
-            for runner in runners.values():
+            for runner in reversed(runners) if turn % 2 else runners:
                 runner.turn()
         about = {"commit": commit(), "processor": processor(), "date": time.strftime("%F %T"), "setting": flags.setting}
         lines = [about | {"plain": {size: round(statistics.fmean(own)) for size, own in rates.items()}}]
         ideals = max(rates.values(), key=sum)
-        lines += [{"variant": variant} | runner.finish(ideals) for variant, runner in runners.items()]
+        for variant, runner in zip(flags.variants, runners, strict=True):
+            lines.append({"variant": variant} | runner.finish(ideals, runners[0].rates))
     print("\n".join(json.dumps(line, separators=(",", ":")) for line in lines))
 
 
