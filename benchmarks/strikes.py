@@ -19,6 +19,7 @@ from statistics import median
 
 import msgspec
 from machine import commit, log_file, processor
+from msgspec.structs import replace
 from settings import DEADLINE, add_setting_flags, chosen_cores, chosen_setting
 from timing import Event, first_reports, watch
 
@@ -84,8 +85,10 @@ def main() -> None:
     parser.add_argument("--kinds", type=lambda text: text.split(","), required=True, help="taken in turns")
     parser.add_argument("--count", type=int, default=30, help="faults in all (default: 30)")
     parser.add_argument("--step", type=float, required=True, help="seconds that a calm step takes")
+    parser.add_argument("--coordinator", action="store_true", help="each fault strikes the coordinator's host")
     flags, others = parser.parse_known_args()
-    faults = list(islice(spaced(flags.kinds, flags.step), flags.count))
+    endless = (replace(fault, coordinator=flags.coordinator) for fault in spaced(flags.kinds, flags.step))
+    faults = list(islice(endless, flags.count))
     stopped = sum(12 for fault in faults if fault.kind in _WHOLESALE)
     setting = chosen_setting(flags).having(f"steps={round(max(0, faults[-1].at - stopped) / flags.step / 1.08) + 12}")
     with tempfile.TemporaryDirectory(prefix="unbroken-bench-") as scratch:

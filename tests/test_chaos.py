@@ -134,6 +134,18 @@ def test_every_kind_of_fault_strikes_and_every_promise_holds(tmp_path: Path) -> 
     assert struck >= set(kinds) - {"coordinator", "stage", "cut" if why_no_cuts() else ""}
 
 
+def test_a_coordinator_that_is_asked_to_leave_hands_over_and_evicts_nobody(tmp_path: Path) -> None:
+    faults = _written(tmp_path, {"at": 0, "kind": "leave", "coordinator": True, "forever": True})
+    flags = ["--workers=4", "--faults", faults, "--json"]
+    with Command("chaos", _paced(tmp_path), "--dir", tmp_path / "run", *flags) as chaos:
+        assert chaos.wait_for("fault")["coordinator"]
+        first = chaos.all("layout")[0]["coordinator"]
+        chaos.wait_for("layout", lambda layout: layout["coordinator"] != first)
+        (tmp_path / "hurry").touch()
+        assert chaos.wait().all("verdict")[0]["passed"]
+    assert not chaos.all("evicted") and not chaos.all("restored")
+
+
 def test_the_verdict_fails_on_other_bits_and_says_what_was_left_out(tmp_path: Path) -> None:
     gpt, small = ROOT / "examples" / "gpt.py", sets(steps=3, blocks=1, width=8, sequence=8, batch=4)
     unbroken("reference", gpt, *small, *sets(seed=1), "--dir", tmp_path / "other")

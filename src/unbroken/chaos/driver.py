@@ -58,6 +58,7 @@ class Driver:
             if not self._striker.calm:
                 self._disturbed = now
             self._striker.end_due()
+            self._fleet.rotate([worker.pid for worker in self._layout.workers] if self._layout else [], now)
             if now - self._moved > hold_after + 4 * self._step_seconds and fault and fault.kind != "join":
                 held_back += now - before if self._step else 0
             elif fault and self._layout and now - self._first_step - held_back >= fault.at and not self._finished:

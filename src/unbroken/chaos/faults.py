@@ -38,6 +38,8 @@ class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     peers: tuple[_Index, ...] = ()
     """Whom a cut separates the hosts from. Left out, everyone, and etcd too."""
     stage: _Index = 0
+    coordinator: bool = False
+    """Strike whichever host coordinates at that moment."""
 
 
 def storm(seed: int, hosts: int, gap: float, deadline: float, mix: Mix = STORM) -> Iterator[Fault]:

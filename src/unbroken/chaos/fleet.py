@@ -18,6 +18,7 @@ from unbroken.chaos.slowdowns import SLICE, Slowdowns
 from unbroken.events import Event
 from unbroken.host.etcd_server import EtcdServer
 from unbroken.host.linux import adopt_orphans
+from unbroken.host.rota import Rota
 from unbroken.wire.settings import Settings
 
 
@@ -44,7 +45,7 @@ class Fleet:
         self._most, self._cold, self._token = most, cold, secrets.token_urlsafe(32)
         self._hosts: dict[int, _Host] = {}
         self._selector = held.enter_context(selectors.DefaultSelector())
-        self._slowdowns = Slowdowns(self._throttle)
+        self._slowdowns, self._rota = Slowdowns(self._throttle), Rota()
         held.callback(lambda: self.kill(self.running))
 
     @property
@@ -106,6 +107,11 @@ class Fleet:
     def kill_etcd(self) -> None:
         """It comes back, empty, with the next host."""
         os.kill(self._etcd.pid, signal.SIGKILL)
+
+    def rotate(self, workers: Sequence[int], now: float) -> None:
+        """Our hosts share cores, as the workers of a `run` do. None of them knows it, so the rota falls to us."""
+        if len(self._hosts) > 1 and self._settings.job.arithmetic.threads == 1:
+            self._rota.tend(workers, now)
 
     def halve_speed(self, number: int) -> None:
         self._slowdowns.begin(number)

@@ -81,7 +81,8 @@ class Striker:
             return tuple(host for host in able if host in implied)
         struck = {host for strike in self._lasting() for host in strike.hosts}
         healthy = [host for host in able if host not in struck and host not in fault.peers]
-        named = [host for host in fault.hosts if host in healthy]
+        wanted = (coordinator,) if fault.coordinator else fault.hosts
+        named = [host for host in healthy if host in wanted]
         # Another stands in for a host that is struck already, so that the mean gap stays what was asked for.
         others = [host for host in healthy if host not in named]
         count = len(fault.hosts) or (math.ceil(self._hosts / 8) if fault.kind == "eighth" else 1)

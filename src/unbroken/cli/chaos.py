@@ -18,8 +18,8 @@ if TYPE_CHECKING:
 
 _FAULTS = """a list in place of the storm, with lines like {"at": 3, "kind": "freeze", "hosts": [1], "seconds": 8}.
 Kinds: crash, freeze, cut (with "direction": "in" or "out", and "peers"), slow, coordinator, eighth, join, leave,
-stage (with "stage") and power. "at" counts from the first step, and "forever": true replaces "seconds"
-(default: the storm)"""
+stage (with "stage") and power. "at" counts from the first step, "forever": true replaces "seconds", and
+"coordinator": true replaces "hosts" (default: the storm)"""
 
 
 def register(add: shared.AddCommand) -> None:
