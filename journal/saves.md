@@ -55,6 +55,14 @@ memory. `export` of its 435 MiB of weights peaked at 428 MiB, against 305 MiB fo
 | A resume on a slow store could take a lower term than the last run's, and so file its history before the older one. | Reading; not reproduced. | The host reads the term before it stands. |
 | A worker told to exit during a flush dropped its last evidence. | Reading; not reproduced. | One more flush. |
 
+## A read that never ends
+
+A worker read a save on its training thread. If its mount hung, it went on reporting, took no halt, and held up the whole run for ever.
+We found that by reading: S3 has timeouts, and so hid it from our tests. To evict such a worker would not help, since it needs no store once a peer
+holds its layers. A limit on each read would take a slow store for a dead one. So reads now run on another thread, under the watchdog that writes have.
+After two deadlines of silence, and 10 s at least, the load fails, and more of the pool read at the next try. A halt ends the wait at once.
+What is walked away from is one shard, so it holds 16 MiB or one tensor. No test hangs a real mount: they freeze a real S3 server, and drop its packets.
+
 ## Stopping
 
 The worry was a staggered stop: each host hands over to one that is about to leave, and the coordinator goes first. A

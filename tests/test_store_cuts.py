@@ -1,6 +1,8 @@
 """Hosts whose packets to a real S3 server vanish, so that their requests hang instead of failing."""
 
 import ctypes
+import os
+import signal
 import socket
 import subprocess
 import threading
@@ -15,7 +17,7 @@ import pytest
 from tests.clusters import Cluster
 from tests.harness import Command
 from tests.servers import S3Server, eventually
-from tests.trial import DEADLINE, Trial, boss, settled
+from tests.trial import DEADLINE, Trial, boss, pids, settled
 from unbroken.chaos.network import Network, why_no_cuts
 from unbroken.host.etcd_server import etcd_binary
 
@@ -51,7 +53,7 @@ def forward(listener: socket.socket, endpoint: str) -> None:
 
 
 @contextmanager
-def cluster(folder: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Cluster]:
+def cluster(folder: Path, monkeypatch: pytest.MonkeyPatch, killed: int = 0) -> Iterator[Cluster]:
     def join(host: int) -> Command:
         prefix = [*network.prefix(host), "env", f"AWS_ENDPOINT_URL=http://{network.address(STORE)}"]
         return trial.join(endpoint, 1, "--dir", trial.directory, prefix=prefix)
@@ -80,7 +82,7 @@ def cluster(folder: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Cluster]:
                 hosts[0].wait_for("saved", since=len(hosts[0].events))
                 yield Cluster(trial, network, hosts, layout)
                 trial.finish(*hosts)
-                assert not hosts[1].all("evicted")
+                assert len(hosts[1].all("evicted")) == killed
             finally:
                 etcd.kill()
                 listener.shutdown(socket.SHUT_RDWR)
@@ -116,3 +118,14 @@ def test_nobody_steps_down_when_all_requests_hang(tmp_path: Path, monkeypatch: p
         c.network.heal()
         save_of_a_later_step(watcher)
         assert boss(watcher.all("layout")[-1]) == boss(c.layout)
+
+
+def test_a_restore_goes_round_readers_whose_requests_hang(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    with cluster(tmp_path, monkeypatch, killed=len(HOSTS)) as c:
+        watcher, seen = c.hosts[0], len(c.hosts[0].events)
+        c.network.cut(HOSTS[1:], [STORE])
+        for pid in pids(c.layout):
+            os.kill(pid, signal.SIGKILL)
+        watcher.wait_for("restored", since=seen)
+        settled(watcher, len(HOSTS), without=pids(c.layout))
+        c.network.heal()

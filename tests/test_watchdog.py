@@ -2,14 +2,16 @@
 
 import queue
 import time
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
 from tests.harness import PATIENCE
 from tests.servers import S3Server
-from unbroken.saves.store import open_store
-from unbroken.saves.watchdog import Watchdog
+from unbroken.saves.s3 import S3Store
+from unbroken.saves.store import StoreError, open_store
+from unbroken.saves.watchdog import Impatient, Watchdog
 
 
 def test_long_work_is_trouble_only_once_the_store_stops_answering(
@@ -27,3 +29,23 @@ def test_long_work_is_trouble_only_once_the_store_stops_answering(
             assert barks.empty()
             s3.freeze()
             assert barks.get(timeout=PATIENCE) > 2.0
+
+
+def test_a_read_that_would_hang_for_ever_ends_with_silence_or_a_halt(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def halt() -> None:
+        raise InterruptedError
+
+    with S3Server(tmp_path) as s3:
+        for name, value in s3.env.items():
+            monkeypatch.setenv(name, value)
+        store = S3Store(s3.location("run"), silence_seconds=10**6)
+        store.put("shard", b"bits")
+        with closing(Impatient(store, 2.0, lambda: None)) as impatient:
+            assert impatient.get("shard") == b"bits"
+            s3.freeze()
+            with pytest.raises(StoreError, match="has not answered"):
+                impatient.get("shard")
+        with closing(Impatient(store, 10**6, halt)) as impatient, pytest.raises(InterruptedError):
+            impatient.list("")

@@ -2,6 +2,8 @@
 
 import time
 from collections.abc import Iterator
+from contextlib import closing
+from functools import partial
 
 from unbroken.errors import Damaged
 from unbroken.exact.model import describe_part
@@ -9,7 +11,9 @@ from unbroken.plan.costs import Costs
 from unbroken.saves.catalogue import read_manifest, saved_steps
 from unbroken.saves.shards import read_parts
 from unbroken.saves.store import Store, StoreError
+from unbroken.saves.watchdog import Impatient
 from unbroken.wire import messages as m
+from unbroken.wire.settings import Settings
 from unbroken.worker.heap import trim_after
 from unbroken.worker.mail import Mail
 from unbroken.worker.replica import Corrupt, Replica
@@ -17,13 +21,16 @@ from unbroken.worker.trace import Trace
 from unbroken.worker.transfer import Courier
 from unbroken.worker.writer import Writer
 
+_LEAST_PATIENCE = 10.0
+"""Seconds of silence from the store. A restore swamps it, and to give up on a read only adds to that."""
+
 
 class Loading:
     def __init__(
-        self, order: m.Assign, replica: Replica, mail: Mail, store: Store, writer: Writer, memory: int
+        self, order: m.Assign, replica: Replica, mail: Mail, store: Store, writer: Writer, settings: Settings
     ) -> None:
         self._order, self._replica, self._model, self._facts = order, replica, replica.model, replica.facts
-        self._mail, self._store, self._writer, self._memory = mail, store, writer, memory
+        self._mail, self._store, self._writer, self._settings = mail, store, writer, settings
         self._courier = Courier(replica.model, mail, order.turn.generation)
         layout = order.layout
         self.layers = layout.layers_of(layout.stage_of(mail.me)) if mail.me in layout.workers else ()
@@ -83,7 +90,7 @@ class Loading:
         """If it does not all fit, what we gave is freed as it is sent. A fault may then cost a restore."""
         replica = self._replica
         self._writer.make_room()
-        if Costs(self._facts).loading_memory(self._model.parts, fetched) + replica.kept.size > self._memory:
+        if Costs(self._facts).loading_memory(self._model.parts, fetched) + replica.kept.size > self._settings.memory:
             replica.keep([part for part in replica.holding.digests if part in self._needed], also=self._behind)
 
     def _fetch(self, missing: list[str]) -> Iterator[str]:
@@ -96,14 +103,21 @@ class Loading:
         if not (unheld and order.digests):
             yield from unheld
             return
+        halted = partial(self._mail.check, order.turn.generation)
+        patience = max(2 * self._settings.deadline, _LEAST_PATIENCE)
+        with closing(Impatient(self._store, patience, halted)) as store:
+            yield from self._read(store, unheld)
+
+    def _read(self, store: Store, parts: list[str]) -> Iterator[str]:
+        order = self._order
         try:
-            for part, state in read_parts(self._store, read_manifest(self._store, order.step), unheld):
+            for part, state in read_parts(store, read_manifest(store, order.step), parts):
                 self._mail.check(order.turn.generation)
                 self._model.parts[part].load(state)
                 state.clear()  # Before the next is read.
                 yield part
         except Damaged:
-            if max(saved_steps(self._store), default=0) > order.step:
+            if max(saved_steps(store), default=0) > order.step:
                 raise StoreError(f"The save of step {order.step} was replaced while it was read.") from None
             raise
 

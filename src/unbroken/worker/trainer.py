@@ -191,7 +191,7 @@ class Trainer:
             self._attempt.generation = generation
         else:
             self._attempt = None
-        loading = Loading(order, self._replica, mail, self._store, self._writer, self._settings.memory)
+        loading = Loading(order, self._replica, mail, self._store, self._writer, self._settings)
         loading.run(self._trace)
         if loading.layers:
             self._seat = Seat(self._model, self._facts, order, mail, self._shelf, self._settings, self._attempt)
