@@ -62,7 +62,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 - **False reports of an eviction.** A coordinator that is cut off may report workers that train on under another.
 - **Saves of a lost coordinator** keep their room in the store until the next is whole.
 - **Descriptors.** A worker in a larger pool holds more of them, and the storm's check cannot tell that from a leak ([chaos.md](chaos.md)).
-- The simulation has its own model of a worker's passes, beside `worker/attempt.py`.
+- The simulation has its own model of `worker/seat.py` and `worker/trainer.py`, since it has no tensors.
 
 ## The next bottleneck
 

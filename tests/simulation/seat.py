@@ -1,17 +1,17 @@
-"""worker/attempt.py and worker/seat.py on symbolic tensors, around the real `Agenda`, `Errands` and `Post`."""
+"""worker/seat.py on symbolic tensors, around the real `Attempt`, `Agenda`, `Errands` and `Post`."""
 
 from collections import Counter
-from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any
 
 from tests.simulation.mail import Abandoned
 from tests.simulation.seating import Seating
-from tests.simulation.symbols import State, Step
+from tests.simulation.symbols import Step
 from tests.simulation.world import Activity, Violation
 from unbroken.plan.errands import Errands, Pace
-from unbroken.plan.layout import Layout, Quotas
-from unbroken.plan.schedule import Agenda, Kind, Pass, successor
+from unbroken.plan.layout import Quotas
+from unbroken.plan.schedule import Agenda, Kind, Pass
 from unbroken.wire import messages as m
+from unbroken.worker.attempt import Attempt as RealAttempt
 from unbroken.worker.mail import Key, Letter
 from unbroken.worker.post import Mates, Post
 
@@ -19,55 +19,16 @@ if TYPE_CHECKING:
     from tests.simulation.worker import Worker
 
 _JITTER = 0.06
+_EVERY_LAYER = range(1 << 30)
 _MOODS = (1.2, 1.0, 0.8, 0.5, 0.3)
 
 
-class Attempt:
-    def __init__(self, step: Step, layout: Layout, generation: int, repairable: bool) -> None:
-        self.step, self.generation = step, generation
-        self.done: set[Pass] = set()
-        self.halves: list[Pass] = []
-        self.sent: dict[Pass, int] = {}
-        self.balance = 0
-        self._layout, self._repairable = layout, repairable
-        self._forwards: dict[Pass, tuple[int, int]] = {}
-
-    def run(self, one: Pass, tensor: int, states: Mapping[str, State], split: bool) -> tuple[Pass, int] | None:
-        layers = self._layout.spans[one.span].layers
-        if one.kind == Kind.WEIGHTS:
-            self.step.second_half(layers, one.micro_batch)
-            self.halves.remove(one)
-            return None
-        if one.kind == Kind.FORWARD:
-            balance = -hash((one, tensor)) if one.span else 0
-            made = self.step.forward(layers, one.micro_batch, tensor, states)
-        else:
-            del self._forwards[one._replace(kind=Kind.FORWARD)]
-            balance = -hash((one, tensor))
-            made = self.step.backward(layers, one.micro_batch, tensor, states, split)
-            self.halves += [one._replace(kind=Kind.WEIGHTS)] if split else []
-        self.done.add(one)
-        if following := successor(one, len(self._layout.spans)):
-            balance += hash((following, made))
-            if self._repairable:
-                self.sent[following] = made
-        if one.kind == Kind.FORWARD:
-            self._forwards[one] = tensor, balance
-        self.balance += balance
-        return (following, made) if following else None
-
-    def forget(self, forward: Pass) -> int:
-        tensor, balance = self._forwards.pop(forward)
-        self.step.forget(self._layout.spans[forward.span].layers, forward.micro_batch)
-        self.done.remove(forward)
-        self.sent.pop(forward._replace(span=forward.span + 1), None)
-        self.balance -= balance
+class Attempt(RealAttempt):
+    def _packed(self, tensor: int) -> int:
         return tensor
 
-    def progress(self) -> m.Progress | None:
-        if not self._repairable:
-            return None
-        return m.Progress(self.step.number, self.generation, self._layout.cuts, tuple(sorted(self.done)))
+    def _hash(self, one: Pass, tensor: int) -> int:
+        return hash((one, tensor))
 
 
 class Seat:
@@ -98,7 +59,8 @@ class Seat:
             worker.mood = self._world.random.choice(_MOODS)
         if repair is None or self.attempt is None:
             repairable = self._allowance.repairs and not regrid
-            self.attempt = Attempt(Step(worker.run.facts, number), seating.layout, turn.generation, repairable)
+            step = Step(worker.run.facts, number, lambda: worker.trainer.states)
+            self.attempt = Attempt(step, seating.layout, turn.generation, repairable)
             self._world.paths["attempt that cannot be kept"] += not repairable
         dealing = seating.repairing if repair else self._dealing
         agenda = Agenda(seating.layout, dealing.lanes[worker.name], self.attempt.done, self.attempt.halves)
@@ -140,7 +102,7 @@ class Seat:
                 yield owed
             if worker.hang:
                 yield from worker.call()
-            if made := attempt.run(one, tensor, worker.trainer.states, split):
+            if made := attempt.run(one, tensor, _EVERY_LAYER if split else None):
                 post.send(*made, made_by=one)
             post.errands.ran(one, split, seconds)
             if giver:
@@ -151,7 +113,7 @@ class Seat:
 
     def _stop(self, attempt: Attempt, post: Post, repairing: bool) -> None:
         if rest := post.rest_of_errand(attempt.done):
-            attempt.run(rest[0], rest[1] or 0, self._worker.trainer.states, split=False)
+            attempt.run(rest[0], rest[1] or 0, None)
             self._world.paths["errand finished in a halt"] += 1
         held = Counter(one.span for one in attempt.done if one._replace(kind=Kind.BACKWARD) not in attempt.done)
         if not repairing and any(count > self.seating.layout.spans[span].window for span, count in held.items()):

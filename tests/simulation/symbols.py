@@ -7,7 +7,7 @@ Python hashes tuples of numbers the same way in every process.
 """
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 from functools import cache, lru_cache
 
@@ -63,8 +63,8 @@ def digests_of(part: str, state: State) -> Digests:
 class Step:
     """exact/step.py: one process's graphs and sums."""
 
-    def __init__(self, facts: Facts, number: int) -> None:
-        self.number = number
+    def __init__(self, facts: Facts, number: int, states: Callable[[], Mapping[str, State]]) -> None:
+        self.number, self._states = number, states
         self.sums = Counter[str]()
         self.totals: dict[str, int] = {}
         """Over all holders."""
@@ -74,7 +74,8 @@ class Step:
         self._losses: dict[int, tuple[float, float]] = {}
         self._examples: dict[int, tuple[int, ...]] = {}
 
-    def forward(self, layers: range, batch: int, tensor: int, states: Mapping[str, State]) -> int:
+    def forward(self, layers: range, batch: int, tensor: int) -> int:
+        states = self._states()
         if layers[0] == 0:
             tensor = hash((self.number, batch))
             self._examples[batch] = tuple(map(self._order.example, self._order.positions(self.number, batch)))
@@ -87,7 +88,8 @@ class Step:
         self._losses[batch] = (float(tensor % 2**32), 1.0)
         return 0
 
-    def backward(self, layers: range, batch: int, tensor: int, states: Mapping[str, State], split: bool) -> int:
+    def backward(self, layers: range, batch: int, tensor: int, split: Collection[int] = ()) -> int:
+        states = self._states()
         for layer in reversed(layers):
             tensor = self._postponed[layer, batch] = hash((tensor, self._graphs.pop((layer, batch))))
             for part in self._parts[layer]:
@@ -138,9 +140,9 @@ class Reference:
     def __getitem__(self, number: int) -> Truth:
         facts, layers = self._facts, range(len(self._facts.layers))
         while len(self._found) <= number:
-            step = Step(facts, len(self._found))
+            step = Step(facts, len(self._found), lambda: self._states)
             for batch in range(facts.order.micro_batches):
-                step.backward(layers, batch, step.forward(layers, batch, 0, self._states), self._states, False)
+                step.backward(layers, batch, step.forward(layers, batch, 0))
             step.totals = dict(step.sums)
             verdict = judge(step.number, [step.tally(True)], facts.clip_norm)
             assert verdict is not None

@@ -22,7 +22,7 @@ from unbroken import events
 from unbroken.errors import UnbrokenError
 from unbroken.exact.arithmetic import Arithmetic
 from unbroken.host.forker import Forker, detach, warm_environment
-from unbroken.host.linux import die_with_parent
+from unbroken.host.linux import fork_for
 from unbroken.host.supervisor import host
 from unbroken.wire.settings import Settings
 
@@ -99,18 +99,11 @@ def main() -> None:
     warm_up()
     while (request := socket.recv_fds(requests, _LARGEST_REQUEST, 1))[1]:
         (output,) = request[1]
-        if (middle := os.fork()) == 0:  # Forked twice, so that the host is adopted.
-            middle = os.getpid()
-            if os.fork():
-                os._exit(0)
-            while os.getppid() == middle:
-                time.sleep(0.0005)
-            die_with_parent(chaos)
+        if fork_for(chaos) is None:
             os.setsid()
             requests.send(str(os.getpid()).encode())
             requests.close()
             _be_host(msgspec.msgpack.decode(request[0], type=Launch), output)
-        os.waitpid(middle, 0)
         os.close(output)
 
 

@@ -4,6 +4,7 @@ import ctypes
 import os
 import resource
 import signal
+import time
 
 PR_SET_PDEATHSIG = 1
 PR_SET_CHILD_SUBREAPER = 36
@@ -18,6 +19,22 @@ def die_with_parent(parent: int | None = None) -> None:
     _prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() != expected:
         os.kill(os.getpid(), signal.SIGKILL)
+
+
+def fork_for(adopter: int) -> int | None:
+    """Forks twice, so that the child becomes the `adopter`'s and outlives us.
+
+    Returns None in the child. Here it returns an exit status, which is 0 if there is a child.
+    """
+    if middle := os.fork():
+        return os.waitpid(middle, 0)[1]
+    middle = os.getpid()
+    if os.fork():
+        os._exit(0)
+    while os.getppid() == middle:
+        time.sleep(0.0005)
+    die_with_parent(adopter)
+    return None
 
 
 def adopt_orphans() -> None:

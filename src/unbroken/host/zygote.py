@@ -4,7 +4,6 @@ import gc
 import os
 import socket
 import sys
-import time
 import traceback
 import warnings
 from pathlib import Path
@@ -18,7 +17,7 @@ from unbroken.errors import UnbrokenError
 from unbroken.exact.split import backward
 from unbroken.host import compiler
 from unbroken.host.forker import Candidate, Role, Surveyed, Surveyor, Worker
-from unbroken.host.linux import die_with_parent
+from unbroken.host.linux import fork_for
 from unbroken.host.surveyor import open_surveyed, survey
 from unbroken.wire.priority import set_urgent
 from unbroken.wire.settings import Settings
@@ -41,18 +40,11 @@ def serve(host: int, requests: socket.socket) -> None:
         if isinstance(role, Worker) and role.survey.compiler:
             compiler.load()  # Once for all workers, and not within a layer's deadline.
             gc.freeze()
-        # Forked twice, so that the child becomes the host's, and outlives us.
-        if (middle := os.fork()) == 0:
-            middle = os.getpid()
-            if os.fork():
-                os._exit(0)
-            while os.getppid() == middle:
-                time.sleep(0.0005)
-            die_with_parent(host)
+        if (failed := fork_for(host)) is None:
             requests.send(str(os.getpid()).encode())
             requests.close()
             _become(role, rest)
-        if os.waitpid(middle, 0)[1]:
+        if failed:
             requests.send(b"0")
         for descriptor in rest:
             os.close(descriptor)

@@ -39,17 +39,17 @@ class Attempt:
             self.halves.remove(one)
             return None
         if one.kind == Kind.FORWARD:
-            balance = -_hash(one, inputs) if one.span else 0
+            balance = -self._hash(one, inputs) if one.span else 0
             outputs = self.step.forward(layers, one.micro_batch, inputs)
         else:
             del self._forwards[one._replace(kind=Kind.FORWARD)]
-            balance = -_hash(one, inputs)
+            balance = -self._hash(one, inputs)
             outputs = self.step.backward(layers, one.micro_batch, inputs, split or ())
             self.halves += [one._replace(kind=Kind.WEIGHTS)] if split is not None else []
         self.done.add(one)
         if following := successor(one, len(self._layout.spans)):
-            outputs = tuple(None if t is None else dense(t).requires_grad_(t.requires_grad) for t in outputs)
-            balance += _hash(following, outputs)
+            outputs = self._packed(outputs)
+            balance += self._hash(following, outputs)
             if self._repairable:
                 self.sent[following] = outputs
         if one.kind == Kind.FORWARD:
@@ -72,6 +72,10 @@ class Attempt:
             return None
         return Progress(self.step.number, self.generation, self._layout.cuts, tuple(sorted(self.done)))
 
+    # Only these two look into tensors, so the simulation can run all the rest.
 
-def _hash(one: Pass, tensors: Tensors) -> int:
-    return keyed(*map(int, one), *["" if t is None else digest(memory_of(t)) for t in tensors])
+    def _packed(self, tensors: Tensors) -> Tensors:
+        return tuple(None if t is None else dense(t).requires_grad_(t.requires_grad) for t in tensors)
+
+    def _hash(self, one: Pass, tensors: Tensors) -> int:
+        return keyed(*map(int, one), *["" if t is None else digest(memory_of(t)) for t in tensors])
