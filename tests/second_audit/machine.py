@@ -241,7 +241,9 @@ class Machine:
 
     @contextlib.contextmanager
     def clock(self, act: Act, _: set[str]) -> Iterator[None]:
-        assert "AUDIT_SHARED_CLOCK" not in os.environ, "a rehearsal leaves the clock alone"
+        if "AUDIT_SHARED_CLOCK" in os.environ:  # A rehearsal leaves the clock alone.
+            yield
+            return
         jump = 7200 if "ahead" in act.what else -86400
         time.clock_settime(time.CLOCK_REALTIME, time.time() + jump)
         yield

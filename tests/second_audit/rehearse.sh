@@ -1,7 +1,7 @@
 #!/bin/bash
 # The audit on one machine, in namespaces: sudo rehearse.sh OUT [HOSTS], with unbroken, etcd and weed on the PATH.
 # It takes 16 minutes. AUDIT_SEED=N gives other data and weights, and AUDIT_FLAGS=--fan-in=3 turns relays on.
-# Clocks do not jump, nothing is slow or lossy, and a loss of power keeps unsynced writes.
+# Clocks do not jump, no packet is lost by chance, and a loss of power keeps unsynced writes.
 [ $$ = 1 ] || exec unshare --net --pid --fork --kill-child --mount-proc "$0" "$@"
 out=$(realpath -m "$1"); cd "$(dirname "$0")/.."
 export AUDIT_HOSTS=$(seq -f h%g -s ' ' 0 $((${2:-8} - 1))) AUDIT_ETCD="e0 e1 e2" AUDIT_STORE=store AUDIT_STRANGER=stranger
@@ -37,5 +37,7 @@ ip netns exec store weed mini -dir="$out/store/disk" -ip=127.0.0.1 -ip.bind=0.0.
   -admin.ui=false -s3.port.iceberg=0 -s3.port.lance=0 -bucket=runs -volume.max=100 -s3.port=8333 >"$out/weed.log" 2>&1 &
 boot $AUDIT_HOSTS $AUDIT_ETCD store stranger alone
 for second in 60 130 200; do power $second alone; done
+sleep $((AUDIT_START + 388 - $(date +%s)))
+tc qdisc add dev store root tbf rate 5mbit burst 32k latency 200ms; sleep 25; tc qdisc del dev store root
 power 542 h4 h5; power 575 $AUDIT_HOSTS $AUDIT_ETCD
 until grep -q '"kind": "done"' "$out/store/tape.jsonl"; do sleep 1; done
