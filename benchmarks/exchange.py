@@ -52,17 +52,15 @@ class PlainNetwork(Network):
         listener.bind(f"tcp://{address}")
         return listener, address
 
-    def dial(self, kind: int, address: str, backlog: int = 0) -> Socket:
-        dialler = self._socket(kind)
-        dialler.connect(f"tcp://{address}")
-        return dialler
+    def dialler(self, kind: int) -> Socket:
+        return self._socket(kind)
 
 
 class ColdMail(Mail):
     def hang_up(self) -> None:
         """So that no trial finds the connections that an earlier one made."""
         with self._lock:
-            for peer in list(self._sockets):
+            for peer in list(self._used):
                 self._hang_up(peer)
 
 

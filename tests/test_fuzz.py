@@ -151,7 +151,7 @@ def test_mail_works_after_any_nonsense_from_a_member() -> None:
     messages = st.tuples(heads | in_turn | in_turn.flatmap(spoilt), st.lists(st.binary(max_size=8), max_size=2))
     with network_of(KEYS) as network:
         mail = Mail(network, "a", 2.0)
-        peer = network.dial(zmq.PUSH, mail.address)
+        peer = network.dial(zmq.DEALER, mail.address)
 
         @fuzz
         @given(st.lists(messages, max_size=4), any_of(dict[str, str]))

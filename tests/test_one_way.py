@@ -27,7 +27,7 @@ def test_a_peer_that_went_quiet_is_dialled_anew_for_the_next_layout() -> None:
     job = JobFile("", (), Arithmetic())
     settings = Settings(job, "", 1, Wishes(), 1, 5, Cadence(1), "zeromq", bind="127.0.0.1", advertise="127.0.0.1")
     network = Network(Keys("token", "run"), settings)
-    peer, address = network.listen(zmq.PULL)
+    peer, address = network.listen(zmq.DEALER)
     accepted = peer.get_monitor_socket(zmq.EVENT_ACCEPTED)
     mail = Mail(network, "me", settings.deadline)
     try:

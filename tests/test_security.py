@@ -54,7 +54,7 @@ def assert_only_members_are_heard(network: Network, server: Socket, address: str
 # One socket at a time.
 
 
-@pytest.mark.parametrize(("ours", "theirs"), [(zmq.PULL, zmq.PUSH), (zmq.ROUTER, zmq.DEALER)])
+@pytest.mark.parametrize(("ours", "theirs"), [(zmq.PULL, zmq.PUSH), (zmq.ROUTER, zmq.DEALER), (zmq.DEALER,) * 2])
 def test_no_older_or_weaker_handshake_gets_in(network: Network, ours: int, theirs: zmq.SocketType) -> None:
     server, address = network.listen(ours)
     for name, opening in strangers.openings(theirs.name.encode(), b"stranger").items():
@@ -133,7 +133,7 @@ def test_a_stranger_on_a_dead_peers_port_neither_blocks_mail_nor_hides_the_next_
         address = f"127.0.0.1:{stranger.getsockname()[1]}"
         mail.connect(0, {"b": address}, ["b"])
         say(stranger.accept()[0], b"HTTP/1.1 400 Bad Request\r\n\r\n")
-    peer = network.context.socket(zmq.PULL)
+    peer = network.context.socket(zmq.DEALER)
     peer.curve_secretkey, peer.curve_server = KEYS.server_secret, True
     peer.bind(f"tcp://{address}")
     eventually(lambda: mail.ping() or drain(peer), "a ping")

@@ -2,6 +2,7 @@
 
 import hashlib
 import hmac
+import math
 import os
 import zlib
 from contextlib import suppress
@@ -26,6 +27,8 @@ _MOST_DRAINED = 4096
 """Messages at a time, so that a flood does not keep their reader from all else."""
 _NEARBY_BUFFER = 4 << 20
 """A letter that fits is handed over in one go, without waking each side again and again."""
+_PROBING_SECONDS = 120
+"""For so long a listener keeps a connection whose other end it cannot reach."""
 
 
 class Keys:
@@ -61,6 +64,9 @@ class Network:
         socket = self._socket(kind)
         socket.curve_secretkey, socket.curve_server = self._keys.server_secret, True
         socket.backlog = 4096
+        # A dialler that gave up during a cut could not tell us. We hold its descriptor until a probe finds that out.
+        socket.tcp_keepalive_idle = socket.tcp_keepalive_intvl = pause = min(math.ceil(self._deadline), 10)
+        socket.tcp_keepalive_cnt = _PROBING_SECONDS // pause
         bind, ports = f"tcp://{self._settings.bind}", self._settings.ports
         try:
             port = (
@@ -92,8 +98,8 @@ class Network:
         socket.connect(f"ipc://{folder}/{name}")
         return socket
 
-    def dial(self, kind: int, address: str, backlog: int = 0) -> Socket:
-        """`backlog` bounds the messages that wait for a connection. 0 is no bound.
+    def dialler(self, kind: int) -> Socket:
+        """A socket that has yet to connect.
 
         ZeroMQ never dials again once it has been answered with junk, and a send then blocks for ever. So send
         with NOBLOCK, and dial again yourself.
@@ -101,10 +107,15 @@ class Network:
         socket, keys = self._socket(kind), self._keys
         socket.curve_serverkey = keys.server_public
         socket.curve_publickey, socket.curve_secretkey = keys.client_public, keys.client_secret
-        socket.sndhwm = backlog
         # After a cut, TCP's own back-off would keep a connection dead for long after the network is back.
         socket.tcp_maxrt = int(self._deadline * 1000)
         socket.connect_timeout = int(max(1.0, self._deadline / 2) * 1000)
+        return socket
+
+    def dial(self, kind: int, address: str, backlog: int = 0) -> Socket:
+        """`backlog` bounds the messages that wait for a connection. 0 is no bound."""
+        socket = self.dialler(kind)
+        socket.sndhwm = backlog
         try:
             socket.connect(f"tcp://{address}")
         except zmq.ZMQError:
@@ -164,7 +175,7 @@ class Line(Generic[T]):
         try:
             self.socket.send(pack(message), zmq.NOBLOCK)
         except zmq.Again:
-            if self._closed:  # ZeroMQ may have given up: see `dial`.
+            if self._closed:  # ZeroMQ may have given up: see `dialler`.
                 self._closed = False
                 self.socket.disconnect(f"tcp://{self.address}")
                 self.socket.connect(f"tcp://{self.address}")

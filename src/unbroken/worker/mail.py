@@ -21,15 +21,15 @@ import zmq
 
 from unbroken.exact.tensors import Tensors
 from unbroken.wire import frames
-from unbroken.wire.sockets import Codec, Network, Socket, encode
+from unbroken.wire.sockets import Codec, Network, encode
+from unbroken.worker.outbox import Outbox
 
 T = TypeVar("T")
 Key = tuple[int | str, ...]
 
 _LETTER_BYTES = 4 << 20
 """Longer letters go in pieces, so that a slow transfer is not taken for silence."""
-_COPIED_BYTES = 1 << 20
-"""Shorter frames are copied. One that is lent to ZeroMQ comes back through a further thread, which takes the GIL."""
+_POLLIN = int(zmq.POLLIN)
 # As shares of the deadline.
 _UNHEARD = 0.6
 _PINGS = 0.1
@@ -71,13 +71,13 @@ class Letter:
 class Mail:
     def __init__(self, network: Network, me: str, deadline: float) -> None:
         self.me = me
-        self.inbox, self.address = network.listen(zmq.PULL)
+        self.inbox, self.address = network.listen(zmq.DEALER)
         self._inboxes = [self.inbox, *filter(None, [network.listen_nearby(zmq.PULL, me)])]
         self.generation = 0
         self.lost_from = ""
         """A peer from which a letter of this generation went missing."""
         self.slack = 1.0
-        self._network = network
+        self._outbox = Outbox(network, deadline)
         self._deadline = deadline
         self._codec = Codec[_Ping | _Piece](_Ping | _Piece)
         self._lock = threading.RLock()
@@ -98,7 +98,6 @@ class Mail:
         self._presumed: set[str] = set()
         """Watched peers that count as heard only because we have just begun to depend on them."""
         self._probed: Mapping[str, str] = {}
-        self._sockets: dict[str, Socket] = {}
         self._used: dict[str, float] = {}
 
     # For the training thread.
@@ -110,12 +109,12 @@ class Mail:
             watched = set(peers) - {self.me}
             for peer in watched:
                 grace = self._grace(peer)
-                if peer in self._sockets and not self._sent[peer] and not self._lately(peer, _UNHEARD / 2):
+                if peer in self._outbox and not self._sent[peer] and not self._lately(peer, _UNHEARD / 2):
                     self._hang_up(peer)  # After a cut, TCP's back-off would keep it dead for a while yet.
                 heard = self._heard.get(peer, self._now)
                 heard = heard if peer in self._watched else max(heard, self._now + grace)
                 self._heard[peer] = max(heard, self._now - _UNHEARD / 2 * self._deadline)
-                self._socket(peer, addresses[peer])
+                self._dial(peer, addresses[peer])
             self._addresses, self._watched, self._probed = addresses, watched, {}
             self._presumed = set(watched)
 
@@ -159,8 +158,8 @@ class Mail:
     def __contains__(self, key: object) -> bool:
         return key in self._letters
 
-    def wait(self, generation: int, ready: Callable[[], T | None]) -> T:
-        """Asks `ready` again whenever a letter arrives, until it has an answer."""
+    def wait(self, generation: int, ready: Callable[[], T | None], every_ms: int | None = None) -> T:
+        """Asks `ready` again whenever a letter arrives, and also `every_ms`, until it has an answer."""
         while True:
             with self._lock:
                 self._asleep = False
@@ -169,7 +168,7 @@ class Mail:
                 if (answer := ready()) is not None:
                     return answer
                 self._asleep = True
-            if self._bell in dict(self._alarms.poll()):
+            if self._bell in dict(self._alarms.poll(every_ms)):
                 os.eventfd_read(self._bell)
 
     def take(self, generation: int, key: Key, device: torch.device) -> Letter:
@@ -205,11 +204,12 @@ class Mail:
             for peer, address in targets.items():
                 self._ping(peer, address, answer_to=self.address)
             self._heard = {
-                peer: heard for peer, heard in self._heard.items() if peer in targets or peer in self._sockets
+                peer: heard for peer, heard in self._heard.items() if peer in targets or peer in self._outbox
             }
             for peer, used in list(self._used.items()):
                 if self._now - used > _IDLE * self._deadline and peer not in targets:
                     self._hang_up(peer)
+            self._outbox.tend()
 
     def unheard(self) -> tuple[str, ...]:
         with self._lock:
@@ -223,7 +223,7 @@ class Mail:
         return tuple(peer for peer in self._probed if self._lately(peer, _UNHEARD / 2))
 
     def _grace(self, peer: str) -> float:
-        return _FIRST_CONTACT * self._deadline if self.slack > 1 and peer not in self._sockets else 0
+        return _FIRST_CONTACT * self._deadline if self.slack > 1 and peer not in self._outbox else 0
 
     def _lately(self, peer: str, share: float) -> bool:
         return peer in self._heard and self._now - self._heard[peer] < share * self._deadline
@@ -231,7 +231,7 @@ class Mail:
     def _collect(self) -> None:
         """A socket's descriptor announces only what arrives after it was found empty."""
         for inbox in self._inboxes:
-            while inbox.get(zmq.EVENTS) == zmq.POLLIN:
+            while int(inbox.get(zmq.EVENTS)) & _POLLIN:
                 first, *data = inbox.recv_multipart(copy=False)
                 if head := self._codec.decode(first.buffer):
                     self._take_in(head, [frame.buffer for frame in data])
@@ -249,6 +249,8 @@ class Mail:
         if head.generation != self.generation or self.lost_from:
             return
         self._received[sender] += isinstance(head, _Piece)
+        if isinstance(head, _Ping) and head.sent < self._received[sender]:
+            return  # It took a connection that has been replaced.
         if head.sent != self._received[sender]:
             self.lost_from = sender
         elif isinstance(head, _Piece):
@@ -267,23 +269,16 @@ class Mail:
         self._post(peer, address, [encode(_Ping(self.me, self.generation, self._sent[peer], answer_to))])
 
     def _post(self, peer: str, address: str, message: list[Any]) -> None:
-        """Loses the message if the address is none, or ZeroMQ has given up on it. The next one dials again."""
-        try:
-            self._socket(peer, address).send_multipart(message, zmq.NOBLOCK, copy=False)
-        except zmq.ZMQError:
-            if peer in self._sockets:
-                self._hang_up(peer)
+        self._dial(peer, address)
+        self._outbox.send(peer, message)
+
+    def _dial(self, peer: str, address: str) -> None:
+        self._outbox.dial(peer, address)
+        self._used[peer] = self._now
 
     def _hang_up(self, peer: str) -> None:
-        self._sockets.pop(peer).close()
+        self._outbox.hang_up(peer)
         del self._used[peer]
-
-    def _socket(self, peer: str, address: str) -> Socket:
-        if peer not in self._sockets:
-            self._sockets[peer] = self._network.dial_nearby(zmq.PUSH, peer) or self._network.dial(zmq.PUSH, address)
-            self._sockets[peer].copy_threshold = _COPIED_BYTES
-        self._used[peer] = self._now
-        return self._sockets[peer]
 
 
 def _in_pieces(data: list[Any]) -> Iterator[list[Any]]:

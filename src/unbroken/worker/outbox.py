@@ -1,0 +1,88 @@
+"""A worker's connections to its peers. Those to other hosts share a ZeroMQ socket, since each costs a descriptor.
+
+Each connection still has its own queue, with no bound, so a frozen peer holds up no other.
+"""
+
+import itertools
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any
+
+import zmq
+
+from unbroken.wire.sockets import Network, Socket
+
+_COPIED_BYTES = 1 << 20
+"""Shorter frames are copied. One that is lent to ZeroMQ comes back through a further thread, which takes the GIL."""
+_LINGER = 2
+"""Deadlines for which a connection that we hang up may still send. TCP gives up on a stuck one after one.
+
+ZeroMQ aborts the process if a connection breaks after it was cut short in mid-message, and before `tend`.
+"""
+
+
+@dataclass(frozen=True)
+class _Far:
+    endpoint: str
+    route: bytes
+
+
+class Outbox:
+    """Not for two threads at once."""
+
+    def __init__(self, network: Network, deadline: float) -> None:
+        self._network, self._deadline = network, deadline
+        self._router = network.dialler(zmq.ROUTER)
+        self._router.router_mandatory, self._router.copy_threshold = True, _COPIED_BYTES
+        self._far: dict[str, _Far] = {}
+        """A peer that has taken a dead one's port shares its connection, since ZeroMQ could only close them both."""
+        self._near: dict[str, Socket] = {}
+        """Nothing gives up on a frozen process of this host, so only a socket of its own is safe to close."""
+        self._routes = (b"r%d" % number for number in itertools.count())
+        """Each is new, since ZeroMQ keeps a name until its connection has closed."""
+
+    def __contains__(self, peer: str) -> bool:
+        return peer in self._near or peer in self._far
+
+    def dial(self, peer: str, address: str) -> None:
+        """Does nothing if we have a connection to it, or if the address is none."""
+        if peer in self:
+            return
+        with suppress(zmq.ZMQError):
+            if socket := self._network.dial_nearby(zmq.PUSH, peer):
+                socket.copy_threshold, self._near[peer] = _COPIED_BYTES, socket
+            else:
+                self._far[peer] = self._connect(f"tcp://{address}")
+
+    def send(self, peer: str, message: list[Any]) -> None:
+        """Loses the message if there is no connection, or ZeroMQ has given up on it. Then dial again."""
+        far = self._far.get(peer)
+        try:
+            if far:
+                self._router.send_multipart([far.route, *message], zmq.NOBLOCK, copy=False)
+            elif peer in self._near:
+                self._near[peer].send_multipart(message, zmq.NOBLOCK, copy=False)
+        except zmq.ZMQError:
+            for sharer in {peer, *(other for other, theirs in self._far.items() if theirs is far)}:
+                self.hang_up(sharer)
+
+    def hang_up(self, peer: str) -> None:
+        """What it has not been sent yet may be lost, or come after later messages."""
+        if socket := self._near.pop(peer, None):
+            socket.close()
+        elif (far := self._far.pop(peer, None)) and far not in self._far.values():
+            self._router.linger = int(1000 * _LINGER * self._deadline)
+            self._router.disconnect(far.endpoint)
+            self._router.linger = 0
+
+    def tend(self) -> None:
+        """ZeroMQ finishes closing a connection only in a later call on its socket. One that fails will do."""
+        with suppress(zmq.ZMQError):
+            self._router.send(b"nobody", zmq.NOBLOCK | zmq.SNDMORE)
+
+    def _connect(self, endpoint: str) -> _Far:
+        if shared := next((far for far in self._far.values() if far.endpoint == endpoint), None):
+            return shared
+        self._router.set(zmq.CONNECT_ROUTING_ID, route := next(self._routes))
+        self._router.connect(endpoint)
+        return _Far(endpoint, route)

@@ -1,0 +1,99 @@
+"""A worker's connections to its peers cost little, close when they should, and do not hold each other up."""
+
+import socket
+from collections.abc import Iterator
+
+import psutil
+import pytest
+import zmq
+
+from tests.loopback import KEYS, network_of
+from tests.servers import eventually
+from unbroken.wire.sockets import Network, drain, encode
+from unbroken.worker.mail import Mail, _Piece, _Ping
+from unbroken.worker.outbox import Outbox
+
+
+@pytest.fixture
+def network() -> Iterator[Network]:
+    with network_of(KEYS) as made:
+        yield made
+
+
+def descriptors() -> int:
+    return psutil.Process().num_fds()
+
+
+def test_a_peer_costs_only_its_connection_and_an_idle_one_nothing(network: Network) -> None:
+    inboxes = {str(peer): network.listen(zmq.DEALER) for peer in range(20)}
+    mail, before = Mail(network, "me", 2.0), descriptors()
+    mail.connect(0, {peer: address for peer, (_, address) in inboxes.items()}, inboxes)
+    mail.ping()
+    for inbox, _ in inboxes.values():
+        eventually(lambda inbox=inbox: drain(inbox), "a ping")
+    assert descriptors() - before <= 2 * len(inboxes)  # Both ends are in this process.
+    mail.watch(0, ())
+    mail.receive(now=100)
+    eventually(lambda: mail.ping() or descriptors() <= before, "the connections to close")
+
+
+def test_a_peer_that_takes_nothing_holds_up_no_other(network: Network) -> None:
+    outbox, (inbox, address) = Outbox(network, 2.0), network.listen(zmq.DEALER)
+    with socket.create_server(("127.0.0.1", 0)) as frozen:
+        outbox.dial("frozen", f"127.0.0.1:{frozen.getsockname()[1]}")
+        outbox.dial("well", address)
+        for _ in range(5000):
+            outbox.send("frozen", [bytes(4096)])
+        outbox.send("well", [b"head", b"data"])
+        assert eventually(lambda: drain(inbox), "the letter") == [[b"head", b"data"]]
+
+
+def test_hanging_up_on_a_dead_peer_spares_the_one_that_has_its_port(network: Network) -> None:
+    outbox, (inbox, address) = Outbox(network, 2.0), network.listen(zmq.DEALER)
+    for peer in ("dead", "heir"):
+        outbox.dial(peer, address)
+    outbox.hang_up("dead")
+    outbox.send("heir", [b"letter"])
+    assert eventually(lambda: drain(inbox), "the letter") == [[b"letter"]]
+
+
+def test_a_peer_can_be_dialled_again_at_once(network: Network) -> None:
+    outbox, (inbox, address) = Outbox(network, 2.0), network.listen(zmq.DEALER)
+    for _ in range(200):
+        outbox.hang_up("peer")
+        outbox.dial("peer", address)
+    outbox.send("peer", [b"letter"])
+    assert eventually(lambda: drain(inbox), "the letter") == [[b"letter"]]
+
+
+def test_a_peer_may_die_just_after_we_hung_up_on_it_in_mid_letter(network: Network) -> None:
+    """Without the linger, ZeroMQ aborts this process."""
+    outbox, (inbox, address) = Outbox(network, 2.0), network.listen(zmq.DEALER)
+
+    def let_zeromq_catch_up() -> None:
+        witness.send(b"")
+        eventually(lambda: drain(inbox), "a message through the same thread")
+
+    with network_of(KEYS) as other:
+        frozen = other.context.socket(zmq.DEALER)
+        frozen.curve_secretkey, frozen.curve_server, frozen.rcvhwm = KEYS.server_secret, True, 1
+        outbox.dial("peer", f"127.0.0.1:{frozen.bind_to_random_port('tcp://127.0.0.1')}")
+        for _ in range(8):
+            outbox.send("peer", [bytes(1 << 20)] * 16)
+        witness = network.dial(zmq.DEALER, address)
+        assert frozen.poll(60_000)
+        let_zeromq_catch_up()
+        outbox.hang_up("peer")
+        let_zeromq_catch_up()
+    let_zeromq_catch_up()
+
+
+def test_a_ping_that_a_letter_has_overtaken_is_no_sign_of_a_loss(network: Network) -> None:
+    mail = Mail(network, "me", 2.0)
+    peer = network.dial(zmq.DEALER, mail.address)
+    for head in (_Piece("b", 0, 1, ("first",), (), b""), _Ping("b", 0, 0, ""), _Piece("b", 0, 2, ("next",), (), b"")):
+        peer.send(encode(head))
+    eventually(lambda: mail.receive(0) or mail.lost_from or ("next",) in mail, "the letters")
+    assert not mail.lost_from
+    peer.send(encode(_Ping("b", 0, 3, "")))
+    assert eventually(lambda: mail.receive(0) or mail.lost_from, "the loss") == "b"
