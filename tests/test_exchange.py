@@ -19,8 +19,9 @@ from unbroken.exact.summation import Bucket
 from unbroken.plan.wishes import Wishes
 from unbroken.wire.settings import Cadence, Settings
 from unbroken.wire.sockets import Keys, Network
+from unbroken.worker.group import GroupFailed
 from unbroken.worker.mail import Mail
-from unbroken.worker.torch_exchange import Shelf, make_exchange
+from unbroken.worker.torch_exchange import Shelf, TorchExchange, make_exchange
 
 
 class Holder:
@@ -124,6 +125,13 @@ def test_one_member_that_was_inside_a_collective_makes_all_form_anew(holders: li
         next(key for key in run if "out" in key)
     next(key for key in runs[0] if "summed" in key)
     assert generation(2, holders) == {2}
+
+
+def test_a_group_that_does_not_form_fails_though_no_letter_comes(holders: list[Holder]) -> None:
+    alone, members = holders[0], [holder.mail.me for holder in holders]
+    generation(1, holders)
+    with pytest.raises(GroupFailed, match="took more than"):
+        TorchExchange(alone.mail, 1, "late", members, alone.bucket, 0.2, Shelf(), ())._form()
 
 
 def test_a_weight_tied_across_stages_takes_no_group_of_its_own(tmp_path: Path) -> None:

@@ -8,6 +8,7 @@ import struct
 import time
 import weakref
 from collections.abc import Callable, Iterator
+from concurrent.futures import wait
 from contextlib import ExitStack
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -22,6 +23,7 @@ from unbroken.worker.gloo_port import GlooPort
 from unbroken.worker.group import Group, GroupFailed
 
 LONG = 3600.0  # A test that waits for this patience to run out fails by pytest's timeout instead.
+NOTICE = 48  # Bytes in each of Gloo's notices.
 # The pytest process may have threads of its own, so members come from one that has only imported torch.
 PROCESSES = multiprocessing.get_context("forkserver")
 PROCESSES.set_forkserver_preload(["torch"])
@@ -57,12 +59,24 @@ class Member:
         self.held += map(weakref.ref, self.tensors)
         self.pending = self.group.all_reduce(*self.tensors)
 
+    def swap_much(self, written: int) -> None:
+        """Begins to swap more than a connection holds. Returns once it has written more than so many bytes."""
+        before, cells = psutil.Process().io_counters().write_chars, 1 << 22
+        self.pending = self.group.all_to_all(torch.zeros(2 * cells), [cells] * 2, torch.zeros(2 * cells), [cells] * 2)
+        while psutil.Process().io_counters().write_chars <= before + written:
+            time.sleep(0.01)
+
+    def walk_away(self) -> None:
+        self.group.close()
+
     def rest(self) -> None:
-        """Returns once only Gloo's own two threads are left."""
+        """Returns once the group has only two threads, as Gloo alone has."""
         while footprint()[0] > self.idle[0] + 2:
             time.sleep(0.01)
 
     def failed(self) -> bool:
+        while not wait([self.pending], 0.01).done:
+            self.group.mind_the_time()
         return isinstance(self.pending.exception(), GroupFailed)
 
     def results(self) -> list[list[int]]:
@@ -181,6 +195,32 @@ def test_close_ends_a_dial_that_is_never_answered(members: list[Remote]) -> None
     while not any(line.status == psutil.CONN_SYN_SENT for line in process.net_connections()):
         time.sleep(0.01)
     members[dialler].close()
+
+
+def half_sent(members: list[Remote], patience: float) -> Remote:
+    """A member that has sent half a message to a frozen one. Nothing but `patience` ends Gloo's wait for the rest."""
+    frozen, sender = members[:2]
+    form([frozen, sender], [frozen.open(0, 2, LONG), sender.open(1, 2, patience)])
+    frozen.swap_much(NOTICE)  # It has offered its half, and asked for the other.
+    frozen.strike(signal.SIGSTOP)
+    sender.swap_much(10_000)
+    return sender
+
+
+def test_no_thread_of_ours_waits_for_a_half_sent_message(members: list[Remote]) -> None:
+    sender = half_sent(members, LONG)
+    sender.walk_away()
+    assert sender.failed()
+    sender.rest()
+
+
+def test_patience_frees_a_group_that_was_left_with_a_half_sent_message(members: list[Remote]) -> None:
+    half_sent(members, patience=5).close()
+
+
+def test_forming_takes_no_more_threads_than_a_formed_group(members: list[Remote]) -> None:
+    members[0].open(0, 2, LONG)
+    members[0].rest()
 
 
 def test_patience_ends_forming(members: list[Remote]) -> None:

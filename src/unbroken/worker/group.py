@@ -8,6 +8,7 @@ import ctypes
 import os
 import secrets
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import Future, InvalidStateError
 from contextlib import suppress
@@ -58,15 +59,15 @@ class Group:
         self._unfinished: set[Future[None]] = set()
         """What Gloo has yet to return from, even if we have failed it."""
         self._ended = ""
+        self._lingers = False
+        """Whether it has ended, and whoever finishes the last call has to free it."""
         self._port: GlooPort | None = None
         self._device: Any = None
         self._backend: Any = None
         self._store = _Rendezvous(self._put, self._fetch)  # The backend does not keep its Python half alive.
         self._formed = self._begin()
-        self._timer = threading.Timer(patience, self._end, [f"the other members took more than {patience:g} s"])
-        self._timer.daemon = True
+        self._began = time.monotonic()
         _quieten()
-        self._timer.start()
         threading.Thread(target=self._form, name="group-forming", daemon=True).start()
 
     def learn(self, key: str, value: bytes) -> None:
@@ -77,6 +78,11 @@ class Group:
 
     def formed(self) -> Future[None]:
         return self._formed
+
+    def mind_the_time(self) -> None:
+        """Call it now and then while you wait for `formed`. A timer would be one more thread."""
+        if not self._formed.done() and time.monotonic() - self._began > self._patience:
+            self._end(f"the other members took more than {self._patience:g} s")
 
     def all_reduce(self, sums: Tensor) -> Future[None]:
         """Replace `sums` with the members' sum, after any earlier call."""
@@ -126,6 +132,8 @@ class Group:
         with self._changed:
             self._unfinished.remove(done)
             self._changed.notify_all()
+            if self._lingers and not self._unfinished:
+                threading.Thread(target=self._free, name="group-ending", daemon=True).start()
 
     def _end(self, why: str) -> None:
         with self._changed:
@@ -142,12 +150,22 @@ class Group:
         for done in unfinished:
             with suppress(InvalidStateError):
                 done.set_exception(self._failure())
-        while self._unfinished:
+        while self._formed in self._unfinished:
             self._wake_gloo()
             with self._changed:
-                self._changed.wait_for(lambda: not self._unfinished, 0.1)
+                self._changed.wait_for(lambda: self._formed not in self._unfinished, 0.1)
+        if self._unfinished:
+            self._wake_gloo()
+        with self._changed:
+            # A call that has sent half a message waits out `patience`. No thread of ours waits with it.
+            self._lingers = not self._changed.wait_for(lambda: not self._unfinished, 0.1)
+        if not self._lingers:
+            self._free()
+
+    def _free(self) -> None:
+        """Never on one of Gloo's threads, which the backend's destructor joins."""
         self._backend = self._device = None
-        del self._store, self._timer
+        del self._store
 
     def _wake_gloo(self) -> None:
         if self._backend is not None:
@@ -165,7 +183,6 @@ class Group:
             self._connect()
         except Exception as error:
             failure = GroupFailed(str(error))  # Its traceback would keep the device alive.
-        self._timer.cancel()
         self._finish(self._formed, failure)
 
     def _connect(self) -> None:

@@ -145,8 +145,14 @@ class TorchExchange(Exchange):
             awaited |= {(*key, peer): group for peer in peers}
             awaited[self._announce(group.formed(), (self._name, "formed", number))] = None
         self._groups = _Groups(tuple(groups), self._generation)
+
+        def arrival() -> Key | None:
+            for group in groups:
+                group.mind_the_time()
+            return next(filter(mail.__contains__, awaited), None)
+
         while None in awaited.values():
-            arrived = mail.wait(self._generation, lambda: next(filter(mail.__contains__, awaited), None))
+            arrived = mail.wait(self._generation, arrival, every_ms=100)
             note = mail.take(self._generation, arrived, self.bucket.cells.device).note
             if learner := awaited.pop(arrived):
                 learner.learn(*msgspec.msgpack.decode(note, type=tuple[str, bytes]))
