@@ -115,7 +115,7 @@ def role_of(process: psutil.Process) -> str:
     name = process.name()
     if name.startswith("python") and os.getsid(process.pid) == process.pid:
         return "host"
-    return {"ub-worker": "worker", "ub-candidate": "coordinator"}.get(name, "")
+    return {"ub-worker": "worker", "ub-candidate": "coordinator", "ub-relayer": "relay"}.get(name, "")
 
 
 def growth_of(role: str, samples: list[tuple[float, int, int]]) -> Growth:
@@ -148,7 +148,7 @@ def summary(outcomes: list[Outcome], seconds: float) -> Iterator[str]:
     for cost in costs(loss for report in reports for loss in report.losses):
         yield f"{cost.kind:14}{cost.count:6}{cost.median:8.2f} s{cost.worst:8.2f} s"
     yield f"\n{'most growth':14}{'watched':>8}{'longest':>9}" + "".join(f"{what:>14}" for what in ALLOWED)
-    for role in ("host", "worker", "coordinator"):
+    for role in ("host", "relay", "worker", "coordinator"):
         if growths := [growth for outcome in outcomes for growth in outcome.growths if growth.role == role]:
             most = "".join(f"{max(growth.amounts[what] for growth in growths):14.1f}" for what in ALLOWED)
             yield f"{role:14}{len(growths):8}{max(growth.seconds for growth in growths):7} s{most}"

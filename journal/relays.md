@@ -12,7 +12,7 @@ each had to be made anew, over a cold path, within the deadline.
 | Relays that judge: they answer heartbeats, evict, and merge votes | The least work for the coordinator. But a relay would be a second place for the rules, and a stalled one could vouch for the dead. Quotas need each worker's time anyway. | not built |
 | **Relays that only bundle** | Every message and every echo is still end to end, so the rules are as they were. Packets and connections fall with the fan-in. Decoding does not. | built |
 
-A relay is a thread of a host. It holds heartbeats for up to a twentieth of the deadline, holds answers until the last that the
+A relay was a thread of a host, and is now [a process](chaos.md#a-relay-is-a-process). It holds heartbeats for up to a twentieth of the deadline, holds answers until the last that the
 order asked for has come, and sends bad news at once. Downwards, an order or a bulletin crosses once for each relay.
 
 - **A relay's death is no death.** Its connections are orphaned, not closed. Workers that do not turn up elsewhere within 0.12

@@ -3,6 +3,7 @@
 import json
 import signal
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 from time import time
 
@@ -10,7 +11,7 @@ import msgspec
 import psutil
 
 from tests.clusters import Cluster, cluster
-from tests.harness import unbroken
+from tests.harness import Command, unbroken
 from tests.servers import eventually
 from tests.trial import boss, evicted_in_time, evictions, settled
 from unbroken.coordinator.relays import Relays
@@ -139,6 +140,30 @@ def _relays(c: Cluster, without: int | None = None) -> list[int]:
     hosts, then = eventually(listed, "two relays"), time()
     c.hosts[0].wait_for("step", lambda step: step["time"] > then + 1)
     return hosts
+
+
+def _relayers(host: Command) -> list[psutil.Process]:
+    found = []
+    for child in psutil.Process(host.process.pid).children():
+        with suppress(psutil.Error):
+            found += [child] * (child.name() == "ub-relayer")
+    return found
+
+
+def test_a_relay_is_a_process_that_may_die_alone_and_ends_when_it_is_replaced(tmp_path: Path) -> None:
+    with cluster(tmp_path, [1] * _HOSTS, "--max-stages", 1, "--fan-in", 2) as c:
+        (dead, _), since = _relays(c), len(c.hosts[0].events)
+        assert not [line for line in psutil.Process(c.hosts[dead].process.pid).net_connections() if not line.raddr]
+        _relayers(c.hosts[dead])[0].kill()
+        c.hosts[dead].wait_for("warning", lambda event: "relay ended" in event["message"])
+        replaced = _relays(c, without=dead)[0]
+        assert not evictions(c.hosts[0], since)
+
+        c.hosts[replaced].signal_all(signal.SIGSTOP)
+        _relays(c, without=replaced)
+        c.hosts[replaced].signal_all(signal.SIGCONT)
+        eventually(lambda: not _relayers(c.hosts[replaced]), "the relay to end")
+        c.whole_again()
 
 
 def test_no_fault_of_a_relay_or_under_relays_evicts_another_host(tmp_path: Path) -> None:

@@ -49,7 +49,12 @@ class Candidate(msgspec.Struct, frozen=True, tag=True):
     candidacy: Candidacy
 
 
-Role = Surveyor | Worker | Candidate
+class Relayer(msgspec.Struct, frozen=True, tag=True):
+    settings: Settings
+    membership: Membership
+
+
+Role = Surveyor | Worker | Candidate | Relayer
 
 
 class Surveyed(msgspec.Struct, frozen=True):

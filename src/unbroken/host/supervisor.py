@@ -21,9 +21,10 @@ from unbroken.host import admission
 from unbroken.host.crew import Crew
 from unbroken.host.etcd_server import EtcdServer
 from unbroken.host.feed import Feed
-from unbroken.host.forker import Forker, Worker
+from unbroken.host.forker import Forker, Relayer, Worker
 from unbroken.host.liaison import Liaison
 from unbroken.host.linux import adopt_orphans, allow_many_descriptors
+from unbroken.host.relay import RelayProcess
 from unbroken.host.uplink import Uplink
 from unbroken.plan.planner import Planner
 from unbroken.saves.catalogue import check_save_exists, saved_steps
@@ -106,7 +107,8 @@ def host(
         term, settle = patiently(lambda: highest_term(store)), 0 if local else _SETTLE
         candidacy = Candidacy(settings, membership, survey.facts, agreed, 0, term, started, settle, owns_etcd=local)
         crew = Crew(settings, forker, partial(Worker, settings, membership, survey))
-        uplink = Uplink(crew.name, random.random(), network, settings, feed.warn)
+        start_relay = partial(RelayProcess, forker, Relayer(settings, membership))
+        uplink = Uplink(crew.name, random.random(), network, settings, feed.warn, start_relay)
         liaison = Liaison(uplink, election, forker, candidacy, feed.warn)
         signals.patient = True
         return _Host(candidacy, crew, liaison, feed, signals, server).run()

@@ -5,8 +5,7 @@ from collections.abc import Callable, Iterator
 import msgspec
 import zmq
 
-from unbroken.errors import Refused
-from unbroken.host.relay import Relay, start_relay
+from unbroken.host.relay import RelayProcess
 from unbroken.host.ways import Ways
 from unbroken.wire import messages as m
 from unbroken.wire.settings import Settings
@@ -24,7 +23,7 @@ class Uplink:
         network: Network,
         settings: Settings,
         warn: Callable[[str], None],
-        start: Callable[[Network, float], Relay] = start_relay,
+        start_relay: Callable[[], RelayProcess],
     ) -> None:
         self.luck = luck
         """From 0 to 1. It keeps a crowd's hosts from all doing the same at once."""
@@ -36,10 +35,10 @@ class Uplink:
         self.may_relay = True
         self.impatient = False
         """Whether the next heartbeat should go at once."""
-        self._network, self._settings, self._warn, self._start = network, settings, warn, start
+        self._network, self._settings, self._warn, self._start_relay = network, settings, warn, start_relay
         self._ways = Ways(host, luck, settings.deadline)
         self._lines: dict[str, Line[m.ToHost]] = {}
-        self._relay: Relay | None = None
+        self._relay: RelayProcess | None = None
         self._overdue = False
         self._answered = 0.0
         """When a heartbeat was last answered by the way taken. Events prove only that some way down is open."""
@@ -78,6 +77,8 @@ class Uplink:
             self._lines[address].send(watch)
 
     def receive(self, now: float) -> Iterator[tuple[str, m.Bulletin | m.Refusal]]:
+        if self._relay:
+            self._tend_relay(self._relay, now)
         for address, line in list(self._lines.items()):
             for message in line.receive() if address in self._lines else ():
                 if isinstance(message, m.Resend):
@@ -101,8 +102,8 @@ class Uplink:
         self._answered = now if ways.taken == way else self._answered or now
         if ways.taken == way and not straight and not ways.stranded(0):
             self.coordinator = ""
-        if bulletin.start_relay and self._relay is None:
-            self._start_relay()
+        if bulletin.start_relay and self._relay is None and self.may_relay:
+            self._relay, self.impatient = self._start_relay(), True
         if self._relay:
             self._relay.follow(ways.taken if ways.straight else self._way_for_the_last(way))
         self._dial()
@@ -135,12 +136,15 @@ class Uplink:
         """A relay that has been replaced serves those that have yet to hear of it."""
         return m.Way(self._ways.known.coordinator, way.generation) if self.in_use else None
 
-    def _start_relay(self) -> None:
-        try:
-            self._relay, self.impatient = self._start(self._network, self._settings.deadline), True
-        except Refused as error:
+    def _tend_relay(self, relay: RelayProcess, now: float) -> None:
+        offered = relay.address
+        relay.tend(now, listed=self.relaying)
+        self.impatient |= relay.address != offered
+        if relay.status is not None:
+            self._relay, self.impatient = None, True
+        if relay.status:
             self.may_relay = False
-            self._warn(f"This host cannot relay for others, so another will. {error}")
+            self._warn(f"This host's relay ended with status {relay.status}, so another host will relay in its place.")
 
     def _dial(self) -> None:
         ways = self._ways

@@ -16,8 +16,9 @@ from unbroken.coordinator.shell import stand
 from unbroken.errors import UnbrokenError
 from unbroken.exact.split import backward
 from unbroken.host import compiler
-from unbroken.host.forker import Candidate, Role, Surveyed, Surveyor, Worker
+from unbroken.host.forker import Candidate, Relayer, Role, Surveyed, Surveyor, Worker
 from unbroken.host.linux import fork_for
+from unbroken.host.relay import relay_for_others
 from unbroken.host.surveyor import open_surveyed, survey
 from unbroken.wire.priority import set_urgent
 from unbroken.wire.settings import Settings
@@ -36,7 +37,7 @@ def serve(host: int, requests: socket.socket) -> None:
         request, *rest = descriptors
         role = msgspec.msgpack.decode(os.pread(request, os.fstat(request).st_size, 0), type=Role)
         os.close(request)
-        set_urgent(isinstance(role, Candidate))
+        set_urgent(isinstance(role, Candidate | Relayer))
         if isinstance(role, Worker) and role.survey.compiler:
             compiler.load()  # Once for all workers, and not within a layer's deadline.
             gc.freeze()
@@ -91,6 +92,8 @@ def _play(role: Role, host: socket.socket, descriptors: list[int]) -> None:
             work(job, role.survey.facts, role.settings, role.membership, role.name, host, descriptors[0])
         case Candidate():
             stand(role.candidacy, host)
+        case Relayer():
+            relay_for_others(role.settings, role.membership, host)
 
 
 def _patience(settings: Settings) -> float:

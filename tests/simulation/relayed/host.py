@@ -33,15 +33,29 @@ _LAST_RELAYING = 0.3 * DEADLINE
 
 
 class RelayThread(Process):
-    """It stops with its host, and can also be starved by itself."""
+    """`RelayProcess` and its process. It stops with its host, and can also be starved by itself. It never retires."""
+
+    status = None
 
     def __init__(self, host: "RelayedHost") -> None:
         super().__init__(host.world, f"{host.name}-relay", host.name)
         self.sockets = Sockets(host.run, self, self._turn)
-        inbox = SimpleNamespace(post=partial(self.world.after, 0, self))
-        self.relay = Relay(self.sockets.listen(self.name), self.name, self.sockets, inbox, DEADLINE)
-        self._due = 0.0
+        self.relay = Relay(self.sockets.listen(self.name), self.name, self.sockets, DEADLINE)
+        self.address, self._due = self.name, 0.0
+        self._way: m.Way | None = None
         self.sockets.stir()
+
+    @property
+    def in_use(self) -> bool:
+        return self.relay.in_use
+
+    def follow(self, way: m.Way | None) -> None:
+        if way != self._way:
+            self._way = way
+            self.world.after(0, self, self.relay.dial, way)
+
+    def tend(self, now: float, listed: bool) -> None:
+        pass
 
     def _turn(self) -> None:
         now = self.world.now
@@ -150,10 +164,10 @@ class RelayedHost(Host):
     def stand(self, revision: int) -> None:
         self.world.after(0, self, self._liaison._stand, revision)
 
-    def _start_relay(self, *_: object) -> Relay:
+    def _start_relay(self) -> RelayThread:
         self.world.note(self.name, "relay started")
         self.thread = RelayThread(self)
-        return self.thread.relay
+        return self.thread
 
     def _tick(self) -> None:
         self.world.after(_POLL, self, self._tick)
