@@ -39,6 +39,8 @@ REFUSALS = {
     "closure": "LBFGS of layer 1 cannot be made exact",
     "global optimizer": "Normalised of layer 1 .* depends on the others",
     "forgetful optimizer": "Forgetful of layer 1 .* a save would lose",
+    "slowly forgetful optimizer": "LooksAhead of layer 1 .* a save would lose",
+    "scheduler": "SGD of layer 1 .* put a schedule in learning_rate",
     "no optimizer": "must return a torch.optim.Optimizer",
     "tie unknown": "layer 2 .* has no such parameter",
     "tie out of range": r"tied has \(3, 'bias'\)",

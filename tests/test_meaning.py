@@ -25,6 +25,7 @@ EDGES = [
     "a sparse table read densely",
     "an optimizer that remembers",
     "an optimizer that picks",
+    "an optimizer that counts",
     "a sparse table of one's own",
     "eight bits between layers",
     "an optimizer of optimizers",

@@ -1,6 +1,7 @@
 """Checks that an optimizer gives the same result however the model is cut, and wherever it is resumed."""
 
 import inspect
+import time
 from collections.abc import Sequence
 from contextlib import suppress
 
@@ -14,6 +15,10 @@ from unbroken.exact.tensors import tensor_digest
 
 _SIDE = 4
 """The checks run on miniatures of the parameters, this long in each dimension at most."""
+_LONG_TRIAL = 53
+"""Updates on each side of a save, for an optimizer that may act only now and then. A prime, so no period divides it."""
+_LONG_TRIAL_SECONDS = 1.0
+"""It is given up if its first third takes longer, so that a slow optimizer does not hold up the start."""
 
 
 def describe_optimizer(parts: Sequence[Part]) -> str:
@@ -33,6 +38,7 @@ def check_optimizer(model: Model, part: Part) -> None:
     closure = inspect.signature(part.optimizer.step).parameters.get("closure")
     if closure is not None and closure.default is inspect.Parameter.empty:
         raise Refused(f"{problem}: it needs a closure over the whole model. Use a per-parameter optimizer.")
+    trials = [(2, 1)] if _is_stock(part.optimizer) else [(2, 1), (_LONG_TRIAL, _LONG_TRIAL)]
     # An optimizer may take only dense gradients, or only sparse ones, or only its parameters' real sizes. So a
     # failure here proves nothing, and one that is real comes again in the first update.
     for sparse in (False, True) if any(trainable.rows for trainable in part.trainables) else (False,):
@@ -43,8 +49,11 @@ def check_optimizer(model: Model, part: Part) -> None:
                     "Use a per-parameter optimizer, and clip_norm for clipping."
                 )
         with suppress(JobFailed):
-            if _forgets(model, part, sparse):
-                raise Refused(f"{problem}: it keeps state outside `state` and `param_groups`, which a save would lose.")
+            if any(_forgets(model, part, sparse, *trial) for trial in trials):
+                raise Refused(
+                    f"{problem}: it keeps state outside `state` and `param_groups`, which a save would lose. "
+                    "Keep it there, and put a schedule in learning_rate."
+                )
 
 
 def _is_plain(value: object) -> bool:
@@ -62,14 +71,25 @@ def _depends_on_others(model: Model, part: Part, sparse: bool) -> bool:
     return len(results) > 1
 
 
-def _forgets(model: Model, part: Part, sparse: bool) -> bool:
+def _forgets(model: Model, part: Part, sparse: bool, before: int, after: int) -> bool:
+    """With so many updates before a save, and so many after it."""
     plain, resumed, scales = _miniature(model, part), _miniature(model, part), [1.0] * len(part.trainables)
-    for turn in range(2):
+    end = time.monotonic() + _LONG_TRIAL_SECONDS
+    for turn in range(before):
+        if before == _LONG_TRIAL and time.monotonic() > end:
+            return False
         _update(model, plain, turn, sparse, scales)
     resumed.load(plain.state())
     for one in (plain, resumed):
-        _update(model, one, 2, sparse, scales)
+        for turn in range(before, before + after):
+            _update(model, one, turn, sparse, scales)
     return plain.digests() != resumed.digests()
+
+
+def _is_stock(optimizer: object) -> bool:
+    """PyTorch's own, with no hook and no scheduler, which wraps its `step`."""
+    added = any(name == "step" or (name.endswith("hooks") and value) for name, value in vars(optimizer).items())
+    return type(optimizer).__module__.startswith("torch.optim.") and not added
 
 
 def _miniature(model: Model, part: Part, copies: int = 1) -> Part:

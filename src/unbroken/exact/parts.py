@@ -80,15 +80,20 @@ class Part:
     def _record(self, optimizer: Optimizer, suffix: str, tensors: State) -> dict[str, Any]:
         kept = {f"{EXTRA}{t.name}{suffix}": optimizer.state.get(t.parameter) or None for t in self.trainables}
         groups = list(map(_settings, optimizer.param_groups))
-        return {
+        record = {
             "state": [_flatten(value, name, tensors) for name, value in kept.items()],
             "groups": _flatten(groups, f"{self._notes}{suffix}.groups", tensors),
         }
+        # What belongs to no parameter, such as a count of steps.
+        if common := {key: value for key, value in optimizer.state.items() if not isinstance(key, Tensor)}:
+            record["common"] = _flatten(common, f"{self._notes}{suffix}.common", tensors)
+        return record
 
     def _restore(self, optimizer: Optimizer, record: dict[str, Any], tensors: State) -> None:
         # Optimizer.load_state_dict would cast the state to the parameter's type, which loses bits.
         device = self.trainables[0].parameter.device
         optimizer.state.clear()
+        optimizer.state.update(_unflatten(record.get("common", {}), tensors, device))
         for trainable, value in zip(self.trainables, record["state"], strict=True):
             if value is not None:
                 optimizer.state[trainable.parameter] = _unflatten(value, tensors, device)

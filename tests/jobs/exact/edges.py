@@ -71,6 +71,15 @@ class Anchored(torch.optim.SGD):
             parameter.data.lerp_(state["anchor"], 0.1)
 
 
+class Counting(torch.optim.SGD):
+    """Keeps a count in `state`, under a key that is no parameter."""
+
+    def step(self) -> None:
+        self.state["steps"] = self.state.get("steps", 0) + 1
+        for parameter in self.param_groups[0]["params"]:
+            parameter.data -= 0.05 * parameter.grad / self.state["steps"]
+
+
 class MuonAndAdam(torch.optim.Optimizer):
     def __init__(self, named: list[tuple[str, nn.Parameter]]) -> None:
         super().__init__(named, {})
@@ -114,6 +123,7 @@ def job(edge: str, steps: int = 20) -> Job:
         "a sparse table of one's own": {"layers": [Sign, LooksUp], "optimizer": torch.optim.SparseAdam},
         "eight bits between layers": {"layers": [linear, lambda: Cast(torch.float8_e5m2), lambda: Cast(torch.float32)]},
         "an optimizer that remembers": {"optimizer": Anchored, "tied": [[(2, "weight"), (0, "weight")]]},
+        "an optimizer that counts": {"optimizer": Counting},
         "an optimizer of optimizers": {"optimizer": MuonAndAdam},
         "an optimizer that picks": {
             "layers": [lambda: nn.Linear(3, 9), lambda: nn.LayerNorm(9), lambda: nn.Linear(9, 3)],

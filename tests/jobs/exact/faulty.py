@@ -87,6 +87,26 @@ class Forgetful(torch.optim.SGD):
             parameter.data -= parameter.grad / self.steps
 
 
+class LooksAhead(torch.optim.SGD):
+    """Its count is lost in a save, and that shows only in every sixth step."""
+
+    steps = 0
+
+    def step(self) -> None:
+        super().step()
+        self.steps += 1
+        for parameter in self.param_groups[0]["params"] if self.steps % 6 == 0 else ():
+            slow = self.state[parameter].setdefault("slow", parameter.data.clone())
+            parameter.data.copy_(slow.lerp_(parameter.data, 0.5))
+
+
+def scheduled(named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
+    optimizer = torch.optim.SGD(named)
+    scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 100)
+    optimizer.register_step_post_hook(lambda *_: scheduler.step())
+    return optimizer
+
+
 def loss(output: Tensor, target: Tensor) -> tuple[Tensor, int]:
     return (output - target).square().sum(), len(target)
 
@@ -126,6 +146,8 @@ def job(fault: str = "", steps: int = 4) -> Job:
         "closure": {"optimizer": lambda named: torch.optim.LBFGS([p for _, p in named])},
         "global optimizer": {"optimizer": Normalised},
         "forgetful optimizer": {"optimizer": Forgetful},
+        "slowly forgetful optimizer": {"optimizer": LooksAhead},
+        "scheduler": {"optimizer": scheduled},
         "no optimizer": {"optimizer": lambda named: None},
         "tie unknown": {"tied": [[(1, "gain"), (2, "gain")]]},
         "tie unequal": {"tied": [[(1, "gain"), (2, "bias")]]},
