@@ -58,3 +58,5 @@ hears nothing marks the claim as doubted, and stands if the mark is not cleared;
   a longer deadline. It now waits 0.7 s after the last arrival, unless a host says that it has more workers (0d91739).
   That fix was wrong at first. The simulation froze the successor for 0.42 s of that wait, and it evicted a healthy
   host (seed 894). Its own freezes no longer count (080a1fb).
+- **A `join` that missed the end of a `run` waited for ever,** since the run's etcd had gone with it. One that started
+  later still waited a minute for etcd and was refused. Both now read the end from the store (`host/missed_end.py`).

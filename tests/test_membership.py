@@ -165,3 +165,16 @@ def test_a_host_that_wakes_after_the_end_finishes_too(tmp_path: Path, coordinati
         trial.finish(awake)
         sleeper.signal_all(signal.SIGCONT)
         trial.finish(sleeper)
+
+
+def test_hosts_that_miss_the_end_of_a_run_and_its_etcd_finish_too(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--max-stages", 1) as trial:
+        run = trial.run(1)
+        etcd = run.wait_for("layout") and run.wait_for("started")["etcd"]
+        sleeper = trial.join(etcd, 1)
+        settled(sleeper, 2)
+        sleeper.signal_all(signal.SIGSTOP)
+        trial.finish(run)
+        sleeper.signal_all(signal.SIGCONT)
+        for late in (sleeper, trial.join(etcd, 1)):
+            assert late.wait().events[-1]["hash"] == run.wait_for("finished")["hash"]

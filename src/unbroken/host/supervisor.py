@@ -24,6 +24,7 @@ from unbroken.host.feed import Feed
 from unbroken.host.forker import Forker, Relayer, Worker
 from unbroken.host.liaison import Liaison
 from unbroken.host.linux import adopt_orphans, allow_many_descriptors
+from unbroken.host.missed_end import MissedEnd
 from unbroken.host.relay import RelayProcess
 from unbroken.host.uplink import Uplink
 from unbroken.plan.planner import Planner
@@ -94,8 +95,13 @@ def host(
         started = _started(settings, survey.facts.steps, patiently(lambda: saved_steps(store)), dashboard)
         membership, keys = Membership(run.id, token), Keys(token, run.id)
         election = Election(etcd, run.id, keys)
+        end = MissedEnd(store, settings, survey.facts.steps)
         if not local:
-            patiently(lambda: admission.refuse_wrong_token(election, settings.deadline))
+            patiently(lambda: end.excuses(lambda: admission.refuse_wrong_token(election, settings.deadline)))
+            if end.event:
+                feed.put(started)
+                feed.put(end.event)
+                return 0
             settings = patiently(lambda: _addressed(settings))
         admission.check_ports(settings)
         set_urgent(True)
@@ -110,8 +116,10 @@ def host(
         start_relay = partial(RelayProcess, forker, Relayer(settings, membership))
         uplink = Uplink(crew.name, random.random(), network, settings, feed.warn, start_relay)
         liaison = Liaison(uplink, election, forker, candidacy, feed.warn)
+        if not local:
+            end.watch(lambda: liaison.silence)
         signals.patient = True
-        return _Host(candidacy, crew, liaison, feed, signals, server).run()
+        return _Host(candidacy, crew, liaison, feed, signals, server, end).run()
 
 
 def _set_up(settings: Settings, held: ExitStack) -> tuple[Settings, EtcdServer | None]:
@@ -160,9 +168,11 @@ class _Host:
         feed: Feed,
         signals: _Signals,
         server: EtcdServer | None,
+        missed_end: MissedEnd,
     ) -> None:
         self._candidacy, self._crew, self._liaison = candidacy, crew, liaison
         self._feed, self._signals, self._server = feed, signals, server
+        self._missed_end = missed_end
         self._deadline = candidacy.settings.deadline
         self._clock = Stopwatch(self._deadline)
         self._ended: events.Finished | events.Failed | None = None
@@ -224,6 +234,8 @@ class _Host:
         incidents = self._crew.tend(now)
         for event in liaison.tend(now, ready):
             self._take(event)
+        if self._missed_end.event:
+            self._take(self._missed_end.event)
         self._crew.follow(liaison.uplink.way)
         if incidents or now >= self._beat or liaison.uplink.impatient:
             self._send_watch(now, incidents)
