@@ -27,6 +27,8 @@ EDGES = [
     "an optimizer that picks",
     "an optimizer that counts",
     "a sparse table of one's own",
+    "a sparse table tied to a dense one",
+    "a tied weight that one layer leaves out",
     "eight bits between layers",
     "an optimizer of optimizers",
 ]

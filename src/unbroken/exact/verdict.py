@@ -62,7 +62,7 @@ def judge(step: int, tallies: Sequence[Tally], clip_norm: float | None) -> Verdi
     return Verdict(
         step=step,
         loss=math.fsum(loss for loss, _ in losses) / divisor,
-        count=int(count) if count.is_integer() else count,
+        count=_plain(count),
         grad_norm=norm,
         factor=clip / divisor,
         examples=tuple(index for _, indices in loaded for index in indices),
@@ -75,7 +75,12 @@ def score(shares: Iterable[Losses]) -> tuple[float | None, int | float]:
     count = math.fsum(count for _, count in losses)
     finite = all(math.isfinite(loss) for loss, _ in losses)
     mean = math.fsum(loss for loss, _ in losses) / (count or 1.0) if finite else math.nan
-    return mean if math.isfinite(mean) else None, int(count) if count.is_integer() else count
+    return mean if math.isfinite(mean) else None, _plain(count)
+
+
+def _plain(count: float) -> int | float:
+    """A whole number, unless it is too large for a message."""
+    return int(count) if count.is_integer() and count < 2**63 else count
 
 
 def unrepeatable(step: int) -> JobFailed:

@@ -52,6 +52,11 @@ class Aside(nn.Linear):
         return y, torch.special.zeta(y.abs() + 2, 1.0)
 
 
+class Idle(nn.Linear):
+    def forward(self, x: Tensor) -> Tensor:
+        return x + self.bias
+
+
 class Shift(nn.Module):
     def forward(self, x: Tensor, by: Tensor) -> Tensor:
         return x + by.detach()
@@ -121,6 +126,14 @@ def job(edge: str, steps: int = 20) -> Job:
         "an output with no derivative": {"layers": [linear, lambda: Aside(3, 3), Shift, linear]},
         "a sparse table read densely": {"layers": [nn.Tanh, Sign, lambda: ReadsItsTable(3, 3, sparse=True)]},
         "a sparse table of one's own": {"layers": [Sign, LooksUp], "optimizer": torch.optim.SparseAdam},
+        "a sparse table tied to a dense one": {
+            "layers": [Sign, lambda: nn.Embedding(3, 3, sparse=True), linear],
+            "tied": [[(1, "weight"), (2, "weight")]],
+        },
+        "a tied weight that one layer leaves out": {
+            "layers": [linear, lambda: Idle(3, 3)],
+            "tied": [[(0, "weight"), (1, "weight")]],
+        },
         "eight bits between layers": {"layers": [linear, lambda: Cast(torch.float8_e5m2), lambda: Cast(torch.float32)]},
         "an optimizer that remembers": {"optimizer": Anchored, "tied": [[(2, "weight"), (0, "weight")]]},
         "an optimizer that counts": {"optimizer": Counting},
