@@ -111,7 +111,7 @@ def test_broken_job_files(source: str, pattern: str, tmp_path: Path) -> None:
         ("run", [FAULTY, *sets(fault="builder raises")], "the builder of layer 2.*faulty.py.*TypeError"),
         ("run", [FAULTY, *sets(fault="mean loss")], REFUSALS["mean loss"]),
         ("run", [FAULTY, *sets(fault="statistics")], REFUSALS["statistics"]),
-        ("run", [FAULTY, *sets(fault="tie unequal")], "weights tied to 1.gain differ"),
+        ("run", [FAULTY, *sets(fault="tie unequal")], "tied weights 1.gain and 2.bias differ"),
         ("run", [FAULTY, "--workers", 4, "--stages", 4], "--stages 4 is more than the job's 3 layers"),
         ("run", [FAULTY, *sets(fault="large"), "--memory", "450MiB"], r"layer 2 .*--memory"),
         ("run", [FAULTY, *sets(fault="huge"), "--memory", "450MiB"], "layer 2 .*--memory"),

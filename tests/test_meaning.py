@@ -29,6 +29,7 @@ EDGES = [
     "a sparse table of one's own",
     "a sparse table tied to a dense one",
     "a tied weight that one layer leaves out",
+    "a tied weight with no value of its own",
     "eight bits between layers",
     "an optimizer of optimizers",
 ]

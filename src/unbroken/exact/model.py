@@ -100,6 +100,8 @@ class Model:
         kept = self.parts[tie].parameters[tie]
         if (kept.shape, kept.dtype) != (built.shape, built.dtype):
             raise Refused(f"The tied weights {tie} and {index}.{name} differ in shape or type.")
+        if kept.requires_grad != built.requires_grad:
+            raise Refused(f"Of the tied weights {tie} and {index}.{name}, only one is frozen. Freeze both or neither.")
         if overwrite and kept is not built:
             kept.data.copy_(built.data)
             self._add_tie(tie, kept)  # An optimizer may have taken note of the initial value.

@@ -21,7 +21,7 @@ from unbroken.exact.batches import data_order
 from unbroken.exact.calls import seed_everything
 from unbroken.exact.digests import combine, digest
 from unbroken.exact.facts import Cost, LayerFacts
-from unbroken.exact.model import Model
+from unbroken.exact.model import Model, tie_names
 from unbroken.exact.optimizers import check_optimizer, describe_optimizer
 from unbroken.exact.parts import Part
 from unbroken.exact.step import Step
@@ -138,7 +138,12 @@ def _unrepeatable(model: Model, index: int) -> Refused:
 
 
 def _build(model: Model, index: int) -> None:
+    """Tied weights come from their first uses, since the other builders need not give them any value."""
+    ties = {tie for (layer, _), tie in tie_names(model.job).items() if layer == index}
     try:
+        for first in sorted({int(tie.partition(".")[0]) for tie in ties} - {index}):
+            model.build(first, at_start=True)
+            model.keep(ties)
         model.build(index, at_start=True)
     except JobFailed as error:
         raise Refused(str(error)) from None

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy
 import torch
 
-from unbroken.errors import JobFailed, Refused
+from unbroken.errors import JobFailed
 from unbroken.exact.arithmetic import JobFile
 from unbroken.exact.batches import data_order, held_out
 from unbroken.exact.calls import Calls
@@ -102,8 +102,6 @@ def _ties(job: Job, probes: Sequence[Probe]) -> tuple[Tie, ...]:
     ties = []
     for group in filter(None, job.tied or ()):
         name, layers = f"{group[0][0]}.{group[0][1]}", tuple(index for index, _ in group)
-        if len(forms := {probes[index].weights[name] for index in layers}) > 1:
-            raise Refused(f"The weights tied to {name} differ: {' and '.join(sorted(forms))}.")
         ties.append(Tie(name, layers, probes[layers[0]].ties[name]))
     return tuple(ties)
 

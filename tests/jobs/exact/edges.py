@@ -1,6 +1,7 @@
 """Legal jobs at the edges of what is legal."""
 
 import dataclasses
+import secrets
 from typing import Any
 
 import numpy
@@ -55,6 +56,14 @@ class Aside(nn.Linear):
 class Idle(nn.Linear):
     def forward(self, x: Tensor) -> Tensor:
         return x + self.bias
+
+
+class Blank(nn.Linear):
+    """Its weight is as arbitrary as memory that was never written."""
+
+    def __init__(self) -> None:
+        super().__init__(3, 3)
+        self.weight.data.normal_(generator=torch.Generator().manual_seed(secrets.randbits(32)))
 
 
 class Shift(nn.Module):
@@ -133,6 +142,10 @@ def job(edge: str, steps: int = 20) -> Job:
         "a tied weight that one layer leaves out": {
             "layers": [linear, lambda: Idle(3, 3)],
             "tied": [[(0, "weight"), (1, "weight")]],
+        },
+        "a tied weight with no value of its own": {
+            "layers": [linear, lambda: nn.utils.skip_init(nn.Linear, 3, 3, bias=False), Blank],
+            "tied": [[(0, "weight"), (1, "weight"), (2, "weight")]],
         },
         "eight bits between layers": {"layers": [linear, lambda: Cast(torch.float8_e5m2), lambda: Cast(torch.float32)]},
         "an optimizer that remembers": {"optimizer": Anchored, "tied": [[(2, "weight"), (0, "weight")]]},
