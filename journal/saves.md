@@ -63,6 +63,22 @@ holds its layers. A limit on each read would take a slow store for a dead one. S
 After two deadlines of silence, and 10 s at least, the load fails, and more of the pool read at the next try. A halt ends the wait at once.
 What is walked away from is one shard, so it holds 16 MiB or one tensor. No test hangs a real mount: they freeze a real S3 server, and drop its packets.
 
+## More that the simulation cannot see
+
+A review of the shells looked for calls with no bound, and for threads that end quietly. Each of these has a test that fails without its fix
+(`tests/test_surroundings.py`, `test_store_cuts.py`, `test_feed.py`).
+
+| what happened | fix |
+|---|---|
+| A worker that started after an unmount wrote its shards into the empty directory that was left. **The save was reported, and was not whole.** Only a process that had seen the mount knew that it had changed. | Workers and coordinators use no directory without `run.json`. |
+| A coordinator that could not read the store held up a restore for ever. It stepped down only once others had written, and nobody writes then. | It steps down, and another host tries. |
+| A silent name server held a call to etcd far beyond its timeout. | The look-up has the timeout too. |
+| A coordinator that wakes asks etcd for a rival. If that took half a deadline, it seemed to have been frozen again, on every turn. With `--deadline 2` an eviction took 9.0 s. | It reads its clock after the call. |
+| An unexpected error ended the coordinator's thread for the store, and with it all saves. | It ends the process. |
+| With standard error full or blocked, a vital thread that failed did not end its process. | It does, within 3 s. |
+| A thread that could not be started ended a host's search for a coordinator. | It counts as etcd being away. |
+| A host that filled a gap in its events from a hung store showed no more of them, and never exited. | It walks away from the read. |
+
 ## Stopping
 
 The worry was a staggered stop: each host hands over to one that is about to leave, and the coordinator goes first. A

@@ -129,3 +129,18 @@ def test_a_restore_goes_round_readers_whose_requests_hang(tmp_path: Path, monkey
         watcher.wait_for("restored", since=seen)
         settled(watcher, len(HOSTS), without=pids(c.layout))
         c.network.heal()
+
+
+def test_a_restore_goes_round_a_coordinator_whose_requests_hang(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with cluster(tmp_path, monkeypatch, killed=len(HOSTS)) as c:
+        watcher = c.hosts[1]
+        with c.trial.gate(step := (watcher.all("step")[-1]["step"] // 5 + 2) * 5 + 3):
+            watcher.wait_for("step", lambda event: event["step"] == step - 1)
+            watcher.wait_for("saved", lambda event: event["step"] >= step - 3)  # So that no save shows its plight.
+            c.network.cut(HOSTS[:1], [STORE])
+            for pid in pids(c.layout):
+                os.kill(pid, signal.SIGKILL)
+            watcher.wait_for("restored")
+        c.network.heal()

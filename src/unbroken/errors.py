@@ -1,9 +1,12 @@
 """The ways in which a command ends badly. Each has a message for the user and an exit status."""
 
 import os
+import signal
 import traceback
 from collections.abc import Callable
 from pathlib import Path
+
+_LAST_WORDS_SECONDS = 3
 
 
 class UnbrokenError(Exception):
@@ -36,8 +39,11 @@ def vital(work: Callable[[], object]) -> None:
     try:
         work()
     except BaseException:
-        traceback.print_exc()
-        os._exit(os.EX_SOFTWARE)
+        try:  # Standard error may be full or blocked, and the other threads must not go on as if all were well.
+            signal.alarm(_LAST_WORDS_SECONDS)
+            traceback.print_exc()
+        finally:
+            os._exit(os.EX_SOFTWARE)
 
 
 def user_traceback(error: BaseException) -> str:

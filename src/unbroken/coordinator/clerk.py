@@ -8,7 +8,7 @@ from functools import partial
 
 from unbroken.coordinator.effects import Discard, FindSave, Seal
 from unbroken.coordinator.machine import Coordinator
-from unbroken.errors import UnbrokenError
+from unbroken.errors import UnbrokenError, vital
 from unbroken.events import Event, Stepped
 from unbroken.saves import catalogue
 from unbroken.saves.logs import history_log
@@ -42,9 +42,9 @@ class Clerk:
         self._watchdog = Watchdog(
             store, machine.charter.deadline, lambda error, silence: post(partial(machine.store_silent, error, silence))
         )
-        self._thread = threading.Thread(target=self._run, name="clerk", daemon=True)
+        self._thread = threading.Thread(target=vital, args=(self._run,), name="clerk", daemon=True)
         self._thread.start()
-        threading.Thread(target=self._sweep, name="sweeper", daemon=True).start()
+        threading.Thread(target=vital, args=(self._sweep,), name="sweeper", daemon=True).start()
 
     def record(self, event: Event) -> None:
         with self._changed:

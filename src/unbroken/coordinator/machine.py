@@ -164,6 +164,10 @@ class Coordinator(Phases):
             others = [report.writing for report in self.roster.live.values() if report.peer.host != here]
             if any(writing and writing.turn == save.turn and writing.shards for writing in others):
                 self.out.ask(Resign(m.term_of(self.charter.generation), unfit=True))
+        # Nobody writes before a restore, so only a successor can find out whether other hosts fare better.
+        held_up = self.restore.held_up(self.roster.now) > self.charter.deadline and not self.closing
+        if held_up and any(report.peer.host != here for report in self.roster.live.values()):
+            self.out.ask(Resign(m.term_of(self.charter.generation), unfit=True))
 
     def store_silent(self, error: UnbrokenError, silence: float) -> None:
         """Our requests hang. If another host has written meanwhile, we need not wait until a save is held up."""

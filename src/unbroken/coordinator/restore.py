@@ -1,5 +1,7 @@
 """Asks the store for the save to go back to, when some part of the state has no live holder."""
 
+import math
+
 from unbroken.coordinator.effects import FindSave, Outbox
 from unbroken.coordinator.ledger import Ledger
 from unbroken.saves.manifest import Manifest, damaged, manifest_path
@@ -17,6 +19,7 @@ class Restore:
         self._ledger, self._out = ledger, out
         self._go_back_to = from_save
         self._asked, self._polled = False, 0.0
+        self._failing_since = math.inf
         self._saved_when_asked = 0
         self._found: Holding | None = None
         if from_save is None:
@@ -39,7 +42,14 @@ class Restore:
 
     def drop_answer(self) -> None:
         """An answer is used at once or not at all, since it may be out of date later."""
-        self._asked, self._found = False, None
+        self._asked, self._found, self._failing_since = False, None, math.inf
+
+    def held_up(self, now: float) -> float:
+        """Call it whenever the store fails us. Returns the seconds for which that has kept the run waiting."""
+        if not (self.needed and self._asked):
+            return 0
+        self._failing_since = min(self._failing_since, now)
+        return now - self._failing_since
 
     def state(self) -> Holding | None:
         """None until the store has answered. Raises if a save that was reported is gone."""

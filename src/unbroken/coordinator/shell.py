@@ -24,8 +24,8 @@ from unbroken.coordinator.status import describe
 from unbroken.coordinator.tenure import Tenure
 from unbroken.errors import UnbrokenError
 from unbroken.saves.logs import highest_term
-from unbroken.saves.record import Status, read_status
-from unbroken.saves.store import Store, open_store
+from unbroken.saves.record import Status, open_enrolled, read_status
+from unbroken.saves.store import Store
 from unbroken.wire import messages as m
 from unbroken.wire import timings
 from unbroken.wire.etcd import Etcd
@@ -53,7 +53,7 @@ def stand(candidacy: Candidacy, host: socket.socket) -> None:
     settings, membership = candidacy.settings, candidacy.membership
     keys = Keys(membership.token, membership.run)
     router, address = Network(keys, settings).listen(zmq.ROUTER)
-    store = open_store(settings.directory)
+    store = open_enrolled(settings.directory)
     # 0 is safe: a worker that has seen a later term makes us resign.
     term = max(candidacy.term, _or_else(0, partial(highest_term, store), settings.deadline / 10)) + 1
     generation = m.first_generation(term, secrets.randbits(32))
@@ -151,9 +151,9 @@ class _Shell:
         status_due = last + (0 if self._candidacy.started else ROLL_SECONDS / 2)  # A successor knows nothing yet.
         while not self._outranked and not self._may_leave(last):
             ready = dict(poller.poll(1 if lines.calling else math.ceil(1000 * deadline / _TICKS)))
-            now = time.monotonic()
-            if now - last > deadline / 2 and (term := self._tenure.rival()):
+            if time.monotonic() - last > deadline / 2 and (term := self._tenure.rival()):
                 return self._resign(term)  # We were frozen, and the closed connections are not deaths.
+            now = time.monotonic()  # Only now, or a slow etcd would look like another freeze.
             self._woke, last = now if now - last > _LAPSE * deadline else self._woke, now
             if now - self._woke > deadline:
                 self._tenure.lapsed = False

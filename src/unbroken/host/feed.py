@@ -4,15 +4,18 @@ import queue
 import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 
 from unbroken.errors import UnbrokenError
 from unbroken.events import Evaluated, Event, Finished, Restored, Saved, Stepped, Warned, is_overtaken
 from unbroken.saves.logs import read_backwards, read_steps
 from unbroken.saves.store import Store
+from unbroken.saves.watchdog import Impatient
 
 _TRIES = 6
 """A step reaches the store within a second or two of being reported."""
+_PATIENCE = 5.0
+"""Seconds of silence from the store. All later events wait for it, and so does the host's exit."""
 
 
 class Feed:
@@ -58,20 +61,21 @@ class Feed:
 
     def _fill_last_evaluation(self, step: int) -> None:
         """No step carries it. It was in the store before the last save was."""
-        with suppress(UnbrokenError):
-            if event := next(
-                (e for e in read_backwards(self._store) if isinstance(e, Evaluated) and e.step == step), None
-            ):
+        with suppress(UnbrokenError), closing(Impatient(self._store, _PATIENCE)) as store:
+            if event := next((e for e in read_backwards(store) if isinstance(e, Evaluated) and e.step == step), None):
                 self._pass_on(event)
 
     def _fill(self, missed: range) -> None:
         """Shows the steps that were reported while this host was out of touch."""
+        if not missed:
+            return
         found: list[Stepped] = []
-        for _ in range(_TRIES if missed else 0):
-            with suppress(UnbrokenError):
-                found = read_steps(self._store, missed)
-            if len(found) == len(missed):
-                break
-            time.sleep(0.5)
+        with closing(Impatient(self._store, _PATIENCE)) as store:
+            for _ in range(_TRIES):
+                with suppress(UnbrokenError):
+                    found = read_steps(store, missed)
+                if len(found) == len(missed):
+                    break
+                time.sleep(0.5)
         for event in found:
             self._pass_on(event)

@@ -22,8 +22,8 @@ FILE = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
 
 
 class DirectoryStore:
-    def __init__(self, location: str) -> None:
-        self._root = str(Path(location).absolute())
+    def __init__(self, location: str, holding: str = "") -> None:
+        self._root, self._holding = str(Path(location).absolute()), holding
         self._identity: tuple[int, int] | None = None
 
     def make_root(self) -> None:
@@ -115,6 +115,8 @@ class DirectoryStore:
         # Unmounting leaves another, empty directory under the same name.
         if self._identity not in (None, identity) and not os.listdir(root):
             raise StoreError(f"{self._root} has been replaced by an empty directory; {advice}")
+        if self._identity != identity and self._holding and self._holding not in os.listdir(root):
+            raise StoreError(f"{self._root} has no {self._holding}, so it is not the run's directory; {advice}")
         self._identity = identity
         return root
 

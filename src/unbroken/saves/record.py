@@ -10,7 +10,7 @@ from unbroken.events import LaidOut
 from unbroken.exact.arithmetic import JobFile
 from unbroken.exact.identity import BitsIdentity, JobIdentity, Survey, bits_differences, job_differences
 from unbroken.saves.catalogue import saved_steps
-from unbroken.saves.store import Store
+from unbroken.saves.store import Store, open_store
 
 T = TypeVar("T")
 RunState = Literal["starting", "training", "recovering", "paused", "stopped", "finished", "failed"]
@@ -76,6 +76,11 @@ def enrol(store: Store, survey: Survey, computes: bool) -> RunRecord:
         # `replay` trusts a record that we wrote, so it must not get a path that someone else put there.
         store.put(_RUN, _encode(msgspec.structs.replace(run, job=job, file=survey.file)))
     return run
+
+
+def open_enrolled(location: str) -> Store:
+    """For a process that starts later. If the mount has gone by then, it must not use the directory that is left."""
+    return open_store(location, holding=_RUN)
 
 
 def read_run(store: Store) -> RunRecord | None:

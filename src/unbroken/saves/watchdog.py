@@ -73,7 +73,7 @@ class Watchdog:
 class Impatient:
     """A store whose reads can be walked away from. A mounted one that hangs has no timeout of its own."""
 
-    def __init__(self, store: Store, patience: float, meanwhile: Callable[[], None]) -> None:
+    def __init__(self, store: Store, patience: float, meanwhile: Callable[[], None] = lambda: None) -> None:
         """A read ends once the store has been silent for `patience` seconds, or `meanwhile` raises."""
         self.put, self.create, self.delete = store.put, store.create, store.delete
         self._store, self._meanwhile = store, meanwhile

@@ -18,7 +18,8 @@ from unbroken.wire.etcd_member import Denied, Member
 NOT_FOUND = 5  # gRPC's code
 _MOMENT = 0.1
 """Seconds."""
-_TROUBLE = (OSError, http.client.HTTPException, ValueError)
+_TROUBLE = (OSError, http.client.HTTPException, ValueError, RuntimeError)
+"""The last is for a thread that cannot be started."""
 
 
 class EtcdAway(Exception):
@@ -163,16 +164,18 @@ class Etcd:
                 pause = _MOMENT
             return None
 
-        for index in range(len(self._members)):
-            threading.Thread(target=keep_asking, args=(index,), name="etcd", daemon=True).start()
         problems: dict[int, Exception] = {}
         try:
+            for index in range(len(self._members)):
+                threading.Thread(target=keep_asking, args=(index,), name="etcd", daemon=True).start()
             while len(problems) < len(self._members):
                 index, outcome = outcomes.get()
                 if not isinstance(outcome, Exception):
                     self._first = index
                     return outcome
                 problems[index] = outcome
+        except RuntimeError as error:
+            raise EtcdAway(f"Cannot ask etcd ({error}): check this host's limits on threads and memory.") from None
         finally:
             over.set()
         raise self._away(problems)

@@ -5,9 +5,11 @@ With `https://`, the credentials come from the variables that etcdctl reads. Wit
 
 import http.client
 import os
+import queue
 import re
 import socket
 import ssl
+import threading
 import time
 from typing import Any
 
@@ -92,7 +94,7 @@ class Member:
         try:
             stream.settimeout(timeout)
             stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            stream.connect(self.address)
+            stream.connect((_resolve(self.address[0], timeout), self.address[1]))
             if self._tls:
                 stream = self._tls.wrap_socket(stream, server_hostname=self.address[0].rstrip("."))
         except BaseException:
@@ -117,6 +119,28 @@ class _TimedSocket(socket.socket):
 
 class _TimedTlsSocket(_TimedSocket, ssl.SSLSocket):
     pass
+
+
+def _resolve(name: str, timeout: float) -> str:
+    """A socket's timeout does not cover its look-up, which a silent name server holds for many seconds."""
+    if name.replace(".", "").isdecimal():
+        return name
+    answers: queue.SimpleQueue[str | OSError] = queue.SimpleQueue()
+
+    def look_up() -> None:
+        try:
+            answers.put(socket.gethostbyname(name))
+        except OSError as error:
+            answers.put(error)
+
+    threading.Thread(target=look_up, name="look-up", daemon=True).start()
+    try:
+        answer = answers.get(timeout=timeout)
+    except queue.Empty:
+        raise socket.gaierror("the name server does not answer") from None
+    if isinstance(answer, OSError):
+        raise answer
+    return answer
 
 
 def _tls_context() -> ssl.SSLContext:

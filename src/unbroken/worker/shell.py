@@ -18,7 +18,7 @@ import zmq
 from unbroken.errors import vital
 from unbroken.exact.facts import Facts
 from unbroken.job import Job
-from unbroken.saves.store import open_store
+from unbroken.saves.record import open_enrolled
 from unbroken.wire import messages as m
 from unbroken.wire import timings
 from unbroken.wire.clock import Stopwatch
@@ -84,7 +84,7 @@ class _Shell:
         self.inbox = Inbox()
         """Only the network thread touches the member, and it reports after whatever is posted here."""
         self.tasks: queue.SimpleQueue[Task] = queue.SimpleQueue()
-        self.store = open_store(settings.directory)
+        self.store = open_enrolled(settings.directory)
         self.writer = Writer(
             self.store, peer.id, lambda writing: self.inbox.post(partial(self.member.wrote, writing)), settings.deadline
         )

@@ -1,0 +1,150 @@
+"""A host's own surroundings fail: its mount, its name server, its log, or its memory."""
+
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import psutil
+import pytest
+
+from tests.harness import PATIENCE
+from tests.servers import eventually
+from tests.trial import Trial, boss, evicted_in_time, pids, settled
+from unbroken.chaos.network import why_no_cuts
+from unbroken.saves.catalogue import newest_save
+from unbroken.saves.store import open_store
+from unbroken.wire.etcd import Etcd, EtcdAway
+
+
+@contextmanager
+def unmounted(mount: Path) -> Iterator[None]:
+    """Which leaves an empty directory."""
+    target, empty = mount.readlink(), mount.with_name("empty")
+    empty.mkdir()
+    relink(mount, empty)
+    yield
+    relink(mount, target)
+    assert not list(empty.iterdir())
+
+
+def relink(link: Path, target: Path) -> None:
+    link.with_name("draft").symlink_to(target)
+    link.with_name("draft").rename(link)
+
+
+def test_a_worker_that_starts_after_an_unmount_saves_nothing_on_its_own_disk(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--max-stages", 1, "--save-every", 5) as trial:
+        other = trial.run(1)
+        etcd = other.wait_for("started")["etcd"]
+        before = pids(settled(other, 1))
+        (mount := tmp_path / "mount").symlink_to(trial.directory)
+        host = trial.join(etcd, 1, "--dir", mount)
+        (victim,) = pids(settled(other, 2)) - before
+        with unmounted(mount):
+            os.kill(victim, signal.SIGKILL)
+            settled(other, 2, without=[victim])
+            reached = other.all("step")[-1]["step"] + 1
+            other.wait_for("saved", lambda event: event["step"] > reached)
+            assert newest_save(open_store(str(trial.directory)))
+        trial.finish(other, host)
+
+
+def test_a_coordinator_does_not_outlive_its_thread_for_the_store(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--save-every", 5) as trial:
+        run = trial.run(1)
+        coordinator = boss(settled(run, 1))
+        nest = trial.directory / "saves" / "nest"  # Too deep to list, which is an error that nothing expects.
+        subprocess.run(["mkdir", "-p", nest.joinpath(*"a" * sys.getrecursionlimit())], check=True)
+        try:
+            eventually(lambda: not psutil.pid_exists(coordinator), "the coordinator to end")
+        finally:
+            subprocess.run(["rm", "-r", nest], check=True)
+        run.wait_for("saved", since=len(run.events))
+
+
+def test_a_coordinator_that_wakes_to_a_silent_etcd_still_evicts_in_time(tmp_path: Path) -> None:
+    """Its look for a rival took so long that it seemed to have been frozen again, on every turn."""
+    deadline = 2  # So that the look takes half of it.
+    with Trial(tmp_path, "--max-stages", 1, deadline=deadline) as trial:
+        run = trial.run(2)
+        layout = settled(run, 2)
+        (etcd,) = (child for child in psutil.Process(run.process.pid).children() if child.name() == "etcd")
+        etcd.suspend()
+        os.kill(boss(layout), signal.SIGSTOP)
+        time.sleep(0.6 * deadline)  # The length of the fault.
+        os.kill(boss(layout), signal.SIGCONT)
+        reached = run.all("step")[-1]["step"] + 2
+        run.wait_for("step", lambda step: step["step"] > reached)
+        frozen = trial.arm("forward", "freeze").fired()
+        evicted_in_time(run, frozen.pid, frozen.time, len(run.events))
+        os.kill(frozen.pid, signal.SIGCONT)
+        etcd.resume()
+        trial.finish(run)
+
+
+_ASKS_BY_NAME = """
+import socket
+from pathlib import Path
+from unbroken.host.etcd_server import EtcdServer
+from unbroken.host.admission import patiently
+from unbroken.wire.etcd import Etcd, EtcdAway
+
+etcd = Etcd(EtcdServer().endpoint.replace("127.0.0.1", "etcd.test"))
+patiently(etcd.version, 10, lambda _: None)
+silent = socket.socket(type=socket.SOCK_DGRAM)
+silent.bind(("127.0.0.1", 53))
+Path("/etc/hosts").write_text("")
+try:
+    etcd.version()
+except EtcdAway as error:
+    print(error)
+"""
+
+
+def test_a_silent_name_server_holds_up_no_call_to_etcd(tmp_path: Path) -> None:
+    if reason := why_no_cuts():
+        pytest.skip(reason)
+    (tmp_path / "hosts").write_text("127.0.0.1 etcd.test\n")
+    (tmp_path / "resolv.conf").write_text("nameserver 127.0.0.1\n" * 3 + "options timeout:30 attempts:5\n")
+    private = 'for f in hosts resolv.conf; do mount --bind $f /etc/$f || exit; done; ip link set lo up; exec "$@"'
+    command = ["unshare", "--mount", "--net", "sh", "-c", private, "sh", sys.executable, "-c", _ASKS_BY_NAME]
+    said = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=PATIENCE)
+    assert "the name server does not answer" in said.stdout, said.stderr
+
+
+@pytest.mark.parametrize("endpoints", ["localhost:1", "127.0.0.1:1,127.0.0.1:2"])
+def test_a_want_of_threads_does_not_end_the_search_for_a_coordinator(endpoints: str) -> None:
+    usual = threading.stack_size(1 << 60)
+    try:
+        with pytest.raises(EtcdAway, match="start new thread"):
+            Etcd(endpoints).version()
+    finally:
+        threading.stack_size(usual)
+
+
+_FAILS_IN_A_THREAD = """
+import sys, threading
+from unbroken.errors import vital
+
+def fail():
+    raise ValueError("x" * 1_000_000)
+
+threading.Thread(target=vital, args=(fail,)).start()
+"""
+
+
+def test_a_vital_thread_ends_its_process_though_its_last_words_cannot_be_written() -> None:
+    command = [sys.executable, "-c", _FAILS_IN_A_THREAD]
+    with open("/dev/full", "w") as full:
+        assert subprocess.run(command, stderr=full).returncode == os.EX_SOFTWARE
+    with subprocess.Popen(command, stderr=subprocess.PIPE) as unread:
+        try:
+            assert unread.wait(PATIENCE)
+        finally:
+            unread.kill()
