@@ -49,13 +49,7 @@ def status(directory: str) -> Report:
     dead = now.live and now.time == first.time
     silence = f" for {timedelta(seconds=round(max(time.time() - now.time, _WAIT_SECONDS)))}" if now.time else ""
     why = f"It has written nothing{silence}: it was killed, or cannot reach its store. The same command resumes it."
-    step, loss = now.step, now.loss
-    # A new coordinator has reported no loss yet, and a dead one's status may be older than its history.
-    # Its workers may also hold a step that it has yet to report.
-    reported = (event for event in read_backwards(store) if isinstance(event, Stepped))
-    last = next((event for event in reported if dead or step - 1 <= event.step <= step), None) if step or dead else None
-    if last is not None and (dead or loss is None):
-        step, loss = last.step, last.loss
+    step, loss = _progress(store, now, dead)
     state: State = "dead" if dead else now.state
     detail = why if dead else now.detail
     saved, live = max(saved_steps(store), default=0), now.live and not dead
@@ -66,6 +60,18 @@ def status(directory: str) -> Report:
 
 def describe(report: Report) -> str:
     return "\n".join(f"{name:10} {text}" for name, text in _rows(report))
+
+
+def _progress(store: Store, now: Status, dead: bool) -> tuple[int, float | None]:
+    """A step and its loss. A coordinator that is new, or has gone back to a save, knows only its workers' step.
+
+    The history may end long before that, if the store was away. And a dead run's may be newer than its status.
+    """
+    if not dead and (now.loss is not None or not now.step):
+        return now.step, now.loss
+    reported = (event for event in read_backwards(store) if isinstance(event, Stepped))
+    last = next((event for event in reported if dead or min(now.saved, now.step) <= event.step <= now.step), None)
+    return (last.step, last.loss) if last else (0 if now.loss is None else now.step, now.loss)
 
 
 def _rows(report: Report) -> Iterator[tuple[str, str]]:
