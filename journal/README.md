@@ -54,13 +54,12 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 ## Open questions
 
 - **`make storm` fails** on a worker's threads under `--exchange torch` ([chaos.md](chaos.md#with-relays)).
-- **The second audit** still finds abandoned shards on a slow store, and a `status` with no loss during a recovery ([second-audit.md](second-audit.md)).
+- **A late upload** from a silent writer can put one shard into a store that has room for four saves only ([saves.md](saves.md#left-open)).
 - **Rack** has fewer than 30 faults of most kinds ([rack.md](rack.md)).
 - **Larkspur on today's code.** The relays and the new order of passes have not run on more than 67 machines. Its targets were all measured before them.
 - **`unbroken plan`** is 22 to 37% too hopeful on separate AMD hosts, where passes take longer than the survey says ([planner.md](planner.md)).
 - **A starved coordinator** keeps its office, though another host is idle ([relays.md](relays.md#on-a-real-network)).
 - **False reports of an eviction.** A coordinator that is cut off may report workers that train on under another.
-- **Saves of a lost coordinator** keep their room in the store until the next is whole.
 - **Descriptors.** A worker in a larger pool holds more of them, and the storm's check cannot tell that from a leak ([chaos.md](chaos.md)).
 - The simulation has its own model of `worker/seat.py` and `worker/trainer.py`, since it has no tensors.
 

@@ -33,7 +33,8 @@ They are in `tests/simulation/planted.py`, and each must be caught within 3,000 
 | check | bugs |
 |---|---|
 | `commit` | decide without a lost worker's vote |
-| `saves` | shards of a save under way cleaned up |
+| `saves` | shards of a save under way cleaned up; a lost coordinator's shards go unclaimed |
+| `room` | uploads need no room; uploads to a save that was given up are not awaited |
 | `replicas` | a skipped micro-batch; no self-check of corrupt state; no self-check between vote and update; the balance is not checked; a lost share is not dealt again; an exchange overwrites the sums that are kept; second halves are dropped at a halt; a pupil's hash is not checked; an exchange does not wait for mates |
 | `exact` | replicas' hashes not compared |
 | `healthy` | a paused coordinator blames its workers; a lost order is not repeated |

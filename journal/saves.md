@@ -86,7 +86,40 @@ one-off script stopped a cluster of three hosts 76 times, with 1 to 3 stages and
 the signal was SIGTERM or SIGINT, in 12 of them just after the coordinator was killed: every one saved its last step.
 In the other 18 it was SIGKILL. `verify` passed before and after every round, and all three runs equalled the reference.
 
+## Room for four
+
+[An independent audit](second-audit.md) listed the store twice a second, and saw five folders in 31 of 1,380 looks. Its
+record shows three cases. It has counts and no paths, so which folder was the fifth is our inference.
+
+| at | what happened |
+|---|---|
+| 243 s, 1 look | A coordinator with a wrong clock stepped down during the save of step 192. Its successor had to leave those shards, since the other might yet seal them. |
+| 399 to 413 s, 28 looks | A writer died 7 s into a save at 5 Mbit/s. The next save began at once. The live writers went on uploading to the old one, and the deletes shared the link with both. |
+| 425 s, 2 looks | A fourth folder had appeared at 417 s, two saves after the slow stretch and with none under way. We take it for an upload that its client had given up, and that the kernel went on sending. Nothing looked for it until the next seal. |
+
+So cleaning sooner, which was the first fix, could not be enough. Now a save waits for its room.
+
+| option | verdict |
+|---|---|
+| Order no save until the store is tidy | The saved step would move off `--save-every`. And a coordinator that has lost the store would never see others write, which is how it knows to step down. |
+| **Copy at once, and upload on a permit** | Chosen. A writer flushes its evidence and asks, which shows that it can write and that its last upload has ended. When all have asked or are in trouble, the coordinator tidies, on an idle link. Each shard needs a permit of its own, so a writer that was left out stops after one. |
+| A successor deletes its predecessor's shards | The predecessor may be frozen just before its manifest. Planted in the simulation, this damages the newest save. |
+| A successor writes a fence, which a sealer reads after its manifest | A crash between the two leaves a manifest without shards. |
+| **One claim for each try, created only if absent** | Chosen (`saves/tries.py`). The sealer's claim holds the manifest, so a successor that comes second can finish the seal. Promise 1 now rests on that create being atomic, which `test_store.py` races on both kinds of store. |
+
+A save costs one more write, one more tidying, and a round trip to the coordinator for each shard. After a lost writer or
+coordinator it also waits as long again as the live writers needed, a deadline at most, for what the dead had in flight.
+Training waits for none of it.
+
+`tests/test_room.py` stalls a sealer and two successors between their requests in 2,160 ways, and kills a writer and a
+coordinator during saves to a real S3 server at 5 Mbit/s. The simulation's `room` check holds every run to the bound. Its
+usual faults did not catch the unclaimed delete in 3,000 seeds, so the seeds from 8,000,000,000 on hold a seal back on purpose.
+
 ## Left open
+
+An upload that is already in the network cannot be called back, and a frozen writer cannot be waited for. So one shard
+for each silent writer may land during a later save, and make a fifth folder until the next look, 0.4 deadlines later.
+Only the store could refuse it, by a conditional write that it judges at the upload's end. That was not tried.
 
 Old saves go only after a new one is sealed, so a store with room for three saves and not four never saves again. It
 warns. Deleting an older save to make room would trade a warning for a lost fallback.

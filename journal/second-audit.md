@@ -34,8 +34,8 @@ hosts die at once), a step within the deadline plus 3 s, and a return within 45 
 | | promised | seen |
 |---|---|---|
 | 1 | A cut-off worker is evicted within the deadline, 5 s. | 5.9 s and 5.6 s, in two rehearsals, when the coordinator's host reached etcd but no other host. Fixed: 3.6 s in round 1. |
-| 2 | `status` gives the loss. | It was null from a failover until the next step, so for the whole of a pause. **Partly open:** in the final round 1 answer still had none, in the state `recovering`. |
-| 3 | A store needs room for four saves. | Five and six folders, for up to 17 s, when saves were abandoned on a slow store or under a coordinator with a wrong clock. The promise was then weakened, and the cleaning made earlier. **Still open:** in the final round a writer died on the slow store, and five folders stayed for over 13 s with no failover. |
+| 2 | `status` gives the loss. | It was null from a failover until the next step, so for the whole of a pause. In the final round 1 answer still had none: a new coordinator knew step 194, and its predecessor had not been able to write the history for 8 s. Fixed since: `status` shows the last step whose loss it has (`tests/test_status.py`). |
+| 3 | A store needs room for four saves. | Five and six folders, for up to 17 s, when saves were abandoned on a slow store or under a coordinator with a wrong clock. The promise was then weakened, and the cleaning made earlier. In the final round a writer died on the slow store, and five folders stayed for over 13 s with no failover. Since then the promise is back, and [a save waits for its room](saves.md#room-for-four). An upload that was already on its way can still land late. |
 
 ## Round 1
 
@@ -61,6 +61,10 @@ audit. They were left as they are, since there was no time to have a change chec
 read; the round was judged with all of them. Runs without relays were audited only in rehearsals, on 8 hosts on one machine.
 At ece1b7b one case failed there, in `only_the_struck_are_evicted`: a bit flipped in a stage of two, both were evicted, and
 the run went back to its save. docs/failures.md allows that for a wrong update, and the check does not.
+
+That stays so. Each replica hashes its state just before an update, and a flip up to then evicts it alone. A flip between
+that hash and the next leaves two replicas with the same right hash before, and different ones after. The update is made in
+place, so neither can repeat it, and both must drop their state. docs/failures.md now says that both are reported evicted.
 
 ## Seen, with no check failing
 

@@ -6,7 +6,7 @@ The protocol's windows last milliseconds, and its worst cases need two or three 
 processes take seconds for each fault, and never fail the same way twice. So `tests/simulation/` plays whole runs in
 one thread, with all time and chance drawn from a seed.
 
-    make simulate                               # 100,000 runs and 3,000 with relays, on all cores
+    make simulate                               # 100,000 runs, 3,000 with relays and 3,000 on saves, on all cores
     python -m tests.simulation --seed 1234      # one run, as a transcript
     pytest tests/simulation                     # 1,300 runs, the planted bugs and the findings
 
@@ -64,6 +64,7 @@ deadlines.
 | `commit` | nothing is applied without a decision, or decided without every vote |
 | `fencing` | a worker moves only to a later halt or course, or to its next turn |
 | `saves` | after every change to the store, the newest save is whole, right and no older than any reported; so is what gets restored |
+| `room` | a shard lands in a store of four saves at most, not counting what the silent, the lost and rivals have sent since it was tidied, unless tidying has failed |
 | `replicas` | what a worker applies, loads or learns is the true state |
 | `balance` | the tensors taken in a step are those that were made, unless something was corrupt |
 | `memory` | no mate hands over more errands than it may, no letter for a pass is left untaken, and new quotas leave room for the buffers for repairs |

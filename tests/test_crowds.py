@@ -3,7 +3,6 @@
 import math
 import random
 from collections import Counter
-from pathlib import Path
 
 import msgspec
 import pytest
@@ -11,8 +10,7 @@ import torch
 
 from tests.loopback import KEYS, network_of
 from tests.servers import eventually
-from unbroken.coordinator.clerk import Clerk
-from unbroken.coordinator.effects import Discard, Emit
+from unbroken.coordinator.effects import Emit
 from unbroken.coordinator.machine import Charter, Coordinator
 from unbroken.coordinator.muster import Muster
 from unbroken.coordinator.roster import Roster
@@ -25,9 +23,7 @@ from unbroken.exact.verdict import Tally
 from unbroken.host.manners import Manners, manners
 from unbroken.plan.layout import Layout, Span
 from unbroken.plan.wishes import Wishes
-from unbroken.saves.manifest import shard_prefix
 from unbroken.saves.shards import share_of
-from unbroken.saves.store import open_store
 from unbroken.wire import messages as m
 from unbroken.wire import timings
 from unbroken.wire.settings import Cadence
@@ -226,18 +222,3 @@ def test_a_coordinators_own_work_counts_as_time_and_its_pauses_do_not(busy: floa
         room.machine.tick(reading, reading, busy)
         room.say("a", None, _STATE)
     assert room.machine.roster.live.keys() == ({"a"} if evicted else {"a", "b"})
-
-
-def test_a_save_that_is_given_up_leaves_no_shards_behind(tmp_path: Path) -> None:
-    machine, store = Room().machine, open_store(str(tmp_path))
-    machine.saving.start_if_due(3, True, turn := m.Turn(7, 1), "ab", 0)
-    machine.closed("a")
-    (given_up,) = [effect for effect in machine.effects() if isinstance(effect, Discard)]
-    clerk, rivals = Clerk(store, machine, lambda _: None, keep=3), [f"{shard_prefix(3, m.Turn(7, 11))}b-0.safetensors"]
-    store.put(rivals[0], b"")
-    for writer in ("prompt", "slow"):
-        store.put(f"{shard_prefix(3, turn)}{writer}-0.safetensors", b"")
-        if writer == "prompt":
-            clerk.discard(given_up)
-        eventually(lambda: store.list("saves") == rivals, "the shard to go")
-    clerk.close(1)

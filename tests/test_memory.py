@@ -17,7 +17,7 @@ from tests.harness import PATIENCE, ROOT, Command, Event, sets
 from tests.inprocess import path
 from unbroken.saves.shards import read_tensors
 from unbroken.saves.store import open_store
-from unbroken.wire.messages import Turn, Writing
+from unbroken.wire.messages import Permit, Shard, Turn, Writing
 from unbroken.worker.writer import Writer
 
 MIB = 1 << 20
@@ -78,6 +78,12 @@ def test_a_new_cut_is_made_within_the_memory(tmp_path: Path) -> None:
         assert max(map(peak, layout["workers"])) <= 1000 * MIB and not run.all("restored")
 
 
+def write_all(writer: Writer, told: "queue.SimpleQueue[Writing]") -> tuple[Shard, ...]:
+    while (writing := told.get(timeout=PATIENCE)).shards is None:
+        writer.permit(Permit(writing.turn, writing.asks, granted=True))
+    return writing.shards
+
+
 def test_the_copy_of_a_save_gives_way_to_pupils(tmp_path: Path) -> None:
     store, told = open_store(str(tmp_path / "away")), queue.SimpleQueue[Writing]()
     weights = {str(i): {f"{i}.weight": torch.full((10 * MIB,), float(i))} for i in range(4)}
@@ -88,8 +94,7 @@ def test_the_copy_of_a_save_gives_way_to_pupils(tmp_path: Path) -> None:
     writer.make_room()
     assert before - psutil.Process().memory_info().rss > 100 * MIB
     (tmp_path / "away").mkdir()
-    while (shards := told.get(timeout=PATIENCE).shards) is None:
-        pass
+    shards = write_all(writer, told)
     writer.close(PATIENCE)
     saved = {name: tensor for shard in shards for name, tensor in read_tensors(store, shard).items()}
     assert len(saved) == 4 and all(saved[name].equal(own) for state in weights.values() for name, own in state.items())
@@ -101,8 +106,7 @@ def test_training_does_not_wait_for_a_jammed_local_disk(tmp_path: Path, monkeypa
     writer = Writer(store := open_store(str(tmp_path)), "worker", told.put, deadline=1)
     writer.save(Turn(1, 1), 1, {"0": {"0.weight": torch.ones(MIB)}}, room=0)
     writer.make_room()
-    while (shards := told.get(timeout=PATIENCE).shards) is None:
-        pass
+    shards = write_all(writer, told)
     assert "scratch" in [thread.name for thread in threading.enumerate()]
     assert read_tensors(store, shards[0])["0.weight"].equal(torch.ones(MIB))
     thawed.set()

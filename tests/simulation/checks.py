@@ -3,11 +3,12 @@
 from collections import defaultdict
 from typing import TYPE_CHECKING
 
+from tests.simulation.room import Room
 from tests.simulation.scenario import CORRUPTING
 from tests.simulation.symbols import built, digests_of, held_out_loss, reference
 from tests.simulation.world import Violation
 from unbroken import events
-from unbroken.coordinator.effects import Effect, Emit, Send
+from unbroken.coordinator.effects import Effect, Emit, Send, Tidy
 from unbroken.errors import Damaged
 from unbroken.saves import catalogue
 from unbroken.saves.logs import read_history
@@ -44,6 +45,7 @@ class Checks:
         self.ending: events.Finished | events.Failed | None = None
         self.offers: dict[int, dict[str, m.Progress]] = defaultdict(dict)
         """By the generation of the halt, and by worker."""
+        self.room = Room(run)
         self._run, self._paths, self._files = run, run.world.paths, run.storage.files
         self._truth = reference(run.scenario.shape)
         self._furthest = 0
@@ -94,6 +96,8 @@ class Checks:
     def effect(self, leader: "Leader", effect: Effect) -> None:
         if isinstance(effect, Emit):
             self._event(leader, effect.event)
+        elif isinstance(effect, Tidy):
+            self.room.asked(leader, effect.turn)
         elif isinstance(effect, Send) and isinstance(order := effect.message, m.Halt | m.Work):
             for decision in order.decisions if isinstance(order, m.Halt) else filter(None, [order.decision]):
                 self._decision(decision)
@@ -198,6 +202,9 @@ class Checks:
         self._check_history(step)
 
     def _stored(self, path: str) -> None:
+        self.room.stored(path)
+        if path.startswith("claims/") and self._files.get(path) == b"":
+            self._paths["a lost coordinator's save given up"] += 1
         if path in self._needed or path.endswith("manifest.json"):
             self._check_newest_save()
 

@@ -1,18 +1,19 @@
 """coordinator/clerk.py, around the real catalogue and the real history."""
 
-from contextlib import suppress
 from functools import partial
 from typing import TYPE_CHECKING
 
 from tests.simulation.store import Client
 from tests.simulation.world import DEADLINE, Activity, Thread
-from unbroken.coordinator.effects import Discard, FindSave, Seal
+from unbroken.coordinator.effects import FindSave, Seal, Tidy
 from unbroken.errors import UnbrokenError
 from unbroken.events import Event, Stepped
-from unbroken.saves import catalogue
+from unbroken.saves import catalogue, tries
 from unbroken.saves.contract import Store, StoreError
 from unbroken.saves.logs import history_log
-from unbroken.saves.manifest import Manifest, shard_prefix
+from unbroken.saves.manifest import Manifest, claim_path
+from unbroken.wire.messages import Turn
+from unbroken.wire.settings import KEPT
 
 if TYPE_CHECKING:
     from tests.simulation.coordinator import Leader
@@ -32,6 +33,7 @@ class Clerk:
         self._chores: list[FindSave | Seal] = []
         self._logged = 0
         self._urgent = self._untidy = False
+        self._current = Turn(0, 0)
         self._thread = Thread(leader, self._run())
         self._sweeper = Thread(leader, self._sweep())
 
@@ -46,10 +48,9 @@ class Clerk:
         self._chores.append(chore)
         self._hurry()
 
-    def discard(self, save: Discard) -> None:
-        """At once, which is the worst for a save that is still needed. It draws nothing, so seeds keep their runs."""
-        self._leader.world.paths["abandoned save discarded"] += 1
-        catalogue.discard(self._storage.files, (shard_prefix(save.step, save.turn),))
+    def tidy(self, chore: Tidy) -> None:
+        self._current, self._untidy = chore.turn, True
+        self._sweeper.wake()
 
     def close(self) -> None:
         self.closing = True
@@ -98,12 +99,25 @@ class Clerk:
         self._log.flush()
         leader.post(machine.recorded, self._logged)
         for seal in (chore for chore in chores if isinstance(chore, Seal)):
-            newest = yield from storage.run(leader, partial(catalogue.seal, manifest=seal.manifest))
+            if storage.holds_a_seal:
+                return self._vanish_in(seal)
+            newest = yield from storage.run(leader, partial(tries.seal, manifest=seal.manifest, turn=seal.turn))
             self._untidy = True
             self._sweeper.wake()
             self._chores.remove(seal)
-            leader.world.paths["seal overtaken by a rival's save"] += newest != seal.manifest.step
+            leader.world.paths["seal overtaken by a rival's save"] += newest > seal.manifest.step
+            leader.world.paths["seal forestalled by a successor's claim"] += newest == 0
             leader.post(machine.sealed, seal.manifest, newest)
+
+    def _vanish_in(self, seal: Seal) -> None:
+        """Nobody hears of this coordinator again, yet its seal goes on much later, before or after its claim."""
+        storage, manifest = self._storage, seal.manifest
+        if storage.world.chance(0.5):
+            storage.world.note(self._leader.name, "lost between claim and manifest")
+            storage.files.create(claim_path(manifest.step, seal.turn), manifest.encode())
+        storage.holds_a_seal = False
+        storage.delayed.append(partial(tries.seal, storage.files, manifest, seal.turn))
+        self._leader.kill()
 
     def _find(self, store: Store) -> Manifest | UnbrokenError | None:
         try:
@@ -117,9 +131,15 @@ class Clerk:
         return save
 
     def _sweep(self) -> Activity[None]:
+        refused = self._leader.run.checks.room.refused
         while True:
             while not self._untidy:
                 yield None
-            self._untidy = False
-            with suppress(UnbrokenError):
-                yield from self._storage.run(self._leader, catalogue.clean)
+            self._untidy, turn, failure = False, self._current, None
+            try:
+                yield from self._storage.run(self._leader, partial(tries.tidy, keep=KEPT, current=turn))
+                refused.discard(turn)
+            except UnbrokenError as error:
+                failure = error
+                refused.add(turn)
+            self._leader.post(self._machine.tidied, turn, failure)

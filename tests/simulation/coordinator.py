@@ -12,7 +12,7 @@ from tests.simulation.vigil import Vigil
 from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE, Process
 from unbroken import events
-from unbroken.coordinator.effects import Discard, Effect, Emit, FindSave, Resign, Seal, Send
+from unbroken.coordinator.effects import Effect, Emit, FindSave, Resign, Seal, Send, Tidy
 from unbroken.coordinator.election import Claim
 from unbroken.coordinator.machine import Charter, Coordinator
 from unbroken.coordinator.tenure import Tenure
@@ -170,8 +170,8 @@ class Leader(Process):
                 self.clerk.record(effect.event)
             case FindSave() | Seal():
                 self.clerk.take_on(effect)
-            case Discard():
-                self.clerk.discard(effect)
+            case Tidy():
+                self.clerk.tidy(effect)
             case Resign(unfit=True) if not self.tenure.replaceable:
                 self.world.note(self.name, "stayed for want of etcd")
             case Resign(unfit=True):

@@ -317,6 +317,13 @@ class Harm:
     def flaky_store(self) -> None:
         self._set(self._run.storage, "failures", self._draw.choice((0.1, 0.4)), 0.0)
 
+    def hold_seal(self) -> None:
+        self._run.storage.holds_a_seal = True
+
+    def refuse_deletes(self) -> None:
+        """For good."""
+        self._run.storage.deletes = False
+
     def damage_save(self) -> None:
         files, checks = self._run.storage.files, self._run.checks
         if checks.saved and not checks.damaged and catalogue.saved_steps(files)[-1] == checks.saved:

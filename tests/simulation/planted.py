@@ -15,12 +15,13 @@ from unbroken.coordinator.ledger import Ledger
 from unbroken.coordinator.machine import Coordinator
 from unbroken.coordinator.placement import Placement
 from unbroken.coordinator.roster import Roster
+from unbroken.coordinator.saving import Saving
 from unbroken.coordinator.school import School
 from unbroken.errors import Damaged
 from unbroken.plan import layout
 from unbroken.plan.errands import Errands, Standing
 from unbroken.plan.schedule import Kind, Pass
-from unbroken.saves import catalogue
+from unbroken.saves import catalogue, tries
 from unbroken.wire import messages as m
 from unbroken.wire.clock import Stopwatch
 from unbroken.worker.member import Apply, Member
@@ -77,11 +78,25 @@ def _fall_back(real: Any, store: Any) -> Any:
         return catalogue.read_manifest(store, older[-1]) if older else None
 
 
-def _clean_all_orphans(real: Any, store: Any) -> None:
-    newest = catalogue.folder(catalogue.saved_steps(store)[-1])
+def _clean_all_orphans(real: Any, store: Any, *arguments: Any, **named: Any) -> int:
+    newest = catalogue.folder(max(catalogue.saved_steps(store), default=0))
     for path in (path for path in store.list("saves") if path > newest + "0"):
         store.delete(path)
-    real(store)
+    return real(store, *arguments, **named)
+
+
+def _tidy_early(real: Any, saving: Saving, now: float) -> Any:
+    if saving.save:
+        saving.save.unready.clear()
+    return real(saving, now)
+
+
+def _permit_early(real: Any, saving: Saving, writing: m.Writing | None) -> Any:
+    return m.Permit(writing.turn, writing.asks, granted=True) if writing and writing.asks else None
+
+
+def _claim_nothing(real: Any, store: Any, step: int, turn: m.Turn, wish: bytes) -> bytes:
+    return wish
 
 
 def _skip_one(real: Any, quotas: Any, pipelines: int) -> list[int]:
@@ -183,6 +198,9 @@ BUGS = {
     "manifest before a shard": Bug(Writer, "write", _tell_before_writing, "saves"),
     "a silent fall back to an older save": Bug(catalogue, "newest_save", _fall_back, "saves", "damage_save"),
     "shards of a save under way cleaned up": Bug(catalogue, "clean", _clean_all_orphans, "saves"),
+    "a lost coordinator's shards go unclaimed": Bug(tries, "_claim", _claim_nothing, "saves", "hold_seal"),
+    "uploads need no room": Bug(Saving, "answer", _permit_early, "room"),
+    "uploads to a save that was given up are not awaited": Bug(Saving, "tidy_if_due", _tidy_early, "room"),
     "a skipped micro-batch": Bug(layout, "deal", _skip_one, "replicas"),
     "no self-check of corrupt state": Bug(Trainer, "check", _nothing, "replicas"),
     "no self-check between vote and update": Bug(Trainer, "check_before_update", _nothing, "replicas"),

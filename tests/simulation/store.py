@@ -48,15 +48,25 @@ class Storage(Process):
         """The share of requests that fail."""
         self.silent_to: set[str] = set()
         """The hosts whose writes hang for good."""
+        self.uploads: dict[str, Process] = {}
+        """The shards that are on their way, and from whom."""
+        self.deletes = True
+        self.holds_a_seal = False
+        self.delayed: list[Callable[[], object]] = []
+        """Work that goes on at the worst moment, which is just after a delete."""
         self._network = network
 
     def request(self, client: Process, method: str, *arguments: Any) -> Any:
         if not self._network.reaches(client, self):
             raise StoreError("The store is away.")
+        if method == "delete" and not self.deletes:
+            raise StoreError("The store refuses to delete.")
         fails = self.failures and self.world.chance(self.failures)
         if fails and self.world.chance(0.5):
             raise StoreError("The store refused.")
         answer = getattr(self.files, method)(*arguments)
+        while method == "delete" and self.delayed:
+            self.world.after(0, None, self.delayed.pop())
         writes = method not in ("get", "list")
         if writes:
             self.world.say(client.name, f"store: {method} {arguments[0]}")

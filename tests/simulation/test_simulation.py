@@ -66,6 +66,8 @@ def test_the_promises_hold_in_a_sample_whose_faults_bite(seeds: range, required:
         ("lose_store", "resigned for want of the store", 0.05),
         ("hang_store", "warning: cannot write", 0.2),
         ("hang_store", "resigned for want of the store", 0.05),
+        ("refuse_deletes", "saved in a store that cannot be tidied", 0.03),
+        ("hold_seal", "a lost coordinator's save given up", 0.1),
         ("empty_etcd", "two coordinators at once", 0.2),
     ],
 )
@@ -123,7 +125,8 @@ _TRIED_FIRST = {
 def test_a_planted_bug_is_caught(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
     bug = BUGS[name]
     bug.plant(monkeypatch.setattr)
-    sample = RESTLESS[:3000] if bug.needs in ERRANDS else range(3000)
+    aimed = bug.needs == "hold_seal"
+    sample = RESTLESS[:3000] if bug.needs in ERRANDS else _aimed_at(bug.needs) if aimed else range(3000)
     seeds = (seed for seed in sorted(sample, key=lambda seed: seed != _TRIED_FIRST.get(name)) if workers_for(seed) < 12)
     seeds = (seed for seed in seeds if not bug.needs or bug.needs in scenario_for(seed, random.Random(seed)).kinds)
     assert bug.caught_by in (simulate(seed).check for seed in seeds)

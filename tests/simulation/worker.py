@@ -81,6 +81,8 @@ class Worker(Process):
                 self.report()
         elif sender is self.line and isinstance(message, m.Resend):
             self.report()
+        elif isinstance(message, m.Permit):
+            self.writer.permit(message)
         elif sender is self.line and isinstance(message, m.Probe):
             self.mail.probed = [self.run.workers[peer] for peer in message.peers]
         elif sender is self.line and isinstance(message, m.Dismiss):

@@ -8,7 +8,7 @@ import msgspec
 from tests.simulation.seating import Seating
 from tests.simulation.store import Storage
 from tests.simulation.symbols import State, tensor_name
-from tests.simulation.world import Activity, Process, Thread
+from tests.simulation.world import DEADLINE, Activity, Process, Thread
 from unbroken.errors import Damaged
 from unbroken.exact.digests import digest
 from unbroken.saves.catalogue import read_manifest, read_shard, saved_steps
@@ -24,6 +24,7 @@ class Writer:
         self.tell = tell
         self._process, self._storage = process, storage
         self._next: tuple[m.Turn, m.Shard, bytes] | None = None
+        self._permit: m.Permit | None = None
         self._thread = Thread(process, self._run())
 
     def save(
@@ -40,18 +41,45 @@ class Writer:
         self._next = (turn, m.Shard(path, len(data), digest(data), tensors), data)
         self._thread.wake()
 
+    def permit(self, permit: m.Permit) -> None:
+        self._permit = permit
+        self._thread.wake()
+
     def write(self, turn: m.Turn, shard: m.Shard, data: bytes) -> Activity[None]:
-        while not self._next:
-            yield self._storage.delay()
-            yield from self._storage.hang(self._process, partial(self._hangs, turn))
+        asked, trouble, process = 0, "", self._process
+        while not (self._next or self._is_refused(turn)):
             try:
+                yield from self._put(turn, f"evidence/{process.name}", b"")
                 if shard.tensors:
-                    self._storage.request(self._process, "put", shard.path, data)
+                    if not (yield from self._may_upload(turn, asked := asked + 1, trouble)):
+                        continue
+                    self.tell(m.Writing(turn, trouble=trouble))
+                    self._storage.uploads[shard.path] = process
+                    yield from self._put(turn, shard.path, data)
                 return self.tell(m.Writing(turn, (shard,) if shard.tensors else ()))
             except StoreError as error:
-                self.tell(m.Writing(turn, trouble=str(error)))
+                self.tell(m.Writing(turn, trouble=(trouble := str(error))))
                 yield _RETRY_SECONDS
-        return None
+            finally:
+                self._storage.uploads.pop(shard.path, None)
+        return self.tell(m.Writing(turn, ()))
+
+    def _put(self, turn: m.Turn, path: str, data: bytes) -> Activity[None]:
+        yield self._storage.delay()
+        yield from self._storage.hang(self._process, partial(self._hangs, turn))
+        self._storage.request(self._process, "put", path, data)
+
+    def _may_upload(self, turn: m.Turn, number: int, trouble: str) -> Activity[bool]:
+        world, granted = self._process.world, m.Permit(turn, number, granted=True)
+        self.tell(m.Writing(turn, trouble=trouble, asks=number))
+        until = world.now + DEADLINE
+        world.after(DEADLINE, self._process, self._thread.wake)
+        while not (self._permit == granted or self._next or self._is_refused(turn) or world.now >= until):
+            yield None
+        return self._permit == granted and not self._next
+
+    def _is_refused(self, turn: m.Turn) -> bool:
+        return self._permit is not None and self._permit.turn == turn and not self._permit.granted
 
     def _hangs(self, turn: m.Turn, error: StoreError, _: float) -> None:
         self.tell(m.Writing(self._next[0] if self._next else turn, trouble=str(error), silent=True))

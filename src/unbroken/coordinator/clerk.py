@@ -3,19 +3,19 @@
 import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 
-from unbroken.coordinator.effects import Discard, FindSave, Seal
+from unbroken.coordinator.effects import FindSave, Seal, Tidy
 from unbroken.coordinator.machine import Coordinator
 from unbroken.errors import UnbrokenError, vital
 from unbroken.events import Event, Stepped
-from unbroken.saves import catalogue
+from unbroken.saves import catalogue, tries
 from unbroken.saves.logs import history_log
-from unbroken.saves.manifest import Manifest, shard_prefix
+from unbroken.saves.manifest import Manifest
 from unbroken.saves.record import Status, write_status
 from unbroken.saves.store import Store, StoreError
 from unbroken.saves.watchdog import Watchdog
+from unbroken.wire.messages import Turn
 
 _FLUSH_SECONDS = 1.0
 _RETRY_SECONDS = 0.5
@@ -36,9 +36,9 @@ class Clerk:
         self._logged = 0
         self._urgent = self._closing = False
         self._untidy = threading.Event()
-        self._tidying, self._sealed = threading.Lock(), False
-        self._abandoned: tuple[str, ...] = ()
-        """Their writers may go on for a while, so these are discarded again and again until a save is sealed."""
+        self._tidying = threading.Lock()
+        self._current = Turn(0, 0)
+        """Of the latest save that has asked for room."""
         self._watchdog = Watchdog(
             store, machine.charter.deadline, lambda error, silence: post(partial(machine.store_silent, error, silence))
         )
@@ -58,9 +58,8 @@ class Clerk:
             self._chores.append(chore)
             self._changed.notify()
 
-    def discard(self, save: Discard) -> None:
-        with self._changed:
-            self._abandoned += (shard_prefix(save.step, save.turn),)
+    def tidy(self, chore: Tidy) -> None:
+        self._current = chore.turn
         self._untidy.set()
 
     def close(self, patience: float) -> None:
@@ -94,8 +93,7 @@ class Clerk:
             self._finish(chore, partial(self._machine.found, self._find(chore)))
         self._flush()
         for seal in (chore for chore in chores if isinstance(chore, Seal)):
-            newest = catalogue.seal(self._store, seal.manifest)
-            self._sealed = True
+            newest = tries.seal(self._store, seal.manifest, seal.turn)
             self._untidy.set()
             self._finish(seal, partial(self._machine.sealed, seal.manifest, newest))
         if status := self.status:
@@ -132,15 +130,16 @@ class Clerk:
 
     def _sweep(self) -> None:
         while True:
-            self._untidy.wait(self._machine.charter.deadline if self._abandoned else None)
+            self._untidy.wait()
             self._tidy()
 
     def _tidy(self) -> None:
-        with self._tidying, suppress(UnbrokenError):  # What is left now goes after the next save.
-            self._untidy.clear()
-            with self._changed:
-                abandoned, sealed, self._sealed = self._abandoned, self._sealed, False
-                self._abandoned = () if sealed else abandoned
-            catalogue.discard(self._store, abandoned)
-            if sealed:
-                catalogue.clean(self._store, self._keep)
+        with self._tidying:
+            if self._untidy.is_set():
+                self._untidy.clear()
+                turn = self._current
+                try:
+                    tries.tidy(self._store, self._keep, turn)
+                    self._post(partial(self._machine.tidied, turn, None))
+                except UnbrokenError as error:
+                    self._post(partial(self._machine.tidied, turn, error))

@@ -38,13 +38,13 @@ class Seal:
     """Flush the history, then write this manifest. Answered by `sealed`."""
 
     manifest: Manifest
+    turn: Turn
 
 
 @dataclass(frozen=True)
-class Discard:
-    """Remove the shards of a save of ours that was given up. Nobody else could have sealed it."""
+class Tidy:
+    """Make room for the save of this turn: remove old saves, and all earlier tries. Answered by `tidied`."""
 
-    step: int
     turn: Turn
 
 
@@ -56,7 +56,7 @@ class Resign:
     unfit: bool = False
 
 
-Effect = Send | Emit | FindSave | Seal | Discard | Resign
+Effect = Send | Emit | FindSave | Seal | Tidy | Resign
 
 
 class Outbox:
@@ -78,7 +78,7 @@ class Outbox:
         effects, self._effects = self._effects, []
         return effects
 
-    def ask(self, effect: FindSave | Seal | Discard | Resign) -> None:
+    def ask(self, effect: FindSave | Seal | Tidy | Resign) -> None:
         self._effects.append(effect)
 
     def send(self, workers: Iterable[str], message: ToWorker) -> None:

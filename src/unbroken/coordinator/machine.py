@@ -9,7 +9,7 @@ from collections.abc import Iterable
 
 from unbroken import events
 from unbroken.coordinator.charter import Charter
-from unbroken.coordinator.effects import Discard, Effect, Resign
+from unbroken.coordinator.effects import Effect, Resign, Tidy
 from unbroken.coordinator.phases import Phases
 from unbroken.coordinator.roster import CLOSED, least_patience
 from unbroken.coordinator.saving import spare, unable, unanswered
@@ -59,9 +59,8 @@ class Coordinator(Phases):
         return isinstance(self.order, m.Work) and not self.order.compute
 
     def effects(self) -> list[Effect]:
-        while self.saving.abandoned:
-            save = self.saving.abandoned.pop()
-            self.out.ask(Discard(save.step, save.turn))
+        if not self.ended and (turn := self.saving.tidy_if_due(self.roster.now)):
+            self.out.ask(Tidy(turn))
         return self.out.collect()
 
     def tick(self, reading: float, wall: float, busy: float = 0.0) -> None:
@@ -147,6 +146,13 @@ class Coordinator(Phases):
             self.fail(save)
         self.restore.drop_answer()
 
+    def tidied(self, turn: m.Turn, error: UnbrokenError | None) -> None:
+        if self.saving.tidied(turn, error is not None, self.roster.now):
+            if error:
+                self.warn("untidy", f"Old saves cannot be removed, so the store fills up. {error}")
+            for worker in sorted(self.roster.live):
+                self._answer_writer(worker)
+
     def sealed(self, manifest: Manifest, newest: int) -> None:
         self.saving.save, self.saving.finished = None, {}
         if newest == manifest.step >= self.ledger.saved:
@@ -157,12 +163,13 @@ class Coordinator(Phases):
         self.advance()
 
     def store_failed(self, error: UnbrokenError) -> None:
-        """Our own request. If only that holds up a save which other hosts have written, one of them should lead."""
+        """Our own request. If only that holds up a save, and other hosts can write, one of them should lead."""
         self.warn("store", f"Saves and restores are delayed. {error}")
+        self.saving.store_failed()
         save, here = self.saving.save, self.charter.process.host
-        if save and save.sealing and self.roster.now - save.moved > self.charter.deadline and not self.closing:
+        if save and save.waits_for_us and self.roster.now - save.moved > self.charter.deadline and not self.closing:
             others = [report.writing for report in self.roster.live.values() if report.peer.host != here]
-            if any(writing and writing.turn == save.turn and writing.shards for writing in others):
+            if any(writing and writing.turn == save.turn and (writing.shards or writing.asks) for writing in others):
                 self.out.ask(Resign(m.term_of(self.charter.generation), unfit=True))
         # Nobody writes before a restore, so only a successor can find out whether other hosts fare better.
         held_up = self.restore.held_up(self.roster.now) > self.charter.deadline and not self.closing
@@ -213,6 +220,7 @@ class Coordinator(Phases):
     def _follow_up(self, worker: str, report: m.Report) -> None:
         team, school = self.team, self.placement.school
         self.saving.hear(worker, report.writing, self.roster.now)
+        self._answer_writer(worker)
         if report.writing and report.writing.trouble:
             effect = "are delayed" if self.saving.waits_for(worker) else "lack a writer"
             self.warn("store", f"Saves {effect}. Worker {worker} says: {report.writing.trouble}")
@@ -224,6 +232,10 @@ class Coordinator(Phases):
             self.dismiss([worker])
         elif worker in school.courses and (lesson := school.hear(report)):
             self.out.send([worker], lesson)
+
+    def _answer_writer(self, worker: str) -> None:
+        if permit := self.saving.answer(self.roster.live[worker].writing):
+            self.out.send([worker], permit)
 
     def _hear_member(self, worker: str, report: m.Report) -> None:
         team = self.team

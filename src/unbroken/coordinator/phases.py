@@ -39,7 +39,7 @@ class Phases:
         self.muster = Muster(charter, self.roster)
         self.placement = Placement(charter, self.roster)
         self.restore = Restore(self.ledger, self.out, charter.from_save)
-        self.saving = Saving(charter.cadence)
+        self.saving = Saving(charter.cadence, charter.generation, charter.deadline)
         self.strikes = Strikes(charter.deadline)
         self.state = m.Holding()
         """The latest step whose hashes the replicas agree on."""
@@ -325,7 +325,7 @@ class Phases:
         if is_whole(save.digests, save.shards):
             save.sealing = True
             shards = tuple(sorted(save.shards, key=lambda shard: shard.path))
-            self.out.ask(Seal(Manifest(save.step, save.digests, shards, self.charter.facts.aliases)))
+            self.out.ask(Seal(Manifest(save.step, save.digests, shards, self.charter.facts.aliases), save.turn))
         else:
             self.warn("shards", f"The shards of step {save.step} do not hold the agreed state, and were dropped.")
             self.saving.abandon()

@@ -1,12 +1,25 @@
-"""When a save is due, and when it is whole. There is one under way at most."""
+"""When a save is due, when its shards may be written, and when it is whole. There is one under way at most.
 
-from collections.abc import Iterable, Mapping
+Its writers first end their uploads to earlier saves, and say so. Then the store is tidied, and only then do they get
+permits. So the store holds one unfinished save at most.
+"""
+
+import math
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
 from unbroken.exact.digests import Digests
 from unbroken.plan.layout import Layout
-from unbroken.wire.messages import Holding, Report, Shard, Turn, Writing
+from unbroken.wire.messages import Holding, Permit, Report, Shard, Turn, Writing
 from unbroken.wire.settings import Cadence
+
+# As shares of the deadline.
+_RETRY, _RECHECK = 0.1, 0.4
+"""Before the store is tidied again: after a failure, and while we are wary."""
+_WARY = 12
+"""For so long after a save was given up, we look out for uploads to it that were held up in the network."""
+_REFUSING = 2
+"""A store that takes writes, and cannot be tidied for so long, gets its saves all the same."""
 
 
 @dataclass
@@ -16,12 +29,22 @@ class Save:
     started: float
     writers: set[str]
     """Those that have not finished."""
+    unready: set[str]
+    """Those that may still be uploading to an earlier save."""
+    tidying: bool = False
+    tidy_at: float = 0.0
+    opened: float | None = None
+    """Since when permits are granted."""
     shards: list[Shard] = field(default_factory=list)
     digests: dict[str, Digests] | None = None
     """Set once the replicas agree on the step."""
     sealing: bool = False
     moved: float = 0.0
-    """When a writer last finished."""
+    """When a writer last got ready, or finished."""
+
+    @property
+    def waits_for_us(self) -> bool:
+        return self.sealing or (self.opened is None and not self.unready)
 
 
 def unable(reports: Mapping[str, Report]) -> set[str]:
@@ -41,17 +64,19 @@ def spare(layout: Layout | None, reports: Mapping[str, Report]) -> set[str]:
 
 
 class Saving:
-    def __init__(self, cadence: Cadence) -> None:
+    def __init__(self, cadence: Cadence, generation: int, deadline: float) -> None:
         self.save: Save | None = None
         self.finished: dict[str, float] = {}
-        """When each worker last finished writing shards, since the last save was sealed."""
-        self.abandoned: list[Save] = []
-        """Those whose shards have yet to be discarded."""
-        self._cadence = cadence
+        """When each worker was last seen to write, since the last save was sealed."""
+        self._cadence, self._deadline = cadence, deadline
         self._owed = False
         self._last_start = 0.0
+        self._latest = Turn(generation, 0)
+        self._lost_upload = self._refused = math.inf
+        """Since when a lost writer may have been uploading, and since when the store has refused to be tidied."""
+        self._wary_until = _WARY * deadline
 
-    def start_if_due(self, step: int, forced: bool, turn: Turn, writers: Iterable[str], now: float) -> bool:
+    def start_if_due(self, step: int, forced: bool, turn: Turn, writers: Collection[str], now: float) -> bool:
         """A save that falls due while another is under way starts at the first step after that one."""
         every = self._cadence
         self._owed |= step % every.steps == 0 if every.steps else now - self._last_start >= (every.seconds or 0)
@@ -59,7 +84,10 @@ class Saving:
             self._owed &= self.save.step != step
             return False
         if self._owed or forced:
-            self.save, self._owed, self._last_start = Save(turn, step, now, set(writers), moved=now), False, now
+            if self._latest.number == 0:  # Our first. Writers may have been lost with the last coordinator.
+                self._lost_upload = now
+            self.save = Save(turn, step, now, set(writers), set(writers), moved=now)
+            self._latest, self._owed, self._last_start = turn, False, now
         return self.save is not None
 
     def inherit(self, saved: int, step: int) -> None:
@@ -69,12 +97,54 @@ class Saving:
 
     def hear(self, worker: str, writing: Writing | None, now: float) -> None:
         save = self.save
-        if save and writing and writing.turn == save.turn and writing.shards is not None and worker in save.writers:
+        if not (save and writing and writing.turn == save.turn and worker in save.writers):
+            return
+        if writing.asks and worker in save.unready:
+            save.moved = self.finished[worker] = now
+        if writing.asks or writing.trouble or writing.shards is not None:
+            save.unready.discard(worker)
+        if writing.shards is not None:
             save.writers.remove(worker)
             save.shards += writing.shards
             save.moved = now
             if writing.shards:
                 self.finished[worker] = now
+
+    def answer(self, writing: Writing | None) -> Permit | None:
+        """A save that was given up is refused only once the next has begun, which spares those that had trouble."""
+        if not (writing and writing.asks):
+            return None
+        if self.save and self.save.turn == writing.turn and self.save.opened is not None:
+            return Permit(writing.turn, writing.asks, granted=True)
+        return Permit(writing.turn, writing.asks, granted=False) if writing.turn < self._latest else None
+
+    def tidy_if_due(self, now: float) -> Turn | None:
+        save = self.save
+        if save is None or save.unready or save.tidying or save.sealing or now < save.tidy_at:
+            return None
+        # The kernel goes on sending for a dead process, so we give that as long again as the living have needed.
+        if now < save.moved + min(save.moved - self._lost_upload, self._deadline):
+            return None
+        save.tidying = True
+        return save.turn
+
+    def tidied(self, turn: Turn, failed: bool, now: float) -> bool:
+        """True if that opens the save."""
+        self._refused = min(self._refused, now) if failed else math.inf
+        save = self.save
+        if save is None or save.turn != turn:
+            return False
+        save.tidying, save.tidy_at = False, now + _RETRY * self._deadline
+        if failed and save.opened is None and now - self._refused < _REFUSING * self._deadline:
+            return False
+        save.tidy_at = now + _RECHECK * self._deadline if now < self._wary_until else math.inf
+        if opens := save.opened is None:
+            save.opened, save.moved, self._lost_upload = now, now, math.inf
+        return opens
+
+    def store_failed(self) -> None:
+        """It takes no writes either, so a save would gain nothing by going ahead."""
+        self._refused = math.inf
 
     def agreed(self, state: Holding) -> None:
         if self.save is not None and self.save.step == state.step:
@@ -92,10 +162,12 @@ class Saving:
         return bool(self.save and writing and writing.turn == self.save.turn and self.save.started < long_ago)
 
     def lose(self, worker: str) -> None:
-        if self.waits_for(worker):
+        if self.save and self.waits_for(worker):
+            if self.save.opened is not None:
+                self._lost_upload = self.save.opened
             self.abandon()
 
     def abandon(self) -> None:
-        if self.save and not self.save.sealing:
-            self.abandoned.append(self.save)
+        if self.save:
+            self._wary_until = self.save.moved + _WARY * self._deadline
         self.save, self._owed = None, True

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from unbroken import events
 from unbroken.coordinator.clerk import Clerk
-from unbroken.coordinator.effects import Discard, Emit, FindSave, Resign, Seal, Send
+from unbroken.coordinator.effects import Emit, FindSave, Resign, Seal, Send, Tidy
 from unbroken.coordinator.election import Candidacy, Claim, Election
 from unbroken.coordinator.machine import Charter, Coordinator
 from unbroken.coordinator.reception import ROLL_SECONDS, Reception
@@ -207,8 +207,8 @@ class _Shell:
                         self._audience.flush(now, at_once=True)
                 case FindSave() | Seal():
                     self._clerk.take_on(effect)
-                case Discard():
-                    self._clerk.discard(effect)
+                case Tidy():
+                    self._clerk.tidy(effect)
                 case Resign() if self._tenure.replaceable or not effect.unfit:
                     self._resign(effect.term, effect.unfit)
                     break

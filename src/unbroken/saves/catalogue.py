@@ -5,7 +5,7 @@ that a lost manifest is noticed, instead of looking like a save that was never f
 """
 
 import re
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from unbroken.errors import Damaged, Refused
 from unbroken.exact.digests import digest
@@ -16,9 +16,10 @@ from unbroken.saves.manifest import (
     decode_manifest,
     folder,
     manifest_path,
+    try_of,
 )
 from unbroken.saves.store import Store
-from unbroken.wire.messages import Shard
+from unbroken.wire.messages import Shard, Turn
 from unbroken.wire.settings import KEPT
 
 
@@ -82,12 +83,14 @@ def seal(store: Store, manifest: Manifest) -> int:
     return newest
 
 
-def clean(store: Store, keep: int = KEPT) -> None:
-    """Removes all but the newest few saves, and orphans older than the newest."""
+def clean(store: Store, keep: int = KEPT, dead: Collection[tuple[int, Turn]] = ()) -> int:
+    """Removes all but the newest few saves, and returns the newest step.
+
+    Of shards that no manifest names, those up to that step go, and those of `dead` tries, which nobody can seal now.
+    """
     files = store.list("saves")
     steps = _saved(files + store.list("receipts"))
-    if not steps:
-        return
+    newest = max(steps, default=0)
     for step in steps[:-keep]:
         store.delete(_receipt(step))
         store.delete(manifest_path(step))
@@ -98,15 +101,12 @@ def clean(store: Store, keep: int = KEPT) -> None:
         except Damaged:
             wanted.update(path for path in files if _step_of(path) == step)
     for path in files:
-        if path not in wanted and 0 < _step_of(path) <= steps[-1]:
+        if path not in wanted and (0 < _step_of(path) <= newest or try_of(path) in dead):
             store.delete(path)
-
-
-def discard(store: Store, prefixes: tuple[str, ...]) -> None:
-    """Removes the shards of tries that will never be sealed. In a full store they would keep out every later one."""
-    for path in store.list("saves") if prefixes else ():
-        if path.startswith(prefixes):
-            store.delete(path)
+    for claim in store.list("claims") if len(steps) >= keep else ():
+        if _step_of(claim) < steps[-keep]:
+            store.delete(claim)
+    return newest
 
 
 def go_back(store: Store, step: int) -> Manifest | None:
@@ -116,6 +116,8 @@ def go_back(store: Store, step: int) -> Manifest | None:
     manifest = _present(store, step) if step else None
     for shard in manifest.shards if manifest else ():
         read_shard(store, shard)
+    for claim in (claim for claim in store.list("claims") if _step_of(claim) > step):
+        store.delete(claim)  # Or its save would be sealed again.
     for newer in (other for other in steps if other > step):
         if (data := store.get(manifest_path(newer), LARGEST_MANIFEST)) is not None:
             store.put(f"set-aside/step-{newer:09}.json", data)

@@ -50,12 +50,12 @@ class Log:
     def append(self, entry: msgspec.Struct) -> None:
         self._pending.append(msgspec.json.encode(entry) + b"\n")
 
-    def flush(self) -> None:
-        """If the store fails, the entries stay for the next try."""
+    def flush(self, always: bool = False) -> None:
+        """If the store fails, the entries stay for the next try. `always` writes even if nothing is new."""
         if self._in_doubt:
             # A write that failed may still land, at any time. So that segment never gets other contents.
             self._put(last=True)
-        if self._pending:
+        if self._pending or always:
             self._written += b"".join(self._pending)
             self._pending.clear()
             self._put(last=len(self._written) > _SEGMENT_BYTES)

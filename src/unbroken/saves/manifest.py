@@ -40,6 +40,16 @@ def shard_prefix(step: int, turn: Turn) -> str:
     return f"{folder(step)}/{turn.generation}-{turn.number}-"
 
 
+def try_of(path: str) -> tuple[int, Turn] | None:
+    """The step and turn of a shard."""
+    match = re.match(r"saves/step-(\d{9,18})/(\d+)-(\d+)-", path)
+    return (int(match[1]), Turn(int(match[2]), int(match[3]))) if match else None
+
+
+def claim_path(step: int, turn: Turn) -> str:
+    return f"claims/step-{step:09}/{turn.generation}-{turn.number}"
+
+
 def manifest_path(step: int) -> str:
     return f"{folder(step)}/manifest.json"
 

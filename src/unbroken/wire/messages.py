@@ -195,6 +195,15 @@ class Probe(_Message, frozen=True):
     peers: dict[str, str]
 
 
+class Permit(_Message, frozen=True):
+    """The answer to `Writing.asks`. It is good for one request to the store."""
+
+    turn: Turn
+    number: int
+    granted: bool
+    """If not, that save was given up."""
+
+
 class Ping(_Message, frozen=True):
     """Needs no answer. Sending it shows whether the connection is open."""
 
@@ -290,6 +299,8 @@ class Writing(msgspec.Struct, frozen=True):
     trouble: str = ""
     silent: bool = False
     """The trouble is that the store has not answered for a deadline."""
+    asks: int = 0
+    """The number of the `Permit` that it waits for. It has just written to the store, and has no upload under way."""
 
 
 class Report(_Message, frozen=True):
@@ -425,5 +436,5 @@ class Parcel(_Message, frozen=True):
 
 
 ToCoordinator = Report | Beat | Farewell | Watch
-ToWorker = Halt | Assign | Work | Learn | Probe | Ping | Resend | Dismiss
+ToWorker = Halt | Assign | Work | Learn | Probe | Permit | Ping | Resend | Dismiss
 ToHost = Bulletin | Refusal | Resend

@@ -111,7 +111,8 @@ class Member:
             self._prepared = None
         if outcome.problem and (task.turn == self.turn or outcome.problem.kind == "corrupt"):
             self.trouble(outcome.problem)
-        if isinstance(task, Snapshot) and outcome.holding.digests and not outcome.problem:
+        heard = self._writing is not None and self._writing.turn == task.turn  # The writer may be quicker than we.
+        if isinstance(task, Snapshot) and outcome.holding.digests and not outcome.problem and not heard:
             self.wrote(m.Writing(task.turn))
         if task is not self._last_task:
             return

@@ -140,6 +140,8 @@ class _Shell:
                     self._exit()
                 case m.Probe():
                     self._mail.probe(message.peers)
+                case m.Permit():
+                    self.writer.permit(message)
                 case m.Halt() | m.Assign() | m.Work() | m.Learn():
                     tasks = self.member.obey(message)
                     self._mail.begin(self.member.turn.generation)

@@ -1,4 +1,7 @@
-"""A worker's thread for the store. Training never waits for it."""
+"""A worker's thread for the store. Training never waits for it.
+
+Each upload needs the coordinator's permit. So none begins before the store has room, or for a save that was given up.
+"""
 
 import threading
 import time
@@ -15,7 +18,7 @@ from unbroken.saves.shards import Contents, serialise, write_shard
 from unbroken.saves.store import Store, StoreError
 from unbroken.saves.traces import StepTrace, write_trace
 from unbroken.saves.watchdog import Watchdog
-from unbroken.wire.messages import Shard, Turn, Writing
+from unbroken.wire.messages import Permit, Shard, Turn, Writing
 from unbroken.worker.heap import trim_after
 from unbroken.worker.scratch import Scratch, Stored, free, read
 
@@ -31,6 +34,11 @@ class _Copy:
     step: int
     unwritten: list[tuple[Stored, Contents]] = field(default_factory=list)
     written: list[Shard] = field(default_factory=list)
+    asked: int = 0
+    granted: int = 0
+    given_up: bool = False
+    trouble: str = ""
+    """It stands until a shard is written, since small writes may get through where large ones do not."""
 
 
 class Writer:
@@ -60,6 +68,8 @@ class Writer:
 
     def save(self, turn: Turn, step: int, states: Mapping[str, State], room: int) -> None:
         """Copies the tensors before it returns. What does not fit in `room` bytes waits on the local disk."""
+        if self._latest:  # First, so that its memory is free for the new copy.
+            self.permit(Permit(self._latest.turn, 0, granted=False))
         copy = _Copy(turn, step)
         for data, contents in serialise(states):
             room -= 2 * len(data)  # Twice, to allow for the holes that lingering shards leave in the heap.
@@ -68,6 +78,13 @@ class Writer:
         with self._changed:
             self._next = self._latest = copy
             self._changed.notify()
+
+    def permit(self, permit: Permit) -> None:
+        with self._changed:
+            if (copy := self._latest) and copy.turn == permit.turn:
+                copy.granted = max(copy.granted, permit.number)
+                copy.given_up |= not permit.granted
+                self._changed.notify()
 
     def make_room(self) -> None:
         """Moves what is still unwritten to the local disk, since its memory is needed for something else."""
@@ -99,23 +116,39 @@ class Writer:
                 self._flush_evidence()
 
     def _write(self, copy: _Copy) -> None:
-        """Tries until it succeeds, or a later save takes its place. Told of our trouble, others write our share."""
-        while not (self._next or self._closing):
+        """Tries until it succeeds, or the save is given up. Told of our trouble, others write our share."""
+        while not (copy.given_up or self._closing):
             try:
+                self._flush_evidence(always=True)
+                while copy.unwritten and self._may_upload(copy):
+                    self._upload_first(copy)
                 if not copy.unwritten:
-                    self._flush_evidence()
                     return self._tell(Writing(copy.turn, tuple(copy.written)))
-                data, contents = copy.unwritten[0]
-                path = f"{shard_prefix(copy.step, copy.turn)}{self._worker}-{len(copy.written)}.safetensors"
-                with self._watchdog.watching():
-                    copy.written.append(write_shard(self._store, path, read(data), contents))
-                del data
-                self._drop_first(copy)
-                self._tell(Writing(copy.turn))  # Any trouble is over.
             except (UnbrokenError, OSError) as error:
-                self._tell(Writing(copy.turn, trouble=str(error)))
+                copy.trouble = str(error)
+                self._tell(Writing(copy.turn, trouble=copy.trouble))
                 time.sleep(_RETRY_SECONDS)
-        return None
+        return self._tell(Writing(copy.turn, ())) if copy.given_up else None  # Any trouble is over.
+
+    def _may_upload(self, copy: _Copy) -> bool:
+        """False, too, if the wait is so long that more evidence is due."""
+        copy.asked += 1
+        self._tell(Writing(copy.turn, trouble=copy.trouble, asks=copy.asked))
+        with self._changed:
+            self._changed.wait_for(
+                lambda: copy.granted == copy.asked or copy.given_up or self._closing, _EVIDENCE_SECONDS * self.slack
+            )
+            return copy.granted == copy.asked and not copy.given_up
+
+    def _upload_first(self, copy: _Copy) -> None:
+        self._tell(Writing(copy.turn, trouble=copy.trouble))
+        data, contents = copy.unwritten[0]
+        path = f"{shard_prefix(copy.step, copy.turn)}{self._worker}-{len(copy.written)}.safetensors"
+        with self._watchdog.watching():
+            copy.written.append(write_shard(self._store, path, read(data), contents))
+        del data
+        self._drop_first(copy)
+        copy.trouble = ""
 
     def _drop_first(self, copy: _Copy) -> None:
         with self._changed:
@@ -127,12 +160,12 @@ class Writer:
         if copy := self._latest:
             self._tell(Writing(copy.turn, trouble=str(error), silent=True))
 
-    def _flush_evidence(self) -> None:
+    def _flush_evidence(self, always: bool = False) -> None:
         with self._changed:
             entries, self._evidence = self._evidence, []
         for entry in entries:
             self._log.append(entry)
         with self._watchdog.watching():
-            self._log.flush()
+            self._log.flush(always)
             while self._traces:
                 write_trace(self._store, self._traces.popleft())

@@ -1,0 +1,38 @@
+"""Tries at a save, and when the shards of one that was never sealed may go.
+
+A coordinator that seems lost may be alive, and about to seal. So each try has one claim, which is created only if
+absent. Its coordinator claims it with the manifest. A successor claims it with an empty file, and only then removes the
+shards. A successor that comes second writes the manifest that it finds in the claim.
+"""
+
+from unbroken.saves import catalogue
+from unbroken.saves.manifest import LARGEST_MANIFEST, Manifest, claim_path, decode_manifest, try_of
+from unbroken.saves.store import Store
+from unbroken.wire.messages import Turn, reign_of
+
+
+def seal(store: Store, manifest: Manifest, turn: Turn) -> int:
+    """As `catalogue.seal`, for the save that was ordered in `turn`. 0 if a successor has given it up."""
+    return catalogue.seal(store, manifest) if _claim(store, manifest.step, turn, manifest.encode()) else 0
+
+
+def tidy(store: Store, keep: int, current: Turn) -> None:
+    """Leaves the newest few saves, the try of the `current` turn, and those of later coordinators."""
+    earlier = {found for found in map(try_of, store.list("saves")) if found and found[1] < current}
+    ours = {(step, turn) for step, turn in earlier if reign_of(turn.generation) == reign_of(current.generation)}
+    # Ours go first. They need no claim, for which a full store may have no room.
+    newest = catalogue.clean(store, keep, dead=ours)
+    if inherited := sorted((step, turn) for step, turn in earlier - ours if step > newest):
+        dead = set()
+        for step, turn in inherited:
+            if manifest := _claim(store, step, turn, b""):
+                catalogue.seal(store, decode_manifest(manifest, step))
+            else:
+                dead.add((step, turn))
+        catalogue.clean(store, keep, dead)
+
+
+def _claim(store: Store, step: int, turn: Turn, wish: bytes) -> bytes | None:
+    """What the first to come has written. None if that is gone again, which takes newer saves."""
+    path = claim_path(step, turn)
+    return wish if store.create(path, wish) else store.get(path, LARGEST_MANIFEST)

@@ -1,0 +1,184 @@
+"""A store needs room for four saves, and making that room never harms a save that counts."""
+
+import itertools
+import os
+import signal
+import socket
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tests.harness import Command
+from tests.keepsakes import assert_exact, last, start
+from tests.servers import S3Server, eventually
+from tests.simulation.store import Files
+from tests.trial import boss, pids, settled
+from unbroken.exact.digests import digest
+from unbroken.saves import catalogue, tries
+from unbroken.saves.manifest import Manifest, folder, manifest_path, shard_prefix
+from unbroken.saves.store import Store, open_store
+from unbroken.wire.messages import Shard, Turn, first_generation
+from unbroken.wire.settings import KEPT
+
+OLD, NEW, NEWER = (Turn(first_generation(term, 0) + 1, 5) for term in (1, 2, 3))
+
+
+def written(store: Store, step: int, turn: Turn) -> Manifest:
+    shards = tuple(Shard(f"{shard_prefix(step, turn)}{w}-0.safetensors", 1, digest(b"x"), {}) for w in "ab")
+    for shard in shards:
+        store.put(shard.path, b"x")
+    return Manifest(step, {}, shards, {})
+
+
+def folders(store: Store) -> set[str]:
+    return {path.rpartition("/")[0] for path in store.list("saves")}
+
+
+class Stalled(Exception):
+    pass
+
+
+class Client:
+    """Stalls between two requests. To go on, its work runs again from the start, with the answers that it has had."""
+
+    def __init__(self, files: Files, work: Callable[[Any], int | None]) -> None:
+        self._files, self._work, self._answers = files, work, list[Any]()
+        self.result: int | None = None
+
+    def go(self, requests: int = 1000) -> None:
+        self._asked, self._limit = 0, len(self._answers) + requests
+        with suppress(Stalled):
+            self.result = self._work(self)
+
+    def __getattr__(self, method: str) -> Callable[..., Any]:
+        def ask(*arguments: Any) -> Any:
+            if self._asked == self._limit:
+                raise Stalled
+            if self._asked == len(self._answers):
+                self._answers.append(getattr(self._files, method)(*arguments))
+            self._asked += 1
+            return self._answers[self._asked - 1]
+
+        return ask
+
+
+def race(stalls: tuple[int, ...]) -> bool:
+    """A coordinator seals while two successors tidy, and each stalls once. Whether it may report its save."""
+    files = Files()
+    tries.seal(files, written(files, 1, Turn(OLD.generation, 2)), Turn(OLD.generation, 2))
+    sealer = Client(files, partial(tries.seal, manifest=written(files, 2, OLD), turn=OLD))
+    first, second = (Client(files, partial(tries.tidy, keep=KEPT, current=turn)) for turn in (NEW, NEWER))
+    files.changed = lambda _: catalogue.newest_save(files)  # It raises if a power loss now would leave damage.
+    for client, requests in zip((sealer, first, sealer, second), stalls, strict=True):
+        client.go(requests)
+    for client in (first, sealer, second):
+        client.go()
+    assert folders(files) == {folder(1), folder(sealer.result or 1)} == set(map(folder, catalogue.saved_steps(files)))
+    return sealer.result == 2
+
+
+def test_a_save_is_sealed_or_removed_and_never_both() -> None:
+    assert set(map(race, itertools.product(range(6), range(20), range(6), (0, 7, 1000)))) == {True, False}
+
+
+def test_a_successor_seals_what_a_dead_coordinator_had_claimed_but_not_after_from_save() -> None:
+    files = Files()
+    Client(files, partial(tries.seal, manifest=written(files, 2, OLD), turn=OLD)).go(1)
+    assert files.get(manifest_path(2)) is None
+    tries.tidy(files, KEPT, NEW)
+    assert catalogue.saved_steps(files) == [2]
+    catalogue.go_back(files, 0)
+    tries.tidy(files, KEPT, NEWER)
+    assert files.list("saves") == []
+
+
+def test_a_save_that_is_given_up_leaves_no_shards_behind() -> None:
+    files = Files()
+    wanted = [shard.path for turn in (NEW, NEWER) for shard in written(files, 3, turn).shards]
+    for _ in ("prompt", "slow"):
+        written(files, 3, Turn(NEW.generation, NEW.number - 1))
+        tries.tidy(files, KEPT, NEW)
+        assert files.list("saves") == wanted
+
+
+@contextmanager
+def narrow_way(endpoint: str, rate: float) -> Iterator[str]:
+    """The URL of a way to the server on which all requests share so many bytes a second."""
+    one_at_a_time = threading.Lock()
+
+    def pump(source: socket.socket, target: socket.socket, slow: bool) -> None:
+        with source, suppress(OSError):
+            while data := source.recv(1 << 13):
+                if slow:
+                    with one_at_a_time:
+                        time.sleep(len(data) / rate)
+                target.sendall(data)
+            target.shutdown(socket.SHUT_RDWR)
+
+    def serve() -> None:
+        host, _, port = endpoint.partition(":")
+        with suppress(OSError):
+            while True:
+                client, server = listener.accept()[0], socket.create_connection((host, int(port)))
+                for ends in ((client, server, True), (server, client, False)):
+                    threading.Thread(target=pump, args=ends, daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=serve, daemon=True).start()
+        yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+        listener.shutdown(socket.SHUT_RDWR)
+
+
+def test_four_are_enough_on_a_slow_store_whose_writers_and_coordinators_die(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def look() -> set[str]:
+        found = folders(store)
+        assert len(found) <= KEPT + 1, found
+        return found
+
+    def saved_anew(command: Command) -> None:
+        reached = last(command, "step")
+        eventually(lambda: look() and last(command, "saved") > reached, "a save of a later step")
+
+    def half_written() -> bool:
+        return store.get(f"{max(look())}/manifest.json") is None
+
+    with S3Server(tmp_path / "s3") as s3, narrow_way(s3.endpoint, 5e6 / 8) as slow:
+        s3.use(monkeypatch)
+        store, place, job = open_store(s3.location("run")), s3.location("run"), {"ballast": 80_000}
+        store.list("saves")  # It connects now, and so keeps the quick way.
+        monkeypatch.setenv("AWS_ENDPOINT_URL", slow)
+        with start(place, "--workers", 4, "--max-stages", 1, "--save-every", 2, **job) as command:
+            eventually(lambda: len(look()) > KEPT, "the store to fill")
+            for victim in (lambda layout: min(pids(layout)), boss):
+                layout = settled(command, 4)
+                eventually(half_written, "a save that is under way")
+                os.kill(victim(layout), signal.SIGKILL)
+                saved_anew(command)
+                saved_anew(command)
+            command.process.terminate()
+            command.wait(128 + signal.SIGTERM)
+        s3.use(monkeypatch)
+        assert len(look()) == KEPT
+        assert_exact(place, tmp_path, command, **job)
+
+
+def test_saves_go_on_in_a_store_that_refuses_deletes(tmp_path: Path) -> None:
+    """Not even root can delete a file whose name the store does not take."""
+    directory = tmp_path / "run"
+    with start(directory, "--save-every", 2, "--deadline", 2) as command:
+        command.wait_for("saved")
+        (stuck := directory / folder(1) / "\n").parent.mkdir()
+        stuck.touch()
+        command.wait_for("warning", lambda event: "cannot be removed" in event["message"])
+        reached = last(command, "step")
+        command.wait_for("saved", lambda event: event["step"] > reached)
+        stuck.unlink()
+        eventually(lambda: len(folders(open_store(str(directory)))) <= KEPT + 1, "the store to be tidied")
