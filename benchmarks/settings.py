@@ -52,7 +52,7 @@ def add_setting_flags(parser: ArgumentParser) -> None:
     add("--workers", type=int, help="in place of the setting's")
     add("--stages", type=int, help="in place of the setting's")
     add("--save-every", help="in place of the setting's")
-    add("--cores", type=_cores, metavar="0-11,14", help="(default: the last ones that we may use, one for a worker)")
+    add("--cores", type=core_list, metavar="0-11,14", help="(default: the last ones that we may use, one for a worker)")
 
 
 def chosen_setting(flags: Namespace) -> Setting:
@@ -67,6 +67,6 @@ def chosen_cores(flags: Namespace) -> list[int]:
     return flags.cores or sorted(os.sched_getaffinity(0))[-chosen_setting(flags).workers :]
 
 
-def _cores(text: str) -> list[int]:
+def core_list(text: str) -> list[int]:
     spans = [[int(end) for end in part.split("-")] for part in text.split(",")]
     return [core for span in spans for core in range(span[0], span[-1] + 1)]

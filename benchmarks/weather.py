@@ -1,6 +1,7 @@
 """Unbroken and the peers through the same seeded storms, on the same cores. It needs root, for the cuts.
 
 python benchmarks/weather.py desk --gap 15 --seeds 1,2,3 --steps 250
+python benchmarks/weather.py desk --gap 60 --seeds 1,2,3,4,5,6 --peers "" --cores 0-11 --beside 12-23
 python benchmarks/weather.py desk --no-unbroken --peers torchft --faults crashes.jsonl --seconds 300
 """
 
@@ -10,6 +11,7 @@ import sys
 import tempfile
 from argparse import ArgumentParser, Namespace
 from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -22,9 +24,10 @@ from peers.brief import SCHEDULES
 from peers.commands import Peer, time_layers
 from peers.ordeal import Stuck, weather
 from results import add_run, publish
-from settings import DEADLINE, Setting, add_setting_flags, chosen_cores, chosen_setting
+from settings import DEADLINE, Setting, add_setting_flags, chosen_cores, chosen_setting, core_list
 from timing import Event, Watched, first_reports, watch
 
+from unbroken.chaos.analysis import Step, Timeline
 from unbroken.chaos.faults import read_faults, storm
 from unbroken.chaos.log import FAULT_LOG, Strike, decode_log
 
@@ -33,33 +36,55 @@ _AFTERMATH = 20
 """Seconds after a fault's end, in which a host starts and is taken in."""
 
 
-def unbroken(command: str, variant: Variant, setting: Setting, directory: Path, *flags: object) -> Watched:
+def unbroken(
+    command: str, variant: Variant, setting: Setting, cores: Sequence[int], directory: Path, *flags: object
+) -> Watched:
     words = [sys.executable, "-m", "unbroken", command, *setting.job_words(), "--workers", setting.workers]
     words += [*setting.flags(), "--dir", directory, "--json", *flags, *variant.flags]
     variables = {"PYTHONPATH": str(variant.tree / "src"), **variant.variables}
-    return watch(list(map(str, words)), sorted(os.sched_getaffinity(0)), variables)
+    return watch(list(map(str, words)), cores, variables)
 
 
 def storm_unbroken(variant: Variant, setting: Setting, seed: int, flags: Namespace, scratch: Path) -> Figures | None:
     """A run with no faults stands in for the reference, which would take twelve times as long."""
     calm = flags.against or scratch / f"calm-{variant.tree.name}"
-    if not calm.exists() and unbroken("run", variant, setting, calm).status:
+    cores, others = chosen_cores(flags), flags.beside
+    if not calm.exists() and unbroken("run", variant, setting, cores, calm).status:
         return None
+    if others and seed % 2 == 0:
+        cores, others = others, cores
     # --cold, since the peers' hosts import PyTorch anew too.
     words = ["--seed", seed, "--gap", flags.gap, "--cold", "--against", calm]
     words += ["--faults", flags.faults] if flags.faults else []
     directory = scratch / f"{variant.name}-{seed}"
-    watched = unbroken("chaos", variant, setting, directory, *words)
+    with ThreadPoolExecutor() as threads:
+        twin = "chaos", variant, setting, others, f"{directory}-calm", *words, "--max-faults", 0
+        control = threads.submit(unbroken, *twin) if others else None
+        watched = unbroken("chaos", variant, setting, cores, directory, *words)
     with log_file(f"storm-{variant.name}-{seed}.jsonl") as log:
         log.writelines(f"{json.dumps(event)}\n" for event in watched.events)
     verdict, steps = watched.events[-1] if watched.events else {}, first_reports(watched.events)
-    if watched.status or verdict["left_out"]:
+    if watched.status or verdict["left_out"] or (control and control.result().status):
         print(verdict)
         return None
     lost = [(loss["kind"], loss["seconds"]) for loss in verdict["losses"]]
     seconds = steps[-1]["time"] - steps[0]["time"]
     figures = _figures(verdict["goodput"], verdict["mean_hosts"], seconds, sum(verdict["faults"].values()), lost)
-    return figures | between_faults(steps, decode_log((directory / FAULT_LOG).read_bytes()))
+    strikes = decode_log((directory / FAULT_LOG).read_bytes())
+    figures |= beside(steps, first_reports(control.result().events), strikes, setting.workers) if control else {}
+    return figures | between_faults(steps, strikes)
+
+
+def beside(steps: Sequence[Event], calm: Sequence[Event], strikes: Sequence[Strike], hosts: int) -> Figures:
+    """What the storm kept of its calm twin's goodput for each host that was up, for as long as both ran."""
+    start, end = max(steps[0]["time"], calm[0]["time"]), min(steps[-1]["time"], calm[-1]["time"])
+    stormy, quiet = (
+        Timeline((Step(s["time"], s["step"], s["count"]) for s in own if start <= s["time"] <= end), log, hosts)
+        for own, log in ((steps, strikes), (calm, ()))
+    )
+    kept = stormy.share_of_ideal(quiet.goodput() / hosts)
+    struck = sum(start < strike.time < end for strike in strikes)
+    return {"kept": round(kept, 4), "twin_goodput": round(quiet.goodput(), 1), "struck_beside_twin": struck}
 
 
 def between_faults(steps: Sequence[Event], strikes: Sequence[Strike]) -> Figures:
@@ -126,6 +151,7 @@ def main() -> None:
     add("--faults", metavar="FILE", help="a list in place of the storm, as `unbroken chaos` takes it")
     add("--steps", type=int, default=250, help="of Unbroken's runs (default: 250)")
     add("--against", type=Path, metavar="DIR", help="a calm run of at least as many steps (default: make one)")
+    add("--beside", type=core_list, metavar="CORES", help="for a calm twin of Unbroken's runs; even seeds swap sides")
     add("--seconds", type=float, help="of the peers' runs (default: as long as Unbroken's, or else ten gaps)")
     add("--schedule", choices=SCHEDULES, default="1f1b", help="the peers'; desk.py finds the best (default: 1f1b)")
     add("--ideal-seconds", type=float, default=10.0, help="to measure the ideal (default: 10)")
