@@ -51,6 +51,7 @@ memory. `export` of its 435 MiB of weights peaked at 428 MiB, against 305 MiB fo
 | A buffer with two names crashed every worker at every save, for ever: safetensors refuses shared memory. | The test job uses one module twice. | Such a tensor is copied first. |
 | Ctrl-C on a `run` that another host had joined saved nothing. It handed over to that host, and took away the etcd that the host needed to elect a coordinator. | Found by reading; the test then stopped at step 82 with no save. | The coordinator of a `run` saves before it goes. |
 | A worker that restarted after the data file was edited trained on the new data. Only Python files and the data set's length were checked. | A test edits the file and kills a worker. | A restarted worker loads an eighth of the sampled examples again. |
+| Data drawn from an unseeded generator as the job loaded was different on every worker, and the run finished and verified. | An independent audit. | A worker's first start loads one sampled example again, and the host is refused if it differs. |
 | Without `run.json`, any job could enrol beside the old saves. | Reading. | It is named as damage. |
 | A resume on a slow store could take a lower term than the last run's, and so file its history before the older one. | Reading; not reproduced. | The host reads the term before it stands. |
 | A worker told to exit during a flush dropped its last evidence. | Reading; not reproduced. | One more flush. |

@@ -136,6 +136,12 @@ def test_a_run_fails_once_with_status_1(fault: str, tmp_path: Path) -> None:
     assert fault == "late change" or not done.all("evicted")
 
 
+def test_data_that_differs_from_worker_to_worker_is_refused(tmp_path: Path) -> None:
+    done = unbroken("run", FAULTY, "--dir", tmp_path, "--workers", 2, "--json", *sets(fault="unseeded data"), status=2)
+    assert_one_message(done, "data set cannot be made exact")
+    assert not done.all("step")
+
+
 def test_the_reference_fails_with_status_1(tmp_path: Path) -> None:
     done = unbroken("reference", FAULTY, "--dir", tmp_path, *sets(fault="raises"), status=1)
     assert_one_message(done, FAILURES["raises"])

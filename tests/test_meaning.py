@@ -4,12 +4,14 @@ import dataclasses
 import inspect
 from typing import Any
 
+import msgspec
 import pytest
 import torch
 
 from tests import plain
 from tests.inprocess import load, probe, train
 from unbroken.exact.model import Model
+from unbroken.exact.verdict import Tally, judge
 from unbroken.job import Job
 
 OPTIMIZERS = [
@@ -101,3 +103,8 @@ def test_a_gradient_that_is_wrong_everywhere_does_not_pass(factor: float) -> Non
 def test_a_rarely_used_parameter_is_given_room_for_its_optimizer_state() -> None:
     cost = probe(load("optimizers", only="AdamW"))[1].facts.cost
     assert cost.state >= 3 * cost.gradient
+
+
+def test_a_huge_count_fits_in_a_message() -> None:
+    verdict = judge(1, [Tally({0: (1.0, 1e30)}, {}, {}, fits=True, finite=True, trouble=None)], None)
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(verdict))["count"] == 1e30

@@ -7,6 +7,7 @@ import socket
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from unbroken.errors import OtherData
 from unbroken.host.forker import Child, Forker, Worker
 from unbroken.host.rota import Rota
 from unbroken.wire.messages import Incident, Way
@@ -94,6 +95,8 @@ class Crew:
 
     def _watch(self, slot: _Slot, child: Child, board: Board, now: float) -> list[Incident]:
         status, call = child.poll(), board.read()
+        if status == os.EX_DATAERR and slot.starts == 1 and not call.name:
+            raise OtherData
         if status is not None:
             board.close()
             slot.wait = min(2 * slot.wait, _LONGEST_WAIT) if now - slot.started < _SHORT_LIFE else _FIRST_WAIT

@@ -19,7 +19,7 @@ import msgspec
 import psutil
 import torch
 
-from unbroken.errors import JobFailed, Refused, UnbrokenError, error_for
+from unbroken.errors import JobFailed, OtherData, Refused, UnbrokenError, error_for
 from unbroken.exact.arithmetic import JobFile
 from unbroken.exact.batches import data_order, held_out
 from unbroken.exact.calls import open_job
@@ -130,8 +130,11 @@ def open_surveyed(file: JobFile, surveyed: Survey, patience: float, memory: int,
     if (data_order(job), held_out(job)) != (surveyed.facts.order, surveyed.facts.held_out):
         raise Refused("A worker cannot start, because the data set is no longer as long as it was.")
     known = surveyed.bits.examples
-    for index, hashed in islice(sample_examples(empty_model(job)), -(-len(known) // _RESAMPLED) if restarted else 0):
+    count = -(-len(known) // _RESAMPLED) if restarted else min(len(known), 1)
+    for index, hashed in islice(sample_examples(empty_model(job)), count):
         if known.get(index, hashed) != hashed:
+            if not restarted:
+                raise OtherData
             example, of = sampled(index)
             raise Refused(f"A worker cannot start, because example {example} of {of} has changed. Put it back.")
     map_code(surveyed.code)

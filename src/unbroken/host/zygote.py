@@ -13,7 +13,7 @@ import msgspec
 import torch
 
 from unbroken.coordinator.shell import stand
-from unbroken.errors import UnbrokenError
+from unbroken.errors import OtherData, UnbrokenError
 from unbroken.exact.split import backward
 from unbroken.host import compiler
 from unbroken.host.forker import Candidate, Relayer, Role, Surveyed, Surveyor, Worker
@@ -69,6 +69,8 @@ def _become(role: Role, descriptors: list[int]) -> NoReturn:
         Path("/proc/self/comm").write_text(f"ub-{type(role).__name__.lower()}")
         _play(role, socket.socket(fileno=descriptors[0]), descriptors[1:])
         status = 0
+    except OtherData:
+        status = os.EX_DATAERR
     except UnbrokenError as error:
         print(error, file=sys.stderr)
     except BaseException:

@@ -152,6 +152,7 @@ def job(fault: str = "", steps: int = 4) -> Job:
         "tie unknown": {"tied": [[(1, "gain"), (2, "gain")]]},
         "tie unequal": {"tied": [[(1, "gain"), (2, "bias")]]},
         "tie out of range": {"tied": [[(1, "gain"), (3, "bias")]]},
+        "unseeded data": {"dataset": [(torch.full((3,), numpy.random.default_rng().random()), torch.ones(3))]},
         "no batch": {"micro_batch": 0},
     }
     return dataclasses.replace(sound, **changes.get(fault, {}))
