@@ -53,7 +53,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 
 ## Open questions
 
-- **`make storm` fails** on a worker's threads under `--exchange torch` ([chaos.md](chaos.md#with-relays)).
+- **`make storm`** passes, but the worker that once gained three threads was never caught again, and most relays live too briefly to be judged ([chaos.md](chaos.md#holding-less)).
 - **A late upload** from a silent writer can put one shard into a store that has room for four saves only ([saves.md](saves.md#left-open)).
 - **Rack** has fewer than 30 faults of most kinds ([rack.md](rack.md)).
 - **Larkspur on today's code.** The relays and the new order of passes have not run on more than 67 machines. Its targets were all measured before them.

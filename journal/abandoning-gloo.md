@@ -8,8 +8,8 @@ process. All numbers are for PyTorch 2.13 on loopback, on a shared 32-core machi
 
 ## What we do
 
-A thread forms the group, under a timer. Collectives are begun without waiting, and Gloo calls us back. When the group
-ends, another thread fails the futures, wakes Gloo and runs the destructor. At first both threads lived as long as the
+A thread forms the group, and its caller keeps the time. Collectives are begun without waiting, and Gloo calls us back. When the group
+ends, another thread fails the futures, wakes Gloo and runs the destructor. It does not [wait for a half-sent message](chaos.md#threads). At first both threads lived as long as the
 group, and the measurements below are from then; [chaos.md](chaos.md#the-growth) says why they went. In 642 like rounds since, with three
 members on a busy machine, 1,881 closes took 21 ms at the median, 13 waited out `patience`, and nothing leaked or was printed.
 

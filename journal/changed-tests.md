@@ -199,4 +199,13 @@ Each followed a failure, and its checker had found it less strict than before. T
 | The storm's watching a relay as a new process | Not run again. We expect a host that becomes a relay to pass the limit on descriptors. |
 | The simulation's excuse for "silent when the run ended" | One of the 3,000 runs with relays, seed 6000002501. |
 
-The recorded storms with relays had the second easing, and the last had the first too.
+The storms at 8cc9969 and 024e0e2 had the second easing, and the latter had the first too. The system has since [been changed](chaos.md#holding-less), and the storm passes without either.
+
+These came with that change, and have yet to be checked by someone else:
+
+| change | why |
+|---|---|
+| `storm.py` also watches `ub-relayer`, with the same limits. | A relay is now a process, and would otherwise go unwatched. |
+| The stand-ins for a mail's peer in `test_one_way.py`, `test_fuzz.py` and `test_security.py` are DEALER sockets. | The mail's are, and PUSH and PULL cannot talk to those. No assertion changed. |
+| `failed` in `test_group.py` calls `mind_the_time` while it waits. | So does the real caller, in place of a timer. A new test in `test_exchange.py` checks that it does. |
+| The simulation's relay stands for `RelayProcess` too. | It neither dies alone nor ends when replaced. Only `test_relays.py` tries those. |

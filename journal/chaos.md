@@ -3,7 +3,7 @@
 The simulation drives the state machines, but not TCP, etcd, Gloo or the scheduler. `unbroken chaos` drives them all, and
 `make storm` repeats it on three unlike jobs, both exchanges and many seeds. Everything below used six hosts and a 1 s
 deadline, on 8 to 20 cores that other work kept busy (load average 25 to 80 on 20 cores). So the times are on the high side.
-The newest result is [the last storm](#the-last-storm).
+The newest result is [at the end](#the-storm-passes).
 
 ## How the faults are made
 
@@ -88,7 +88,7 @@ growth was 4.9 MiB, no thread and 5 descriptors. They had passed just before the
 code, and the rest came with the first product of two matrices, which took 12 kB without huge pages. `MADV_NOHUGEPAGE`
 on the library changed nothing: the kernel that we had still mapped it 2 MiB at a time.
 
-## The last storm
+## The storm at 5688be7
 
 At 5688be7, with the limits and seeds as before: 1,013 faults in 21 runs, in 8.3 minutes on 16 busy cores
 (`benchmarks/results/storm-5688be7.txt`). No run had a wrong bit, a lost save, a late eviction, a hang or a traceback. The
@@ -143,9 +143,74 @@ long as before (0.59 to 1.38) in that job, and 0.92 times (0.79 to 1.15) at widt
 | 8cc9969 | 1,401, 32 | none | Seed 1000: 9 descriptors. The check was eased for the next row, [and is restored](changed-tests.md#three-easings-are-undone). | `storm-8cc9969.txt` |
 | 024e0e2 | 1,792, 23 | none | **Seed 1001: a worker gained 3 threads in 37 s, where 2 are allowed.** | `storm-024e0e2.txt` |
 
-**So `make storm` still fails,** and we did not run it again. That run has twelve hosts and `--exchange torch`, and a new layout about every second.
+**So `make storm` still failed,** and we did not run it again. That run has twelve hosts and `--exchange torch`, and a new layout about every second.
 No worker of that age was alone in its stage, so a change of place does not explain it. We suspect the threads of abandoned Gloo groups, which can wait for twelve
 deadlines, but have not ruled out a leak. In both storms all runs without relays passed, seed 15 among them.
+
+## Holding less
+
+We played eight runs with relays on the old code (seed 1000, 1003 once; 1001, 1005, 1007 twice), and noted each second every process's threads by
+name and descriptors by kind. **Three failed, all on a host that became a relay** (9 to 16 descriptors). No worker failed, and nothing
+grew with time. So the two failures of workers did not come back, and what follows mends every state that we found to be as large.
+
+| samples of all processes | before | after (seeds 1000 to 1007) |
+|---|---|---|
+| a worker's descriptors, seed 1000: median, most | 52, 73 | 42, 55 |
+| the same with Gloo, odd seeds | 59, 90 | 51, 64 |
+| a worker with Gloo has 8 threads. It had 11 or more in | 44 of 6,981 | 7 of 4,497 |
+| a host's descriptors | 22, 47 | 22, 28 |
+| a relay's | in the host's | 23, 38 |
+
+### Threads
+
+Two states had three threads more than a formed group.
+
+| state | seen | now |
+|---|---|---|
+| A group forms, with a timer, while the last one ends. | Often, for a moment. Once for 3 s unchanged, as in a frozen worker. | Whoever waits for the group keeps the time, so there is no timer. |
+| An ended group [waits out its patience](abandoning-gloo.md) on a half-sent message, and our thread waits with it. | In none of 1,778 closes that we timed, of which the longest took 0.08 s. A test now brings it about. | Our thread leaves. Gloo's two stay, and the end of the wait starts a thread that frees them. |
+
+Either could have failed seed 1001, and we cannot say which did. One Gloo device for a worker's whole life would save another thread. We did not
+build it: its port would have to be opened again for each group, and we could no longer free a failed group's connections by dropping the device.
+
+### A peer costs two descriptors
+
+All connections to other hosts now leave from one ROUTER socket (`worker/outbox.py`), where each had a socket, and so an eventfd. Each keeps its own queue and
+its encryption, and is dialled and hung up by itself. One connection for both directions would save one more. But both ends dial at the same moment, and letters must keep
+their order while one gives way, so we did not build that.
+
+- **The first version could abort a worker.** ZeroMQ fails an assertion if a connection breaks after `disconnect` cut it short in mid-message, and before the next call
+  on its socket. We found that by reading, and a test repeats it. A connection that is hung up now gets two deadlines to finish or to break, which
+  leaves only one that is still sending then and breaks within the next ping. Nothing breaks a connection to a frozen process on the same host, so those keep their own sockets.
+- **After a cut, a worker held up to 19 incoming connections from 11 hosts.** A dialler that gives up cannot say so, and TCP first asked after 30 s. A listener now
+  asks after a deadline, and gives up on silence no sooner than before.
+- **Speed** is the same within the noise of a busy machine. In ten turns of `benchmarks/race.py desk`, against the old code's `run`, the new was 1.01 (standard error 0.04). With a host
+  for each worker, the old was 0.98 and the new 0.95 (0.05 each). The workers' other threads took 22 ms a step before and after, and 52 ms with hosts.
+
+### A relay is a process
+
+A host that became a relay gained a thread and 5 descriptors for good, and one more for each connection, of which it had up to 15.
+
+| option | |
+|---|---|
+| Cheaper fixed sockets | It could save about 3. The connections alone were 10 or more in two of the five hosts that failed. |
+| Every host listens from its start | That only raises the early peak, and leaves the connections. |
+| **A process, as the coordinator is** | Built. It ends four deadlines after it was last listed or used, so all of it is given back. It took 5 and 10 MiB of its own in two samples. |
+
+**This moves a relay's descriptors, and does not make them fewer:** a machine still holds more while it relays. The storm judges the host over its whole life, and
+the relay by itself, with the same limits. But like any process, a relay is judged only if it lives for 30 s, and in eight runs 20 of 179 did. A relay can now also die alone. Its
+host then warns and leaves relaying to others, and nobody is evicted.
+
+**Wrong guess.** We had put the threads down to abandoned groups, and thought the descriptors a matter of peers. The first never showed, and every failure was a relay's.
+
+## The storm passes
+
+With its limits, timing and seeds unchanged, on 12 cores of a busy machine. These are all the runs since the changes above.
+
+| commit | faults, runs | violations, hangs or growth | most growth: MiB, threads, descriptors | results |
+|---|---|---|---|---|
+| just before 935c6fb, only the runs with relays, sampled as above | 500, 8 | none | 4.3, 0, 2 | |
+| ed4d261, `make storm` | 1,411, 32 | none | 6.9, 2, 3 | `storm-ed4d261.txt` |
 
 ## Still open
 
@@ -154,6 +219,6 @@ deadlines, but have not ruled out a leak. In both storms all runs without relays
 - In the first storm, one healthy worker was still evicted just after a cut healed, and two were late for a new coordinator.
   Each was back within 0.2 s.
 - Growth is watched for under five minutes, which would miss a slow leak.
-- A worker needs three descriptors for each peer, and its pool's group needs four and one a member. One that is alone in its
-  stage for all the first half of its life, and in a pool of six at the end, would gain up to 18 and fail the check with no leak.
-  Only holding descriptors that it does not need could prevent that.
+- A worker needs two descriptors for each peer on another host, and its pool's group needs two threads, four descriptors and one a member. One that is alone in its
+  stage for all the first half of its life, and in a pool of six at the end, would still fail the check with no leak. So would one with two
+  groups that wait out their patience at once. The storm at ed4d261 had a worker at the limit of two threads.
