@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 import psutil
 import pytest
+import torch
 import zmq
 
 from tests.loopback import KEYS, network_of
@@ -84,6 +85,27 @@ def test_a_peer_may_die_just_after_we_hung_up_on_it_in_mid_letter(network: Netwo
         assert frozen.poll(60_000)
         let_zeromq_catch_up()
         outbox.hang_up("peer")
+        let_zeromq_catch_up()
+    let_zeromq_catch_up()
+
+
+def test_a_peer_may_die_just_after_a_letter_of_many_tensors_outlasted_the_linger(network: Network) -> None:
+    """If the tensors shared a message, ZeroMQ could abort this process."""
+    mail, (inbox, address) = Mail(network, "me", deadline=0), network.listen(zmq.DEALER)
+    witness = network.dial(zmq.DEALER, address)
+
+    def let_zeromq_catch_up() -> None:
+        witness.send(b"")
+        eventually(lambda: drain(inbox), "a message through the same thread")
+
+    with network_of(KEYS) as other:
+        frozen = other.context.socket(zmq.DEALER)
+        frozen.curve_secretkey, frozen.curve_server, frozen.rcvhwm = KEYS.server_secret, True, 1
+        mail.introduce("peer", f"127.0.0.1:{frozen.bind_to_random_port('tcp://127.0.0.1')}")
+        mail.send(0, "peer", ("state",), (torch.zeros(1 << 15),) * 512)
+        assert frozen.poll(60_000) and len(frozen.recv_multipart()) == 2
+        let_zeromq_catch_up()
+        mail._hang_up("peer")
         let_zeromq_catch_up()
     let_zeromq_catch_up()
 

@@ -11,7 +11,7 @@ import select
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -27,8 +27,6 @@ from unbroken.worker.outbox import Outbox
 T = TypeVar("T")
 Key = tuple[int | str, ...]
 
-_LETTER_BYTES = 4 << 20
-"""Longer letters go in pieces, so that a slow transfer is not taken for silence."""
 _POLLIN = int(zmq.POLLIN)
 # As shares of the deadline.
 _UNHEARD = 0.6
@@ -58,7 +56,7 @@ class _Piece(msgspec.Struct, tag=True, array_like=True):
     sent: int
     key: Key
     forms: frames.Forms | None
-    """Only the last piece of a letter has them."""
+    """Only the last piece of a letter has them, and the note."""
     note: bytes
 
 
@@ -146,12 +144,14 @@ class Mail:
         if peer == self.me:
             return self._deliver(generation, key, lambda _: Letter(tensors, note))
         forms, data = frames.pack(tensors)
-        pieces = list(_in_pieces(data))
+        # A frame a piece, so that a slow transfer is not taken for silence, and is safe to hang up on: see outbox.py.
+        pieces = [[frame] for frame in data] or [[]]
         with self._lock:
             self.check(generation)
             for piece in pieces:
                 self._sent[peer] += 1
-                head = _Piece(self.me, generation, self._sent[peer], key, forms if piece is pieces[-1] else None, note)
+                ending = (forms, note) if piece is pieces[-1] else (None, b"")
+                head = _Piece(self.me, generation, self._sent[peer], key, *ending)
                 self._post(peer, self._addresses[peer], [encode(head), *piece])
         return None
 
@@ -279,15 +279,3 @@ class Mail:
     def _hang_up(self, peer: str) -> None:
         self._outbox.hang_up(peer)
         del self._used[peer]
-
-
-def _in_pieces(data: list[Any]) -> Iterator[list[Any]]:
-    piece: list[Any] = []
-    size = 0
-    for frame in data:
-        if piece and size + len(frame) > _LETTER_BYTES:
-            yield piece
-            piece, size = [], 0
-        piece.append(frame)
-        size += len(frame)
-    yield piece

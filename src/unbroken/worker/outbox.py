@@ -17,7 +17,9 @@ _COPIED_BYTES = 1 << 20
 _LINGER = 2
 """Deadlines for which a connection that we hang up may still send. TCP gives up on a stuck one after one.
 
-ZeroMQ aborts the process if a connection breaks after it was cut short in mid-message, and before `tend`.
+ZeroMQ aborts the process if a connection breaks after it was cut short in mid-message, and before `tend`. On a slow
+link the linger only puts that off. So a message is a short head and one frame, which ZeroMQ all but always takes from
+the queue together.
 """
 
 
