@@ -58,6 +58,14 @@ def test_hanging_up_on_a_dead_peer_spares_the_one_that_has_its_port(network: Net
     assert eventually(lambda: drain(inbox), "the letter") == [[b"letter"]]
 
 
+def test_a_peer_that_has_a_dead_ones_port_gets_a_connection_of_its_own(network: Network) -> None:
+    outbox, (inbox, address) = Outbox(network, 2.0), network.listen(zmq.ROUTER)
+    for peer in ("dead", "heir"):
+        outbox.dial(peer, address)
+        outbox.send(peer, [b"letter"])
+    assert len({inbox.poll(60_000) and inbox.recv_multipart()[0] for _ in range(2)}) == 2
+
+
 def test_a_peer_can_be_dialled_again_at_once(network: Network) -> None:
     outbox, (inbox, address) = Outbox(network, 2.0), network.listen(zmq.DEALER)
     for _ in range(200):

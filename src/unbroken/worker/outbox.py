@@ -37,7 +37,6 @@ class Outbox:
         self._router = network.dialler(zmq.ROUTER)
         self._router.router_mandatory, self._router.copy_threshold = True, _COPIED_BYTES
         self._far: dict[str, _Far] = {}
-        """A peer that has taken a dead one's port shares its connection, since ZeroMQ could only close them both."""
         self._near: dict[str, Socket] = {}
         """Nothing gives up on a frozen process of this host, so only a socket of its own is safe to close."""
         self._routes = (b"r%d" % number for number in itertools.count())
@@ -54,7 +53,7 @@ class Outbox:
             if socket := self._network.dial_nearby(zmq.PUSH, peer):
                 socket.copy_threshold, self._near[peer] = _COPIED_BYTES, socket
             else:
-                self._far[peer] = self._connect(f"tcp://{address}")
+                self._far[peer] = self._connect(address)
 
     def send(self, peer: str, message: list[Any]) -> None:
         """Loses the message if there is no connection, or ZeroMQ has given up on it. Then dial again."""
@@ -65,14 +64,13 @@ class Outbox:
             elif peer in self._near:
                 self._near[peer].send_multipart(message, zmq.NOBLOCK, copy=False)
         except zmq.ZMQError:
-            for sharer in {peer, *(other for other, theirs in self._far.items() if theirs is far)}:
-                self.hang_up(sharer)
+            self.hang_up(peer)
 
     def hang_up(self, peer: str) -> None:
         """What it has not been sent yet may be lost, or come after later messages."""
         if socket := self._near.pop(peer, None):
             socket.close()
-        elif (far := self._far.pop(peer, None)) and far not in self._far.values():
+        elif far := self._far.pop(peer, None):
             self._router.linger = int(1000 * _LINGER * self._deadline)
             self._router.disconnect(far.endpoint)
             self._router.linger = 0
@@ -82,9 +80,15 @@ class Outbox:
         with suppress(zmq.ZMQError):
             self._router.send(b"nobody", zmq.NOBLOCK | zmq.SNDMORE)
 
-    def _connect(self, endpoint: str) -> _Far:
-        if shared := next((far for far in self._far.values() if far.endpoint == endpoint), None):
-            return shared
+    def _connect(self, address: str) -> _Far:
+        """A peer that has taken a dead one's port must not get its connection, which junk may have ruined for good.
+
+        ZeroMQ closes all connections of one spelling together, so the port gets leading zeros.
+        """
+        host, _, port = address.rpartition(":")
+        while any(far.endpoint == f"tcp://{host}:{port}" for far in self._far.values()):
+            port = f"0{port}"
+        endpoint = f"tcp://{host}:{port}"
         self._router.set(zmq.CONNECT_ROUTING_ID, route := next(self._routes))
         self._router.connect(endpoint)
         return _Far(endpoint, route)
