@@ -72,6 +72,7 @@ A review of the shells looked for calls with no bound, and for threads that end 
 | what happened | fix |
 |---|---|
 | A worker that started after an unmount wrote its shards into the empty directory that was left. **The save was reported, and was not whole.** Only a process that had seen the mount knew that it had changed. | Workers and coordinators use no directory without `run.json`. |
+| A host with its own copy of the directory did the same to every save. | The coordinator looks for the shards before it seals. If one is not there, and no rival explains that, the run fails. |
 | A coordinator that could not read the store held up a restore for ever. It stepped down only once others had written, and nobody writes then. | It steps down, and another host tries. |
 | A silent name server held a call to etcd far beyond its timeout. | The look-up has the timeout too. |
 | A coordinator that wakes asks etcd for a rival. If that took half a deadline, it seemed to have been frozen again, on every turn. With `--deadline 2` an eviction took 9.0 s. | It reads its clock after the call. |
@@ -79,6 +80,13 @@ A review of the shells looked for calls with no bound, and for threads that end 
 | With standard error full or blocked, a vital thread that failed did not end its process. | It does, within 3 s. |
 | A thread that could not be started ended a host's search for a coordinator. | It counts as etcd being away. |
 | A host that filled a gap in its events from a hung store showed no more of them, and never exited. | It walks away from the read. |
+
+Left as they are:
+
+- ZeroMQ looks up an `--advertise` name on the thread that carries all of a process's messages. In a small script, a silent name server held an
+  unrelated message for 9.8 s. Only peers can tell what such a name means, so the docs advise an address.
+- By reading only: a stage whose workers all lack the store cannot be restored, and tries again for as long as that lasts. Each try on a hung mount leaves a few threads.
+- By reading only: a `join` that starts while its mount is missing finds no run, and begins one of its own. It cannot reach the real one.
 
 ## Stopping
 

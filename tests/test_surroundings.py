@@ -1,6 +1,7 @@
 """A host's own surroundings fail: its mount, its name server, its log, or its memory."""
 
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -53,6 +54,18 @@ def test_a_worker_that_starts_after_an_unmount_saves_nothing_on_its_own_disk(tmp
             other.wait_for("saved", lambda event: event["step"] > reached)
             assert newest_save(open_store(str(trial.directory)))
         trial.finish(other, host)
+
+
+def test_a_host_with_its_own_copy_of_the_directory_spoils_no_save(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--max-stages", 1, "--save-every", 5) as trial:
+        run = trial.run(1)
+        run.wait_for("saved")
+        (copy := tmp_path / "copy").mkdir()
+        shutil.copy(trial.directory / "run.json", copy)
+        trial.join(run.wait_for("started")["etcd"], 1, "--dir", copy)
+        assert "not a copy on each" in run.wait(1).errors
+        save = newest_save(open_store(str(trial.directory)))
+        assert save and save.step == run.all("saved")[-1]["step"]
 
 
 def test_a_coordinator_does_not_outlive_its_thread_for_the_store(tmp_path: Path) -> None:

@@ -93,6 +93,7 @@ class Clerk:
             self._finish(chore, partial(self._machine.found, self._find(chore)))
         self._flush()
         for seal in (chore for chore in chores if isinstance(chore, Seal)):
+            tries.check_arrival(self._store, seal.manifest, seal.turn)
             newest = tries.seal(self._store, seal.manifest, seal.turn)
             self._untidy.set()
             self._finish(seal, partial(self._machine.sealed, seal.manifest, newest))

@@ -5,10 +5,25 @@ absent. Its coordinator claims it with the manifest. A successor claims it with 
 shards. A successor that comes second writes the manifest that it finds in the claim.
 """
 
+from unbroken.errors import Damaged
 from unbroken.saves import catalogue
-from unbroken.saves.manifest import LARGEST_MANIFEST, Manifest, claim_path, decode_manifest, try_of
+from unbroken.saves.manifest import LARGEST_MANIFEST, Manifest, claim_path, decode_manifest, folder, try_of
 from unbroken.saves.store import Store
 from unbroken.wire.messages import Turn, reign_of
+
+
+def check_arrival(store: Store, manifest: Manifest, turn: Turn) -> None:
+    """Before `seal`. A host with its own copy of the directory would have every save count, and none be whole."""
+    listed = set(store.list(folder(manifest.step)))
+    # A mount may list from its cache.
+    lost = next((s.path for s in manifest.shards if s.path not in listed and store.get(s.path, s.size) is None), None)
+    # Looked at afterwards: a rival claims the try, or saves as far, before it removes anything.
+    unclaimed = lost and store.get(claim_path(manifest.step, turn), LARGEST_MANIFEST) is None
+    if unclaimed and max(catalogue.saved_steps(store), default=0) < manifest.step:
+        raise Damaged(
+            f"{lost} was written, but the coordinator's host cannot find it. Check that --dir is one directory "
+            "that all hosts share, and not a copy on each. The earlier saves are untouched."
+        )
 
 
 def seal(store: Store, manifest: Manifest, turn: Turn) -> int:
