@@ -187,6 +187,21 @@ their order while one gives way, so we did not build that.
 - **Speed** is the same within the noise of a busy machine. In ten turns of `benchmarks/race.py desk`, against the old code's `run`, the new was 1.01 (standard error 0.04). With a host
   for each worker, the old was 0.98 and the new 0.95 (0.05 each). The workers' other threads took 22 ms a step before and after, and 52 ms with hosts.
 
+An independent review then sent letters of 1 to 60 MB over 60 Mbit/s links between network namespaces, with a deadline of 0.5 s. It killed, froze, cut, reset and
+hung up on the peers, and put junk on their ports. It found two bugs that a socket for each peer did not show under the same random faults.
+
+| | a socket each | shared, at first | shared, now |
+|---|---|---|---|
+| the sender aborted, in random hang-ups | 0 of 801 | 2 of 515 | 0 of 1,834 |
+| the same, if it was paused just after a hang-up and the peer died | 4 of 15 | 13 of 15 | 0 of 75 |
+| after junk, the port's next owner stayed out of reach | 0 of 101 | 8 of 174 | 0 of 584 |
+| CPU µs a letter, both ends, median of 3: 64 kB in one tensor, and in three | 210, 264 | 221, 270 | 221, 337 |
+| the same in ms: 4 MB in one tensor, and in 100 | 10.4, 15.0 | 10.5, 15.2 | 10.4, 16.6 |
+
+- **The abort needs a message that is half taken from its queue.** A piece of a letter held up to 4 MB of tensors, and now holds one frame. ZeroMQ takes that
+  together with its head, unless the head crosses the end of an 8 kB batch. So the abort is rare, not impossible. Joining head and frame would copy every large letter.
+- **A peer on a dead one's port shared its connection.** After junk, ZeroMQ at times neither dials again nor refuses a send, on either kind of socket. Each peer now has its own.
+
 ### A relay is a process
 
 A host that became a relay gained a thread and 5 descriptors for good, and one more for each connection, of which it had up to 15.
