@@ -209,3 +209,11 @@ def test_no_fault_of_a_relay_or_under_relays_evicts_another_host(tmp_path: Path)
             c.hosts.remove(host)
         settled(watcher, _HOSTS - 2)
         assert evictions(watcher, since).keys() == set(map(c.pid, relays))
+
+
+def test_a_relay_that_freezes_alone_is_replaced(tmp_path: Path) -> None:
+    with cluster(tmp_path, [1] * _HOSTS, "--max-stages", 1, "--fan-in", 2) as c:
+        (frozen, _), since = _relays(c), len(c.hosts[0].events)
+        _relayers(c.hosts[frozen])[0].suspend()
+        _relays(c, without=frozen)
+        assert not evictions(c.hosts[0], since)

@@ -44,7 +44,8 @@ class RelayProcess:
         """Once it has ended. 0 if that was because nobody needed it."""
         self._child, self._deadline = forker.start(role), role.settings.deadline
         self._way: m.Way | None = None
-        self._needed = 0.0
+        self._needed = self._looked = 0.0
+        self._frozen = False
 
     def follow(self, way: m.Way | None) -> None:
         """Never another relay, so that no message can go round in a circle."""
@@ -59,6 +60,10 @@ class RelayProcess:
             self._child.hang_up()
         while data := self._child.listen():
             self.address, self.in_use = msgspec.structs.astuple(msgspec.msgpack.decode(data, type=_News))
+        if now - self._looked > self._deadline:
+            was, self._frozen, self._looked = self._frozen, self._child.frozen, now
+            if was and self._frozen:  # By itself. Or we would go on offering it, and nobody would take its place.
+                self._child.kill()
         self.status = self._child.poll()
 
 
