@@ -11,7 +11,7 @@ from unbroken.events import Event, Stepped
 from unbroken.saves import catalogue, tries
 from unbroken.saves.contract import Store, StoreError
 from unbroken.saves.logs import history_log
-from unbroken.saves.manifest import Manifest, claim_path, claim_path, claim_path
+from unbroken.saves.manifest import Manifest, claim_path
 from unbroken.wire.messages import Turn
 from unbroken.wire.settings import KEPT
 
@@ -101,10 +101,6 @@ class Clerk:
         for seal in (chore for chore in chores if isinstance(chore, Seal)):
             if storage.holds_a_seal:
                 return self._vanish_in(seal)
-            if storage.holds_a_seal:
-                return self._vanish_in(seal)
-            if storage.holds_a_seal:
-                return self._vanish_in(seal)
             newest = yield from storage.run(leader, partial(tries.seal, manifest=seal.manifest, turn=seal.turn))
             self._untidy = True
             self._sweeper.wake()
@@ -112,26 +108,6 @@ class Clerk:
             leader.world.paths["seal overtaken by a rival's save"] += newest > seal.manifest.step
             leader.world.paths["seal forestalled by a successor's claim"] += newest == 0
             leader.post(machine.sealed, seal.manifest, newest)
-
-    def _vanish_in(self, seal: Seal) -> None:
-        """Nobody hears of this coordinator again, yet its seal goes on much later, before or after its claim."""
-        storage, manifest = self._storage, seal.manifest
-        if storage.world.chance(0.5):
-            storage.world.note(self._leader.name, "lost between claim and manifest")
-            storage.files.create(claim_path(manifest.step, seal.turn), manifest.encode())
-        storage.holds_a_seal = False
-        storage.delayed.append(partial(tries.seal, storage.files, manifest, seal.turn))
-        self._leader.kill()
-
-    def _vanish_in(self, seal: Seal) -> None:
-        """Nobody hears of this coordinator again, yet its seal goes on much later, before or after its claim."""
-        storage, manifest = self._storage, seal.manifest
-        if storage.world.chance(0.5):
-            storage.world.note(self._leader.name, "lost between claim and manifest")
-            storage.files.create(claim_path(manifest.step, seal.turn), manifest.encode())
-        storage.holds_a_seal = False
-        storage.delayed.append(partial(tries.seal, storage.files, manifest, seal.turn))
-        self._leader.kill()
 
     def _vanish_in(self, seal: Seal) -> None:
         """Nobody hears of this coordinator again, yet its seal goes on much later, before or after its claim."""

@@ -320,12 +320,6 @@ class Harm:
     def hold_seal(self) -> None:
         self._run.storage.holds_a_seal = True
 
-    def hold_seal(self) -> None:
-        self._run.storage.holds_a_seal = True
-
-    def hold_seal(self) -> None:
-        self._run.storage.holds_a_seal = True
-
     def refuse_deletes(self) -> None:
         """For good."""
         self._run.storage.deletes = False

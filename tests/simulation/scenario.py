@@ -60,7 +60,7 @@ AIMED = {
     5 * 10**9: ("hang_store", "hang_store", "slow_worker", "hiccup"),
     8 * 10**9: (
         *("slow_store", "slow_store", "kill_worker", "freeze_worker", "kill_coordinator", "freeze_coordinator"),
-        *("rival", "partition", "refuse_deletes", "hold_seal", "hold_seal", "hold_seal"),
+        *("rival", "partition", "refuse_deletes", "hold_seal"),
     ),
 }
 """By their first seed, scenarios for what chance seldom reaches."""

@@ -54,12 +54,6 @@ class Storage(Process):
         self.holds_a_seal = False
         self.delayed: list[Callable[[], object]] = []
         """Work that goes on at the worst moment, which is just after a delete."""
-        self.holds_a_seal = False
-        self.delayed: list[Callable[[], object]] = []
-        """Work that goes on at the worst moment, which is just after a delete."""
-        self.holds_a_seal = False
-        self.delayed: list[Callable[[], object]] = []
-        """Work that goes on at the worst moment, which is just after a delete."""
         self._network = network
 
     def request(self, client: Process, method: str, *arguments: Any) -> Any:
@@ -71,10 +65,6 @@ class Storage(Process):
         if fails and self.world.chance(0.5):
             raise StoreError("The store refused.")
         answer = getattr(self.files, method)(*arguments)
-        while method == "delete" and self.delayed:
-            self.world.after(0, None, self.delayed.pop())
-        while method == "delete" and self.delayed:
-            self.world.after(0, None, self.delayed.pop())
         while method == "delete" and self.delayed:
             self.world.after(0, None, self.delayed.pop())
         writes = method not in ("get", "list")
