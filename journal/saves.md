@@ -123,6 +123,8 @@ Training waits for none of it.
 `tests/test_room.py` stalls a sealer and two successors between their requests in 2,160 ways, and kills a writer and a
 coordinator during saves to a real S3 server at 5 Mbit/s. The simulation's `room` check holds every run to the bound. Its
 usual faults did not catch the unclaimed delete in 3,000 seeds, so the seeds from 8,000,000,000 on hold a seal back on purpose.
+In a rehearsal of the audit, with 8 hosts on one machine, none of 1,835 looks found five folders, and none of 94 answers of
+`status` lacked its loss. A rehearsal has no slow store and no wrong clock, and this one was ended before its closing questions.
 
 ## Left open
 
