@@ -49,6 +49,7 @@ A process also gives all its memory back, and can be given a limit: it may grow 
 | Every key of `state` is a parameter. | An optimizer with a count in `state["k"]` was refused, and told to keep it in `state`. | Other keys are saved too. |
 | A tied weight's gradient in one layer is of the same kind as in the whole model. | A sparse embedding tied to a dense head failed in Adam before step 1, and so did a tied matrix that one layer left unused. | If that update fails, it is tried again with a dense gradient. |
 | A layer can be tried with the value that its own builder gives a tied weight. | One left at `torch.empty` was refused for differing between two builds. | The first use's layer is built too, and dropped but for that weight. |
+| A scripted module computes the same on every call. | TorchScript profiles the first call, which has other bits. One job was refused for it, and another ran and differed from its reference. | Its optimizing is turned off. |
 | One update allocates all optimizer state. | A rarely used parameter gets none, so its layer was planned too small. | The survey gives every parameter a gradient. |
 | A worker starts from the memory of a process that has loaded the job. | With 700 MiB each, workers peaked at 764 MiB. Running the layers brings in more of PyTorch's code. | That is measured too. They still reached 711 MiB in one run, so the plan leaves 32 MiB more for the heap. |
 | A layer can be built, and then compared with `--memory`. | With a layer of 30 GB, the survey was still running after 45 s. | The limit above: one of 7.5 GB is refused at once. |

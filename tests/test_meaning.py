@@ -2,6 +2,7 @@
 
 import dataclasses
 import inspect
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -9,7 +10,8 @@ import pytest
 import torch
 
 from tests import plain
-from tests.inprocess import load, probe, train
+from tests.harness import sets, unbroken
+from tests.inprocess import load, path, probe, train
 from unbroken.exact.model import Model
 from unbroken.exact.verdict import Tally, judge
 from unbroken.job import Job
@@ -32,6 +34,7 @@ EDGES = [
     "a sparse table tied to a dense one",
     "a tied weight that one layer leaves out",
     "a tied weight with no value of its own",
+    "a sparse table tied under an optimizer with a memory",
     "eight bits between layers",
     "an optimizer of optimizers",
 ]
@@ -108,3 +111,9 @@ def test_a_rarely_used_parameter_is_given_room_for_its_optimizer_state() -> None
 def test_a_huge_count_fits_in_a_message() -> None:
     verdict = judge(1, [Tally({0: (1.0, 1e30)}, {}, {}, fits=True, finite=True, trouble=None)], None)
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(verdict))["count"] == 1e30
+
+
+def test_a_scripted_layer_is_the_same_on_its_first_call_as_later(tmp_path: Path) -> None:
+    job = (path("edges"), *sets(edge="scripted"), "--json")
+    run = unbroken("run", *job, "--dir", tmp_path / "run", "--workers", 2, "--max-stages", 1)
+    assert run.bits() == unbroken("reference", *job, "--dir", tmp_path / "reference").bits()

@@ -20,6 +20,8 @@ from unbroken.exact.arithmetic import Arithmetic, environment
 def configure(arithmetic: Arithmetic) -> None:
     """Call once in each process, after any fork. Python must have started with `environment(arithmetic)`."""
     torch.set_num_threads(arithmetic.threads)
+    # TorchScript would profile a module's first call, which then has other bits than the later ones.
+    torch._C._set_graph_executor_optimize(False)
     if arithmetic.threads > 1:
         # Threads would race in indexed sums. The public switch also imports the compiler, which is slow.
         torch._C._set_deterministic_algorithms(True, warn_only=True)

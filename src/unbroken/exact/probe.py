@@ -95,7 +95,7 @@ def probe_layer(model: Model, index: int, samples: Samples, earlier: Sequence[Pr
     # A parameter that this micro-batch left out needs room for its optimizer state all the same.
     bucket.settle([max(peak, grid.ALL_ZERO) for peak in bucket.local_peaks()])
     for part in parts:
-        _update(passes[-1].step, part, index)
+        _update(model, passes[-1].step, part, index)
     outputs = passes[0].outputs
     facts = LayerFacts(
         kind=type(model.layers[index]).__name__,
@@ -118,12 +118,13 @@ def probe_layer(model: Model, index: int, samples: Samples, earlier: Sequence[Pr
     return probe, (outputs, other_outputs)
 
 
-def _update(step: Step, part: Part, index: int) -> None:
+def _update(model: Model, step: Step, part: Part, index: int) -> None:
     """A tied weight's gradient is dense if any use makes it so, and this layer's may be sparse or missing."""
     update = partial(step.apply, Verdict(1, 0.0, 1, 0.0, 1.0, ()), only=[part.name])
     if part.uses > 1:
         with suppress(JobFailed):
             return update()
+        part.optimizer = model.make_optimizer(part.name, list(part.parameters.items()))  # It may have kept some of it.
         for slot in step.slots_of(part.name):
             slot.add(torch.zeros_like(slot.trainable.parameter), index, 0)
     return update()

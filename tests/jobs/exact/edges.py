@@ -94,6 +94,14 @@ class Counting(torch.optim.SGD):
             parameter.data -= 0.05 * parameter.grad / self.state["steps"]
 
 
+class Lagging(torch.optim.SGD):
+    """Fails on a sparse gradient, but only after it has kept it."""
+
+    def step(self) -> None:
+        for parameter in self.param_groups[0]["params"]:
+            parameter.data -= 0.05 * (self.state[parameter].setdefault("first", parameter.grad) + 0)
+
+
 class MuonAndAdam(torch.optim.Optimizer):
     def __init__(self, named: list[tuple[str, nn.Parameter]]) -> None:
         super().__init__(named, {})
@@ -105,6 +113,10 @@ class MuonAndAdam(torch.optim.Optimizer):
     def step(self) -> None:
         for optimizer in self.inner:
             optimizer.step()
+
+
+def scripted() -> nn.Module:
+    return torch.jit.script(nn.Sequential(nn.Linear(3, 64), nn.GELU(), nn.Sigmoid(), nn.Tanh(), nn.Linear(64, 3)))
 
 
 def by_size(named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
@@ -147,6 +159,12 @@ def job(edge: str, steps: int = 20) -> Job:
             "layers": [linear, lambda: nn.utils.skip_init(nn.Linear, 3, 3, bias=False), Blank],
             "tied": [[(0, "weight"), (1, "weight"), (2, "weight")]],
         },
+        "a sparse table tied under an optimizer with a memory": {
+            "layers": [Sign, lambda: nn.Embedding(3, 3, sparse=True), linear],
+            "tied": [[(1, "weight"), (2, "weight")]],
+            "optimizer": Lagging,
+        },
+        "scripted": {"layers": [linear, scripted, scripted]},
         "eight bits between layers": {"layers": [linear, lambda: Cast(torch.float8_e5m2), lambda: Cast(torch.float32)]},
         "an optimizer that remembers": {"optimizer": Anchored, "tied": [[(2, "weight"), (0, "weight")]]},
         "an optimizer that counts": {"optimizer": Counting},
