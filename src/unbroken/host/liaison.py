@@ -116,7 +116,7 @@ class Liaison:
                     self.uplink.own = claim.address
                     self._connect(claim.address)
                 elif claim.weak:
-                    self._warn("This host cannot use the store, so it leaves the coordinator's office to another.")
+                    self._warn("This host cannot write to the store, so it leaves the coordinator's office to another.")
                     self._stand_at = self._now + 2 * self._patience
             if child.poll() is not None:
                 self.candidates.remove(child)
