@@ -29,6 +29,7 @@ EDGES = [
     "a sparse table read densely",
     "an optimizer that remembers",
     "an optimizer that picks",
+    "an optimizer with ordered state",
     "an optimizer that counts",
     "a sparse table of one's own",
     "a sparse table tied to a dense one",

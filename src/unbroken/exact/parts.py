@@ -126,7 +126,7 @@ def _settings(group: Mapping[str, object]) -> dict[str, object]:
         with suppress(Refused):
             _flatten(group[key], key, {})
             settings[key] = group[key]
-    return settings
+    return dict(sorted(settings.items()))
 
 
 def _flatten(value: object, name: str, tensors: State) -> Any:
@@ -151,7 +151,7 @@ def _flatten(value: object, name: str, tensors: State) -> Any:
             items = [_flatten(item, f"{name}.{i}", tensors) for i, item in enumerate(value)]
             return items if isinstance(value, list) else {"tuple": items}
         case Mapping() if all(isinstance(key, str | int) for key in value):
-            return {"items": [[k, _flatten(value[k], f"{name}.{k}", tensors)] for k in sorted(value, key=str)]}
+            return {"items": [[k, _flatten(value[k], f"{name}.{k}", tensors)] for k in value]}
         case torch.dtype():
             return {"dtype": str(value).removeprefix("torch.")}
     raise Refused(

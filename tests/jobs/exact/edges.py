@@ -85,6 +85,16 @@ class Anchored(torch.optim.SGD):
             parameter.data.lerp_(state["anchor"], 0.1)
 
 
+class Remembering(torch.optim.SGD):
+    """Relies on the order of a dictionary, whose keys do not sort that way."""
+
+    def step(self) -> None:
+        for parameter in self.param_groups[0]["params"]:
+            past = self.state[parameter]
+            past[-len(past) or 1] = parameter.grad.clone()
+            parameter.data -= 0.05 * next(iter(past.values())) + 0.05 * parameter.grad
+
+
 class Counting(torch.optim.SGD):
     """Keeps a count in `state`, under a key that is no parameter."""
 
@@ -167,6 +177,7 @@ def job(edge: str, steps: int = 20) -> Job:
         "scripted": {"layers": [linear, scripted, scripted]},
         "eight bits between layers": {"layers": [linear, lambda: Cast(torch.float8_e5m2), lambda: Cast(torch.float32)]},
         "an optimizer that remembers": {"optimizer": Anchored, "tied": [[(2, "weight"), (0, "weight")]]},
+        "an optimizer with ordered state": {"optimizer": Remembering},
         "an optimizer that counts": {"optimizer": Counting},
         "an optimizer of optimizers": {"optimizer": MuonAndAdam},
         "an optimizer that picks": {
