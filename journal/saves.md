@@ -126,6 +126,18 @@ usual faults did not catch the unclaimed delete in 3,000 seeds, so the seeds fro
 In a rehearsal of the audit, with 8 hosts on one machine, none of 1,835 looks found five folders, and none of 94 answers of
 `status` lacked its loss. A rehearsal has no slow store and no wrong clock, and this one was ended before its closing questions.
 
+### A review by someone else
+
+It went through rivals, frozen coordinators, late writes, `--from-save`, `--keep-saves` and a full store, by reading. Apart from the
+last row, it found no way to lose a shard of a save that counts, or to seal a wrong one.
+
+| found | what came of it |
+|---|---|
+| After an outage in a run's only save, a stop took 2.6 to 10.2 s more (four runs, `--deadline 2`). The wait for a lost writer's uploads counted from a time that the search for other writers renews every deadline, so it ended only by luck. | It counts from when a writer was last heard: 0.9 s in all four. |
+| Tidying is now ahead of every save, a stop's too. It reads each kept manifest, and deletes shards one at a time. | Left, and not measured. It matters with thousands of shards on a far store, or a `--keep-saves` of hundreds. |
+| A directory so full that it takes no empty file cannot give up a lost coordinator's try. | Left. One such try cannot fill a store that has room for four. |
+| `--from-save` removes the claims. A coordinator of the earlier run that is frozen inside its seal could then write a manifest whose shards are gone. | That save is refused as damaged. docs/saves.md says to end the earlier run first. |
+
 ## Left open
 
 An upload that is already in the network cannot be called back, and a frozen writer cannot be waited for. So one shard

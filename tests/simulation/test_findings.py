@@ -11,7 +11,7 @@ from tests.simulation.symbols import Shape, reference
 from tests.simulation.world import World
 from unbroken import events
 from unbroken.coordinator import phases
-from unbroken.coordinator.effects import Effect, Emit, FindSave, Send
+from unbroken.coordinator.effects import Effect, Emit, FindSave, Send, Tidy
 from unbroken.coordinator.election import Claim
 from unbroken.coordinator.machine import Charter, Coordinator
 from unbroken.coordinator.roster import Roster
@@ -21,6 +21,7 @@ from unbroken.plan.planner import Candidate, Planner
 from unbroken.plan.schedule import Kind, Pass
 from unbroken.plan.wishes import Wishes
 from unbroken.saves import catalogue
+from unbroken.saves.contract import StoreError
 from unbroken.saves.manifest import Manifest, manifest_path
 from unbroken.wire import messages as m
 from unbroken.wire.settings import Cadence
@@ -222,7 +223,7 @@ def test_a_pupil_remembers_the_steps_that_the_history_lacks() -> None:
     assert [event.step for event in pupil.report().answer.news.steps] == [holding.step] == [4]
 
 
-def _working_pools_of_two() -> tuple[Desk, dict[str, str]]:
+def _working_pools_of_two(closing: bool = False) -> tuple[Desk, dict[str, str]]:
     """Also the part that each worker holds, at step 2."""
     desk, parts = Desk(), {"a": "0", "b": "0", "c": "1", "d": "1"}
     for worker, part in parts.items():
@@ -230,6 +231,7 @@ def _working_pools_of_two() -> tuple[Desk, dict[str, str]]:
     order = desk.machine.order
     assert isinstance(order, m.Assign)
     parts = {worker: str(order.layout.stage_of(worker)) for worker in parts}
+    desk.machine.closing = closing
     for worker, part in parts.items():
         desk.say(worker, m.Done(), _state(2, part))
     return desk, parts
@@ -273,6 +275,24 @@ def test_a_long_save_outlasts_a_quiet_writer_but_not_an_evicted_one() -> None:
         if tick == 100:
             assert desk.machine.roster.aside == {"d"} and desk.machine.saving.save is save
     assert "d" not in desk.machine.roster.live and desk.machine.saving.save is None
+
+
+def test_the_last_save_goes_on_after_an_outage_that_troubled_all_its_writers() -> None:
+    """A writer's trouble stands until it has written a shard, for which it needs the permit."""
+    desk, parts = _working_pools_of_two(closing=True)
+    save = desk.machine.saving.save
+    assert save is not None
+    for tick in range(200):
+        desk.machine.tick(tick / 10, 0)
+        desk.writing = m.Writing(save.turn, trouble="The store is away.", asks=int(tick >= 180))
+        for worker, part in parts.items():
+            desk.say(worker, m.Done(), _state(2, part))
+        if Tidy(save.turn) in desk.effects:
+            desk.machine.tidied(save.turn, None if tick >= 180 else StoreError("The store is away."))
+            desk.effects.clear()
+        if tick < 180:
+            desk.machine.store_failed(StoreError("The store is away."))
+    assert desk.machine.saving.save is save and save.opened is not None
 
 
 @pytest.mark.parametrize("cut", [False, True])

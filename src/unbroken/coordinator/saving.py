@@ -39,8 +39,10 @@ class Save:
     digests: dict[str, Digests] | None = None
     """Set once the replicas agree on the step."""
     sealing: bool = False
-    moved: float = 0.0
+    heard: float = 0.0
     """When a writer last got ready, or finished."""
+    moved: float = 0.0
+    """That, or when we last opened the save, or looked for other writers."""
 
     @property
     def waits_for_us(self) -> bool:
@@ -86,7 +88,7 @@ class Saving:
         if self._owed or forced:
             if self._latest.number == 0:  # Our first. Writers may have been lost with the last coordinator.
                 self._lost_upload = now
-            self.save = Save(turn, step, now, set(writers), set(writers), moved=now)
+            self.save = Save(turn, step, now, set(writers), set(writers), moved=now, heard=now)
             self._latest, self._owed, self._last_start = turn, False, now
         return self.save is not None
 
@@ -100,13 +102,13 @@ class Saving:
         if not (save and writing and writing.turn == save.turn and worker in save.writers):
             return
         if writing.asks and worker in save.unready:
-            save.moved = self.finished[worker] = now
+            save.moved = save.heard = self.finished[worker] = now
         if writing.asks or writing.trouble or writing.shards is not None:
             save.unready.discard(worker)
         if writing.shards is not None:
             save.writers.remove(worker)
             save.shards += writing.shards
-            save.moved = now
+            save.moved = save.heard = now
             if writing.shards:
                 self.finished[worker] = now
 
@@ -123,7 +125,7 @@ class Saving:
         if save is None or save.unready or save.tidying or save.sealing or now < save.tidy_at:
             return None
         # The kernel goes on sending for a dead process, so we give that as long again as the living have needed.
-        if now < save.moved + min(save.moved - self._lost_upload, self._deadline):
+        if now < save.heard + min(save.heard - self._lost_upload, self._deadline):
             return None
         save.tidying = True
         return save.turn
