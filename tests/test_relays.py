@@ -2,6 +2,8 @@
 
 import json
 import signal
+import socket
+import threading
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
@@ -9,15 +11,20 @@ from time import time
 
 import msgspec
 import psutil
+import zmq
 
 from tests.clusters import Cluster, cluster
 from tests.harness import Command, unbroken
+from tests.loopback import KEYS, network_of
 from tests.servers import eventually
 from tests.trial import boss, evicted_in_time, evictions, settled
 from unbroken.coordinator.relays import Relays
+from unbroken.host.relay import Relay
 from unbroken.host.ways import Ways
 from unbroken.wire import messages as m
 from unbroken.wire.bundles import Bundler, Packer
+from unbroken.wire.lines import Lines
+from unbroken.wire.sockets import Codec, Socket, drain, encode
 from unbroken.worker.member import Member
 
 _HOSTS = 7
@@ -127,6 +134,47 @@ def test_a_host_keeps_to_a_relay_while_that_answers() -> None:
     assert ways.taken == second
     ways.answered(first, False, 1.0)
     assert ways.taken == first and not ways.stranded(2) and ways.stranded(3)
+
+
+def _await_routes(coordinator: Socket, count: int, closed: bool) -> None:
+    routes, codec = set(), Codec[m.Bundle](m.Bundle)
+
+    def all_told() -> bool:
+        for bundle in (codec.decode(frames[-1]) for frames in drain(coordinator)):
+            routes.update(bundle.closed if closed else (route for route, _ in bundle.letters))
+        return len(routes) == count
+
+    eventually(all_told, "word of every host")
+
+
+def test_a_relay_keeps_nothing_of_the_hosts_and_coordinators_that_have_gone() -> None:
+    """A storm judges only a process that lives for 30 s, which a relay seldom does there."""
+    me, (ours, theirs) = psutil.Process(), socket.socketpair(type=socket.SOCK_SEQPACKET)
+    with network_of(KEYS) as network, ours, theirs:
+        router, address = network.listen(zmq.ROUTER)
+        relay = Relay(lines := Lines(router), address, network, deadline=2)
+        (thread := threading.Thread(target=relay.serve, args=(theirs,))).start()
+        descriptors, threads = me.num_fds(), me.num_threads()
+        try:
+            for _ in range(15):
+                coordinator, way = network.listen(zmq.ROUTER)
+                ours.send(encode(m.Way(way, 1)))
+                eventually(lambda way=way: relay._trunk and relay._trunk.address == way, "the relay to follow")
+                hosts = [network.line(address, m.ToWorker) for _ in range(20)]
+                for host in hosts:
+                    host.send(_REPORT)
+                _await_routes(coordinator, len(hosts), closed=False)
+                for host in hosts:
+                    host.close()
+                _await_routes(coordinator, len(hosts), closed=True)
+                coordinator.close()
+            ours.send(encode(None))
+            eventually(lambda: me.num_fds() <= descriptors and not lines.calling, "the descriptors to go")
+            assert me.num_threads() <= threads and not relay.in_use
+            assert not relay._bundler._known and not any(lines._routes.values())
+        finally:
+            ours.shutdown(socket.SHUT_WR)
+            thread.join()
 
 
 def _relays(c: Cluster, without: int | None = None) -> list[int]:

@@ -1,6 +1,7 @@
 """What the simulation found, as transcripts. Unlike a seed, they outlive a change to the simulation."""
 
 from collections.abc import Sequence
+from itertools import pairwise
 
 import pytest
 
@@ -15,6 +16,7 @@ from unbroken.coordinator.effects import Effect, Emit, FindSave, Send, Tidy
 from unbroken.coordinator.election import Claim
 from unbroken.coordinator.machine import Charter, Coordinator
 from unbroken.coordinator.roster import Roster
+from unbroken.coordinator.saving import Saving
 from unbroken.coordinator.tenure import Tenure
 from unbroken.exact.verdict import Tally
 from unbroken.plan.planner import Candidate, Planner
@@ -275,6 +277,19 @@ def test_a_long_save_outlasts_a_quiet_writer_but_not_an_evicted_one() -> None:
         if tick == 100:
             assert desk.machine.roster.aside == {"d"} and desk.machine.saving.save is save
     assert "d" not in desk.machine.roster.live and desk.machine.saving.save is None
+
+
+def test_a_save_that_follows_a_lost_writer_looks_again_for_its_late_shards() -> None:
+    saving, looks = Saving(Cadence(1), generation=1, deadline=5), []
+    saving.start_if_due(1, False, m.Turn(2, 1), "ab", now=100)
+    saving.lose("b")
+    saving.start_if_due(2, False, turn := m.Turn(3, 1), "a", now=101)
+    saving.hear("a", m.Writing(turn, asks=1), now=101)
+    for now in range(101, 131):
+        if saving.tidy_if_due(now):
+            looks.append(now)
+            saving.tidied(turn, failed=False, now=now)
+    assert max(later - earlier for earlier, later in pairwise([101, *looks, 130])) < 5
 
 
 def test_the_last_save_goes_on_after_an_outage_that_troubled_all_its_writers() -> None:
