@@ -222,7 +222,9 @@ class Coordinator(Phases):
         self.saving.hear(worker, report.writing, self.roster.now)
         self._answer_writer(worker)
         if report.writing and report.writing.trouble:
-            effect = "are delayed" if self.saving.waits_for(worker) else "lack a writer"
+            effect = (
+                "are delayed" if self.saving.waits_for(worker) else "lack a writer, as it cannot write to the store"
+            )
             self.warn("store", f"Saves {effect}. Worker {worker} says: {report.writing.trouble}")
         if worker not in team.members and team.open:
             team.add([worker])
