@@ -43,7 +43,7 @@ def undecided(run: Run, moment: float) -> set[str]:
     for flip in run.between("flip", moment - DEADLINE, moment + SLACK):
         pool = {w["host"] for w in run.layout_at(flip["t"] - SLACK)["workers"] if flip["layer"] in w["layers"]}
         updates = [u for u in run.between("run update", flip["t"] - 0.1, moment + 0.1) if u["host"] == flip["host"]]
-        wrong = any(update["sums"] != run.sums.get((update["layer"], update["step"])) for update in updates)
+        wrong = not all(map(run.is_right, updates))
         done = flip["step"] in [event["step"] for event in run.between("step", flip["t"] - DEADLINE, flip["t"])]
         if len(pool) == 2 and (wrong or not done):
             return pool
@@ -142,7 +142,7 @@ def every_update_is_the_references(run: Run) -> Cases:
     """A bit that flips after the vote spoils one update on that worker alone. It must not spoil a second."""
     spoilt: dict[float, int] = {}
     for update in run["run update"]:
-        kept = update["sums"] == run.sums.get((update["layer"], update["step"]))
+        kept = run.is_right(update)
         for flip in run.between("flip", update["t"] - DEADLINE, update["t"] + 0.1) if not kept else []:
             if (flip["host"], flip["pid"], flip["layer"], 1) == tuple(
                 update[k] for k in ("host", "pid", "layer", "times")
