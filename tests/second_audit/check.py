@@ -360,7 +360,8 @@ def the_struck_come_back(run: Run) -> Cases:
     for fault in run.faults(*SILENCING, "flip", "term"):
         if fault["host"] in run.hosts:
             end = fault["t"] + fault["seconds"]
-            later = [f for f in run.faults("kill", "power") if f["host"] == fault["host"] and 0 < f["t"] - end < RETURN]
+            ends = run.faults("kill", "power", "term")
+            later = [f for f in ends if f["host"] == fault["host"] and 0 < f["t"] - end < RETURN]
             limit = end + RETURN + sum(f["seconds"] for f in later)
             layouts = [run.layout_at(limit), *run.between("layout", end, limit)]
             yield any(w["host"] == fault["host"] for layout in layouts for w in layout["workers"]), fault
