@@ -87,6 +87,22 @@ def test_a_save_is_sealed_or_removed_and_never_both() -> None:
     assert set(map(race, itertools.product(range(6), range(20), range(6), (0, 7, 1000)))) == {True, False}
 
 
+@pytest.mark.parametrize("rivals_saves", [(), (2,), (3, 4, 5, 6)])
+def test_shards_that_a_rival_removes_are_never_taken_for_lost(rivals_saves: tuple[int, ...]) -> None:
+    def rival(store: Store) -> None:
+        for step in rivals_saves:
+            tries.seal(store, written(store, step, NEW), NEW)
+        tries.tidy(store, KEPT, NEWER)
+
+    for before, looks in itertools.product(range(50), range(6)):
+        files = Files()
+        ours = Client(files, partial(tries.check_arrival, manifest=written(files, 2, OLD), turn=OLD))
+        (theirs := Client(files, rival)).go(before)
+        ours.go(looks)
+        theirs.go()
+        ours.go()
+
+
 def test_a_successor_seals_what_a_dead_coordinator_had_claimed_but_not_after_from_save() -> None:
     files = Files()
     Client(files, partial(tries.seal, manifest=written(files, 2, OLD), turn=OLD)).go(1)
