@@ -64,6 +64,7 @@ def test_a_host_with_its_own_copy_of_the_directory_spoils_no_save(tmp_path: Path
         shutil.copy(trial.directory / "run.json", copy)
         trial.join(run.wait_for("started")["etcd"], 1, "--dir", copy)
         assert "not a copy on each" in run.wait(1).errors
+        assert any("A save was given up" in warning["message"] for warning in run.all("warning"))
         save = newest_save(open_store(str(trial.directory)))
         assert save and save.step == run.all("saved")[-1]["step"]
 

@@ -25,7 +25,12 @@ def test_a_trace_has_each_pass_once_and_changes_no_bit(tmp_path: Path) -> None:
     events = json.loads(out.read_text())["traceEvents"]
     assert {event["args"]["name"] for event in events if event["name"] == "thread_name"} == workers
     passes = Counter(event["name"] for event in events if event.get("cat") == "compute")
-    assert passes == {f"{kind} {span}.{m}": 1 for kind in ("forward", "backward") for span in (0, 1) for m in range(8)}
+    expected = {f"{kind} {span}.{m}": 1 for kind in ("forward", "backward") for span in (0, 1) for m in range(8)}
+    for errand in [name for name in passes if name.endswith(" for a mate")]:
+        own = errand.removesuffix(" for a mate")
+        assert passes.pop(errand) == 1 and (own.startswith("forward") or own not in passes)
+        passes.setdefault(own, 1)  # Its giver may have run the forward pass too.
+    assert passes == expected
     assert all(event["ts"] >= 0 and event["dur"] >= 0 for event in events if event["ph"] == "X")
 
     assert "--trace 3" in unbroken("trace", trial.directory, "--step", 3, status=2).errors

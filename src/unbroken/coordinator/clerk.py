@@ -7,7 +7,7 @@ from functools import partial
 
 from unbroken.coordinator.effects import FindSave, Seal, Tidy
 from unbroken.coordinator.machine import Coordinator
-from unbroken.errors import UnbrokenError, vital
+from unbroken.errors import Damaged, UnbrokenError, vital
 from unbroken.events import Event, Stepped
 from unbroken.saves import catalogue, tries
 from unbroken.saves.logs import history_log
@@ -19,6 +19,8 @@ from unbroken.wire.messages import Turn
 
 _FLUSH_SECONDS = 1.0
 _RETRY_SECONDS = 0.5
+_MOST_SPOILED = 3
+"""Saves in a row, at which the run fails."""
 
 
 class Clerk:
@@ -33,7 +35,7 @@ class Clerk:
         self._changed = threading.Condition()
         self._events: list[Event] = []
         self._chores: list[FindSave | Seal] = []
-        self._logged = 0
+        self._logged = self._spoiled = 0
         self._urgent = self._closing = False
         self._untidy = threading.Event()
         self._tidying = threading.Lock()
@@ -93,13 +95,25 @@ class Clerk:
             self._finish(chore, partial(self._machine.found, self._find(chore)))
         self._flush()
         for seal in (chore for chore in chores if isinstance(chore, Seal)):
-            tries.check_arrival(self._store, seal.manifest, seal.turn)
-            newest = tries.seal(self._store, seal.manifest, seal.turn)
+            newest = tries.seal(self._store, seal.manifest, seal.turn) if self._has_arrived(seal) else 0
             self._untidy.set()
             self._finish(seal, partial(self._machine.sealed, seal.manifest, newest))
         if status := self.status:
             self.status = None
             write_status(self._store, status)
+
+    def _has_arrived(self, seal: Seal) -> bool:
+        """Shards that are lost once cost only that save."""
+        try:
+            tries.check_arrival(self._store, seal.manifest, seal.turn)
+        except Damaged as error:
+            self._spoiled += 1
+            if self._spoiled >= _MOST_SPOILED:
+                raise
+            self._post(partial(self._machine.warn, "shards", f"A save was given up. {error}"))
+            return False
+        self._spoiled = 0
+        return True
 
     def _finish(self, chore: FindSave | Seal, answer: Callable[[], None]) -> None:
         with self._changed:
