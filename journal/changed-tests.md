@@ -191,21 +191,34 @@ The checker's change to that replacement (bbf2ec3) was read by someone else: it 
 
 ## Three easings are undone
 
-Each followed a failure, and its checker had found it less strict than before. The system is not mended for any of them.
+Each followed a failure, and its checker had found it less strict than before. The storms at 8cc9969 and 024e0e2 had the second, and the latter had the first too.
+The system has since been changed for all three.
 
-| undone | what fails now |
-|---|---|
-| The storm's credit of three descriptors for each further peer | Not run again. Seed 1000 failed on this at 8cc9969. |
-| The storm's watching a relay as a new process | Not run again. We expect a host that becomes a relay to pass the limit on descriptors. |
-| The simulation's excuse for "silent when the run ended" | One of the 3,000 runs with relays, seed 6000002501. |
+| undone | mended in the system | without the easing |
+|---|---|---|
+| The storm's credit of three descriptors for each further peer | A peer costs two, not three (d32ef49). A large enough change of peers [would still fail](chaos.md#still-open). | [The storm passes](chaos.md#the-storm-passes), seed 1000 too. |
+| The storm's watching a host anew once it relays | A relay is a process, which ends once it is replaced (935c6fb). | The same, with each host judged over its whole life. |
+| The simulation's excuse for "silent when the run ended" | The end waits out a quiet worker's deadline (1a9775c). | Seed 6000002501 passes, and is in the suite. |
 
-The storms at 8cc9969 and 024e0e2 had the second easing, and the latter had the first too. The system has since [been changed](chaos.md#holding-less), and the storm passes without either.
+## All changes since 405bf8c
 
-These came with that change, and have yet to be checked by someone else:
+Checked by reading, by someone who wrote none of them. No limit, time, workload or seed of an older test was eased. What is not listed only adds, or renames.
 
-| change | why |
-|---|---|
-| `storm.py` also watches `ub-relayer`, with the same limits. | A relay is now a process, and would otherwise go unwatched. |
-| The stand-ins for a mail's peer in `test_one_way.py`, `test_fuzz.py` and `test_security.py` are DEALER sockets. | The mail's are, and PUSH and PULL cannot talk to those. No assertion changed. |
-| `failed` in `test_group.py` calls `mind_the_time` while it waits. | So does the real caller, in place of a timer. A new test in `test_exchange.py` checks that it does. |
-| The simulation's relay stands for `RelayProcess` too. | It neither dies alone nor ends when replaced. Only `test_relays.py` tries those. |
+| change | was the old form wrong? | as strict? |
+|---|---|---|
+| The storm watches `ub-relayer` by itself | A relay would have gone unwatched. | Yes, and the mend is real: a host used to keep what it took for relaying, and now gives all of it back. It needs no less meanwhile. Few relays live the 30 s to be judged, so **added:** one relay outlives 300 hosts and 15 coordinators, and must keep nothing. |
+| The audit's 45 s to come back stand still while a later fault holds that host down (2763a60, 4651a62) | Yes. It charged the system with the script's own seconds. | Yes. They still count from the first fault. |
+| Its full store warns from when the filling begins (3b859ff) | Yes. The warning came before the note of the fault. | Stricter: the warning must be about saves. |
+| Its resume may restore (f604839) | Yes. A long stop outlasted the excuse. | Yes. Only once, before any step, and after all hosts have started. |
+| Its pool of two may lose both to a flipped bit (3a71cb1) | Yes. Two have no majority. | Nearly. From outside it cannot tell a flip within the update from one just after it, before the step is reported. |
+| Its updates may equal the reference's trial (2e44df3) | Yes. The trial grew from 3 updates to 106. | In effect. A real update with the trial's checksum would pass here, and fail on its step's hash. |
+| "A save that is given up leaves no shards" calls `tidy` by hand (6ce90f8) | It tested an effect that is gone. | **No.** Nothing asked that a late shard goes without a further cause. **Restored,** as a transcript. |
+| A warning's new words (75a3f5e) | | **No.** They counted towards the simulation's share of runs in which a writer is spared. **Restored.** |
+| The simulation's clerk and writer follow the permits | They followed the code. | Stricter: `room`, three planted bugs and a held seal are new. Its clerk does not look for lost shards, so **added:** `test_room.py` races that with a rival. |
+| It runs the real `Attempt`, and its host ends a lesser twin | The first was a copy. The second follows the real host. | Yes. No check changed. |
+| Its relay stands for `RelayProcess` too | | Yes, but it never dies alone or retires. Only `test_relays.py` tries those. |
+| `test_store_cuts.py` allows `killed` evictions | | Yes. That is 0 for the older tests. |
+| `test_group.py` calls `mind_the_time` | So does the real caller now. | Yes, with the new test in `test_exchange.py` that it does. |
+| Three tests' stand-in peers are DEALER sockets, and `test_memory.py` grants permits | The old ones could not talk to the new code. | Yes. No assertion changed. |
+
+What is in bold is the checker's own, and only adds checks.

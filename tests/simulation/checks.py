@@ -29,7 +29,7 @@ _REASONS = (
     "hashes differ",
     "corrupt",
 )
-_WARNINGS = ("delayed", "computed again", "has taken", "cannot write", "lack a writer", "do not hold the agreed state")
+_WARNINGS = ("delayed", "computed again", "has taken", "lack a writer", "cannot write", "do not hold the agreed state")
 
 
 def _gist(text: str, known: tuple[str, ...]) -> str:
