@@ -31,8 +31,8 @@ from unbroken.chaos.log import FAULT_LOG, Strike, decode_log
 _WHOLESALE = ("stage", "power")
 
 
-def spaced(kinds: Sequence[Kind], step: float) -> Iterator[Fault]:
-    """Endless. The spacing is no multiple of a step, so faults fall in all parts of one."""
+def spaced(kinds: Sequence[Kind], step: float, start: float) -> Iterator[Fault]:
+    """Endless. The spacing is no multiple of a step, so faults fall in all its parts. A host needs `start` seconds."""
     at, directions = 4 * step, cycle(("both", "out", "both", "in"))
     for turn, kind in enumerate(cycle(kinds)):
         if kind in _WHOLESALE:
@@ -43,7 +43,7 @@ def spaced(kinds: Sequence[Kind], step: float) -> Iterator[Fault]:
         away = max(apart - step, DEADLINE + 1 if kind in ("freeze", "cut") else 0)
         yield Fault(at, kind, seconds=apart + away, direction=next(directions))
         yield Fault(at + apart, kind, seconds=away, direction=next(directions))
-        at += apart + away + 6.3 * step + 1.5
+        at += apart + away + 6.3 * step + start
 
 
 def by_first_upset(heard: Sequence[Event], strikes: Sequence[Strike]) -> dict[str, list[float]]:
@@ -73,6 +73,12 @@ def halts_for_joins(heard: Sequence[Event], ends: Sequence[float]) -> list[float
     return [round(time - max(end for end in ends if end <= time), 2) for time in returns_in(layouts) if time > ends[0]]
 
 
+def handovers(heard: Sequence[Event]) -> list[bool]:
+    """For each new coordinator, whether it kept the work of the step that was under way."""
+    layouts = [event for event in heard if event["event"] == "layout"]
+    return [new["repaired"] for old, new in pairwise(layouts) if old["coordinator"] != new["coordinator"]]
+
+
 def noise(steps: Sequence[Event], hosts: int) -> list[float]:
     """What a return would have been found to cost at every eighth step of a run that had no fault."""
     timeline = Timeline((Step(step["time"], step["step"], step["count"]) for step in steps), (), hosts)
@@ -87,8 +93,8 @@ def main() -> None:
     parser.add_argument("--step", type=float, required=True, help="seconds that a calm step takes")
     parser.add_argument("--coordinator", action="store_true", help="each fault strikes the coordinator's host")
     flags, others = parser.parse_known_args()
-    endless = (replace(fault, coordinator=flags.coordinator) for fault in spaced(flags.kinds, flags.step))
-    faults = list(islice(endless, flags.count))
+    endless = spaced(flags.kinds, flags.step, start=5.5 if "--cold" in others else 1.5)
+    faults = [replace(fault, coordinator=flags.coordinator) for fault in islice(endless, flags.count)]
     stopped = sum(12 for fault in faults if fault.kind in _WHOLESALE)
     setting = chosen_setting(flags).having(f"steps={round(max(0, faults[-1].at - stopped) / flags.step / 1.08) + 12}")
     with tempfile.TemporaryDirectory(prefix="unbroken-bench-") as scratch:
@@ -107,6 +113,7 @@ def main() -> None:
     record["violations"] = [text for finding in verdict["findings"] for text in finding["violations"]]
     record |= {"lost": by_first_upset(watched.events, strikes), "moving_again": moving_again(ends, strikes)}
     record["halts_for_joins"] = [] if stopped else halts_for_joins(watched.events, ends)
+    record["repaired_by_successors"] = handovers(watched.events)
     record |= {} if strikes else {"goodput": round(verdict["goodput"]), "noise": noise(steps, setting.workers)}
     print(json.dumps(record, separators=(",", ":")))
     sys.exit(watched.status)
