@@ -200,9 +200,9 @@ The system has since been changed for all three.
 | The storm's watching a host anew once it relays | A relay is a process, which ends once it is replaced (935c6fb). | The same, with each host judged over its whole life. |
 | The simulation's excuse for "silent when the run ended" | The end waits out a quiet worker's deadline (1a9775c). | Seed 6000002501 passes, and is in the suite. |
 
-## All changes since 405bf8c
+## All changes from 405bf8c to c324267
 
-Checked by reading, by someone who wrote none of them. No limit, time, workload or seed of an older test was eased. What is not listed only adds, or renames.
+Checked by reading, by someone who wrote none of them. No limit, time, workload or seed of an older test was eased, but see the last row. What is not listed only adds, or renames.
 
 | change | was the old form wrong? | as strict? |
 |---|---|---|
@@ -220,5 +220,7 @@ Checked by reading, by someone who wrote none of them. No limit, time, workload 
 | `test_store_cuts.py` allows `killed` evictions | | Yes. That is 0 for the older tests. |
 | `test_group.py` calls `mind_the_time` | So does the real caller now. | Yes, with the new test in `test_exchange.py` that it does. |
 | Three tests' stand-in peers are DEALER sockets, and `test_memory.py` grants permits | The old ones could not talk to the new code. | Yes. No assertion changed. |
+| `test_trace.py` allows for errands (ab5719e) | Yes. An errand repeats a forward pass on purpose. | Yes. Every backward pass must still run once. |
+| `benchmarks/strikes.py` leaves 4 s more between faults with `--cold` (c324267) | It measures what one fault costs, and left no time for a host's imports. | Milder with that flag, and the same without. Such runs say nothing of a fault that meets a starting host. |
 
 What is in bold is the checker's own, and only adds checks.
