@@ -1,6 +1,6 @@
-"""The time lost to each kind of fault, from lines of rack_report.py. Where upsets overlap, the first bears it all.
+"""The time lost to each kind of fault, from lines of rack_report.py. Upsets that overlap are listed apart.
 
-grep '"series":"m' benchmarks/results/rack.jsonl | python benchmarks/rack_losses.py
+grep '"series":"p' benchmarks/results/rack.jsonl | python benchmarks/rack_losses.py
 """
 
 import json
@@ -34,15 +34,15 @@ def save_costs(run: Line) -> Iterator[float]:
 
 
 def main() -> None:
-    lost, shared = defaultdict(list), defaultdict(int)
+    lost = defaultdict(list)
     runs = [run for run in map(json.loads, sys.stdin) if "lost" in run]
     for run in runs:
         for kind, seconds, overlap in losses(run):
-            lost[kind].append(seconds)
-            shared[kind] += overlap
-    print("| fault | count | of which overlap | median, s | worst, s |\n|---|---|---|---|---|")
-    for kind, seconds in sorted(lost.items()):
-        print(f"| {kind} | {len(seconds)} | {shared[kind]} | {median(seconds):.1f} | {max(seconds):.1f} |")
+            lost[kind, overlap].append(seconds)
+    print("| fault | count | median, s | worst, s |\n|---|---|---|---|")
+    for (kind, overlap), seconds in sorted(lost.items()):
+        name = kind + ", and what it ran into" * overlap
+        print(f"| {name} | {len(seconds)} | {median(seconds):.1f} | {max(seconds):.1f} |")
     if len(saves := [cost for run in runs for cost in save_costs(run)]) > 1:
         error = stdev(saves) / len(saves) ** 0.5
         print(f"\n{len(saves)} saves cost a mean of {fmean(saves):.2f} s, with a standard error of {error:.2f}.")

@@ -55,7 +55,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 
 - **`make storm`** passes, but the worker that once gained three threads was never caught again, and most relays live too briefly to be judged ([chaos.md](chaos.md#holding-less)).
 - **A late upload** from a silent writer can put one shard into a store that has room for four saves only ([saves.md](saves.md#left-open)).
-- **Rack** has fewer than 30 faults of most kinds ([rack.md](rack.md)).
+- **On rack,** the cost of repair and the storm at a fault a minute meet their targets by less than the noise ([rack.md](rack.md#thirty-faults-of-each-kind)).
 - **Larkspur on today's code.** The relays and the new order of passes have not run on more than 67 machines. Its targets were all measured before them.
 - **`unbroken plan`** is 22 to 37% too hopeful on separate AMD hosts, where passes take longer than the survey says ([planner.md](planner.md)).
 - **A starved coordinator** keeps its office, though another host is idle ([relays.md](relays.md#on-a-real-network)).

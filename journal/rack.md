@@ -72,7 +72,21 @@ no such log. Now a pause of a third of the patience starts the wait anew.
 In those later runs, 30 minutes in all and before that change, three single workers were set aside, and were heard again within 0.3 s.
 Neither they nor the coordinator had paused for 0.25 s. We suspect the network: pings from the hosts to the store, sent ten times
 a second by a program of their own, went unanswered for 0.45 to 1.0 s on 23 occasions, though not on those hosts at those moments.
-We left the patience as it is, since a longer one would add to every freeze and cut.
+We left the patience as it is, since a longer one would add to every freeze and cut. None was set aside in the runs below.
+
+## Thirty faults of each kind
+
+At `405bf8c` we ran 259 faults on two sets of hosts, in 90 minutes. All 18 runs passed `verify` with the same hashes, and no healthy worker was evicted or
+set aside. The trouble was in the measuring.
+
+- **The hosts were about a fifth slower than before,** and a step took 6.8 s where we had planned for 5. The share was 98%, so the code had not slowed.
+- **They slowed further, on both sets at once.** Faults were spaced for three steps of 7 s, and when steps grew some ran into the next.
+  So 28 crashes and 29 coordinators stand alone, where we wanted 30. A fault should be timed by the steps done since the last, and not by the clock.
+- **Drift gets into the time lost.** The first 11 cuts of a run seemed to cost -0.4 to -2.6 s, and the last 10 cost 0.3 to 2.1. The longest step of that run took 10.0 s.
+- **A single join had never been timed here,** only groups, and one of those had missed. Of 34 single ones the worst cost 1.5 s. Eleven hosts at once
+  took one layout after a freeze or a cut, and two after their processes had been killed.
+- One crash made a step of 11.9 s among steps of 8, and one freeze a step of 10.2. Both look like a step done again, but the history does not say.
+- Twice, a worker that had been frozen or cut off came back and warned that saves lacked a writer. The store was well.
 
 ## Wrong guesses
 
@@ -81,9 +95,8 @@ We left the patience as it is, since a longer one would add to every freeze and 
 
 ## Not done
 
-- **Thirty faults of each kind, and of each storm.** We could not get the machines for long enough. Nor did we run the alternating runs that would show
-  what repair costs with no faults. The loss of power has its 30, and [a quicker start](starting.md) took it from 25 to 28 s down to 13.6 at worst.
-- **Single healthy workers may still be gone round** for a step. None was in the 15 minutes that we ran after the change above, but most of those went on starting.
-- **A host with no workers is not preferred as coordinator** below 100 hosts. So 17 of 20 lost coordinators took a worker with them.
+- **The cost of repair to within 2%.** Four runs each gave 0.9%, with a standard error of 1.2.
+- **The loss of power on slow hosts.** [A quicker start](starting.md) took it from 25 to 28 s down to 13.6 at worst, but that includes a step, and leaves little room for a longer one.
+- **A host with no workers is not preferred as coordinator** below 100 hosts. So 31 of 33 lost coordinators took a worker with them.
 - With equal speeds and 62 or 56 workers, the planner can propose one stage of 32 workers beside pools of two to seven.
   We saw that only in plans, never in a run. A loss of an eighth of the hosts could take such a pool whole.

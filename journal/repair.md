@@ -141,11 +141,11 @@ With no faults the shares at `e4b89fd` were 67.9% with repair and 67.8% without,
 
 ## On rack
 
-At `cf5634e` with no faults, one run with `--no-repair` got 98.1% of the ideal, and three with repair 98.5 to 101.8%. The
-fullest worker peaked at 1,615 MiB without it, and at 1,580 to 1,832 with it. Under faults it reached 1,958, where the plan allows 2,993.
-At `7319699`, 20 crashes cost a median of 0.2 s, and at worst 2.9. A redo would cost half a step on average, or 2.3 s, but **we did not
-measure that:** no faults were run there with `--no-repair`. Nor were crashes run there again after errands were made to finish, so that the
-three refusals on rack had that cause is only inferred.
+At `405bf8c` with no faults, four runs with repair got 98.1% of the ideal, and four without 99.0%, which is within the noise. The median
+worker held about 40 MiB more with it. In a storm the fullest reached 2,447 MiB.
+There 28 crashes cost a median of 0.3 s, and at worst 4.2. A redo would cost half a step on average, or about 4 s, but **we did not
+measure that:** no faults were run there with `--no-repair`. That the three earlier refusals on rack came from errands is only inferred,
+and [two steps still look as if they were done again](rack.md#thirty-faults-of-each-kind).
 
 The figures are in [benchmarks/README.md](../benchmarks/README.md), and the bugs that testing found in
 [repair-bugs.md](repair-bugs.md).
