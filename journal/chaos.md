@@ -52,7 +52,7 @@ At first a doubt gave the claim a new lease, which was too slow at the default d
 ## Result
 
 With those checks, at a21d29a: 1,114 faults in 12 runs, six at a time, in 8.3 minutes on 8 cores, with no violation and no
-hang (`benchmarks/results/storm.txt`). The longest wait was 0.91 s, or 2.94 s with a new coordinator. Of 130 long-lived
+hang (`benchmarks/results/storm-second.txt`). The longest wait was 0.91 s, or 2.94 s with a new coordinator. Of 130 long-lived
 processes, none gained a thread or more than 3 descriptors.
 
 ## Again, with repairs, pupils and interleaving
@@ -227,6 +227,7 @@ With its limits, timing and seeds unchanged, on 12 cores of a busy machine. Thes
 | just before 935c6fb, only the runs with relays, sampled as above | 500, 8 | none | 4.3, 0, 2 | |
 | ed4d261, `make storm` | 1,411, 32 | none | 6.9, 2, 3 | `storm-ed4d261.txt` |
 | 9664dd3, only the runs with relays | 422, 8 | none | 6.2, 0, 2.5 | `storm-relays-9664dd3.txt` |
+| **c324267**, `make storm` on 16 cores | 1,379, 38 | none | 7.1, 0, 5 | `storm.txt` |
 
 ## Still open
 

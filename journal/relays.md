@@ -40,9 +40,10 @@ The 20 cores were shared with other work, and the job alone fills them. Rows wit
 | and a higher priority, a majority of witnesses | 20 | 3 | 3.7 s, 4.2 s | **5** | passed |
 | the same in full, `749fb35` | 20 | 12 | 4.2 s, **6.0 s** | 0 | failed |
 | and the absent evicted before the first plan, `d8ddf69` | 20 | 12 | 4.1 s, 3.5 s | **31** | passed |
-| at last, `024e0e2` | 32 | 9 | 2.7 s, 3.1 s | 0 | passed |
+| `024e0e2` | 32 | 9 | 2.7 s, 3.1 s | 0 | passed |
+| and relays as processes, `f6c3ccd` | 30 | 12 | 2.7 s, 3.1 s | 0 | passed |
 
-We did not run the old code on the 20 cores, so only the first and the last row compare. Between those, a step with a change cost the coordinator's host 5.8 MB in place of 24, and the most
+We did not run the old code on the 20 cores, so only the rows with 32 compare. Between those, a step with a change cost the coordinator's host 5.8 MB in place of 24, and the most
 sockets fell from 312 to 186. On 32 cores the 50 steps end before the last faults. What the failures showed:
 
 | what we saw | why | what we did |

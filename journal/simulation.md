@@ -97,7 +97,9 @@ A second reader went through each place where a fault had been taken out or a ch
 | 5688be7 | 6,000 of the four aimed scenarios, and 1,000 with a held-out set | none | the same |
 | 46eacbf | 0 to 99,999, in 7 minutes on 32 cores | the same one of `healthy` | `simulation-46eacbf.txt` |
 | 8cc9969 | 0 to 99,999 | one of `healthy`: in seed 78661 a coordinator stepped down while etcd was away. It now stays | `simulation-8cc9969.txt` |
-| 024e0e2 | 0 to 99,999, and 3,000 with relays | none, and one of `healthy` (seed 6000002501) once [an excuse was taken out](changed-tests.md#three-easings-are-undone) | `simulation.txt`, `simulation-relays.txt` |
+| 024e0e2 | 0 to 99,999, and 3,000 with relays | none, and one of `healthy` (seed 6000002501) once [an excuse was taken out](changed-tests.md#three-easings-are-undone) | `simulation-024e0e2.txt`, `simulation-relays-024e0e2.txt` |
+| 27e7ea0 | from 0, until we stopped it | five of `liveness` (4767, 8150, 13377, 17186, 26371): after an outage the last save never got its permits. [A review](saves.md) had just found the same, and 72b4adc mends it | |
+| **c324267** (its `src/`) | 0 to 99,999; 3,000 with relays; 900 of each of the six aimed scenarios, and with a held-out set | none | `simulation.txt`, `simulation-relays.txt` |
 
 **The crashes were the model's** (seeds 52043, 61247, 68819 and 83958). Once a letter had been lost, its mail dropped all
 further ones, even a worker's to itself. An errand in the last span takes such a letter without waiting for it.
