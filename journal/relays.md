@@ -44,7 +44,9 @@ The 20 cores were shared with other work, and the job alone fills them. Rows wit
 | and relays as processes, `f6c3ccd` | 30 | 12 | 2.7 s, 3.1 s | 0 | passed |
 
 We did not run the old code on the 20 cores, so only the rows with 32 compare. Between those, a step with a change cost the coordinator's host 5.8 MB in place of 24, and the most
-sockets fell from 312 to 186. On 32 cores the 50 steps end before the last faults. What the failures showed:
+sockets fell from 312 to 186. On 32 cores the 50 steps end before the last faults.
+The last row's calm step took 3.8 s, against 2.9 s in the row before. That is the machine: in alternating runs, 405bf8c took 4.6 and 3.8 s, and f6c3ccd 4.2 and 4.3 s.
+What the failures showed:
 
 | what we saw | why | what we did |
 |---|---|---|
