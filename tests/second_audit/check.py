@@ -344,6 +344,14 @@ def resumes(run: Run, event: Note) -> bool:
     return since == [event] and event["t"] - first <= RETURN
 
 
+def catches_up(run: Run, event: Note) -> bool:
+    """Whether one side of a split loads the other's save, of a step that it has not reached itself."""
+    split = any(fault["peers"] == "others" for fault in run.during(event["t"], event["t"], "cut"))
+    before = event["t"] - SLACK  # The steps that it skips are printed with the restore.
+    reached = [e["step"] for e in run["step"] if any(e["seen"].get(p, 1e9) < before for p in event["seen"])]
+    return split and event["step"] > max(reached, default=0)
+
+
 @check
 def only_a_lost_layer_restores(run: Run) -> Cases:
     for event in run["restored"]:
@@ -351,7 +359,8 @@ def only_a_lost_layer_restores(run: Run) -> Cases:
         struck, layouts = {f["host"] for f in faults}, [run.layout_at(f["t"])["workers"] for f in faults]
         spared = [{n for w in workers if w["host"] not in struck for n in w["layers"]} for workers in layouts]
         lost = struck >= run.hosts or any(len(held) < LAYERS for held in spared)
-        yield not event["step"] or lost or resumes(run, event) or bool(undecided(run, event["t"])), brief(event)
+        allowed = resumes(run, event) or catches_up(run, event) or bool(undecided(run, event["t"]))
+        yield not event["step"] or lost or allowed, brief(event)
 
 
 @check
