@@ -136,7 +136,7 @@ last row, it found no way to lose a shard of a save that counts, or to seal a wr
 | After an outage in a run's only save, a stop took 2.6 to 10.2 s more (four runs, `--deadline 2`). The wait for a lost writer's uploads counted from a time that the search for other writers renews every deadline, so it ended only by luck. | It counts from when a writer was last heard: 0.9 s in all four. |
 | Tidying is now ahead of every save, a stop's too. It reads each kept manifest, and deletes shards one at a time. | Left, and not measured. It matters with thousands of shards on a far store, or a `--keep-saves` of hundreds. |
 | A directory so full that it takes no empty file cannot give up a lost coordinator's try. | Left. One such try cannot fill a store that has room for four. |
-| `--from-save` removes the claims. A coordinator of the earlier run that is frozen inside its seal could then write a manifest whose shards are gone. | That save is refused as damaged. docs/saves.md says to end the earlier run first. |
+| `--from-save` removed the claims. A coordinator of the earlier run that was frozen inside its seal could then write a manifest whose shards are gone. | It now empties them. One that is frozen between its claim and its manifest still can, and that save is refused as damaged. docs/saves.md says to end the earlier run first. |
 
 A save after every step costs no more than it did. With 3 workers, a tiny model and a local directory, one was sealed every 49, 47 and 31 ms before the permits, and every 46, 45
 and 32 ms with them (in turns, on a busy machine). A crowd was not measured. There a save now waits for the slowest worker's evidence before its first shard.

@@ -168,3 +168,16 @@ def test_a_run_that_is_frozen_whole_blames_nobody_when_it_wakes(tmp_path: Path) 
         trial.finish(run)
         assert not run.all("evicted")
         assert pids(run.all("layout")[-1]) == pids(before)
+
+
+def test_a_frozen_worker_is_evicted_although_the_coordinator_that_went_round_it_dies(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--max-stages", 1) as trial:
+        run = trial.run(4)
+        layout = settled(run, 4)
+        os.kill(victim := min(pids(layout)), signal.SIGSTOP)
+        settled(run, 3, without=[victim])
+        os.kill(boss(layout), signal.SIGKILL)
+        evicted_in_time(run, victim, time.time())
+        assert evictions(run).keys() == {victim}
+        os.kill(victim, signal.SIGCONT)
+        trial.finish(run)

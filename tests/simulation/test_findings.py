@@ -395,6 +395,31 @@ def test_at_the_end_a_quiet_worker_is_reported_only_if_it_stays_silent(returns: 
     assert desk.events() == [events.LaidOut, events.Saved, *[events.Evicted] * (not returns), events.Finished]
 
 
+@pytest.mark.parametrize("returns", [False, True])
+def test_a_successor_evicts_a_worker_that_the_last_coordinator_had_only_gone_round(returns: bool) -> None:
+    old, parts = _working_pools_of_two()
+    for tick in range(20):
+        old.machine.tick(tick / 20, 0)
+        for worker in "abc":
+            old.say(worker, None, _state(2, parts[worker]))
+    member = Member(m.Peer("a", "host", 1, "a", _MEMORY))
+
+    def obey(order: m.Order) -> None:
+        member.finished(member.obey(order)[-1], Outcome(_state(2, parts["a"])))
+
+    obey(old.machine.order)
+    for worker in "abc":
+        old.say(worker, m.Inventory(None, None, m.News(), None), _state(2, parts[worker]))
+    obey(old.machine.order)
+    obey(m.Halt(m.Turn(m.first_generation(3, 0), 0), m.News(), (), (), ()))
+    assert sorted(member.layout.workers) == list("abc") and events.Evicted not in old.events()
+
+    new = Desk()
+    for worker in "dabc" if returns else "abc":
+        new.say(worker, member.report().answer, _state(2, parts[worker]))
+    assert new.machine.out.lost == (set() if returns else {"d"})
+
+
 def test_an_absent_worker_is_evicted_as_soon_as_its_replacement_reports() -> None:
     desk, team = Desk(vacancy=2.0), ["h-0-0", "h-1-0", "h-2-0"]
     for tick in range(10):

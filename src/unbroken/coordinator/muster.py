@@ -43,6 +43,8 @@ class Muster:
         self._overslept = 0.0
         self.absent: set[str] = set()
         """Workers of an earlier coordinator that have not reported. The run goes on, but they are not evicted yet."""
+        self.gone_round: set[str] = set()
+        """Those that it had left out of its last layout, but not evicted. Nobody waits for them."""
         self.given_up: set[str] = set()
         """Those of them that were evicted, and have not reported since."""
         deadline, vacancy = charter.deadline, charter.vacancy

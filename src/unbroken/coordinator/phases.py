@@ -11,6 +11,8 @@ whoever decided it, and two rival coordinators can waste time but cannot disagre
 from collections.abc import Iterable
 from itertools import chain
 
+from msgspec.structs import replace
+
 from unbroken import events
 from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.effects import Outbox, Seal
@@ -126,8 +128,12 @@ class Phases:
 
     def note_absent(self) -> None:
         placed = set(self.placement.layout.workers if self.placement.layout else ())
-        self.muster.absent |= placed - self.roster.live.keys() - self.out.lost
+        self.muster.absent |= (placed | self.muster.gone_round) - self.roster.live.keys() - self.out.lost
         self.muster.absent -= self.departed
+
+    def _quiet(self) -> tuple[str, ...]:
+        """Those that are neither present nor evicted."""
+        return tuple(sorted(self.roster.aside | self.muster.absent))
 
     def evict_absent(self, workers: Iterable[str]) -> None:
         for worker in sorted(workers):
@@ -162,7 +168,7 @@ class Phases:
         team.members = {*layout.workers, *(move.giver for move in moves)}
         addresses = {worker: report.peer.address for worker, report in team.reports().items()}
         turn, news = team.next_turn(), self.ledger.news(whole=True)
-        how = moves, repair, verdicts, self.strikes.groups_given_up
+        how = moves, repair, verdicts, self.strikes.groups_given_up, self._quiet()
         return team.issue(m.Assign(turn, news, layout, addresses, state.step, state.digests, *how))
 
     def _pause(self, whole: bool) -> None:
@@ -196,6 +202,7 @@ class Phases:
         self.dismiss(self.roster.leaving - self.team.members)
         out.lost.clear()
         self.departed.clear()
+        self.muster.gone_round.clear()
         if self.laid_out is None and order.step > self.ledger.saved:
             self.saving.inherit(self.ledger.saved, order.step)
         places, repaired = self.placement.describe(layout), order.repair is not None
@@ -227,7 +234,8 @@ class Phases:
         news, excused = self.ledger.news(whole=False), tuple(sorted(spared)) if save else ()
         evaluate = final or (compute and held_out is not None and held_out.is_due(step, steps))
         timed = not self.placement.calibration.over
-        team.issue(m.Work(turn, news, decision, save, compute, False, pupils, quotas, excused, evaluate, timed))
+        how = pupils, quotas, excused, evaluate, timed, self._quiet()
+        team.issue(m.Work(turn, news, decision, save, compute, False, *how))
 
     def _after_votes(self, order: m.Work) -> None:
         votes = {w: report.answer for w, report in self.team.reports().items() if isinstance(report.answer, m.Vote)}
@@ -242,7 +250,7 @@ class Phases:
                 raise unrepeatable(step)
             turn, news = self.team.next_turn(), self.ledger.news(whole=False)
             again = m.Work(turn, news, None, False, True, regrid=True, evaluate=order.evaluate, timed=order.timed)
-            return self.team.issue(again)
+            return self.team.issue(replace(again, quiet=self._quiet()))
         if len({norm for tally in tallies for norm in tally.norms.items()}) != len(self.state.digests):
             return self._distrust("replicas got different sums of the gradient")
         return self._decide(order, verdict)
@@ -335,10 +343,10 @@ class Phases:
     def finish(self, last_save: Manifest) -> None:
         """Quiet workers get the rest of their deadline first. Then a stalled one is reported, and no healthy one."""
         if not self._last_save:
-            self._last_save, self._in_doubt = last_save, self.roster.aside | self.muster.absent
+            self._last_save, self._in_doubt = last_save, set(self._quiet())
 
     def _end_if_none_in_doubt(self, last_save: Manifest) -> None:
-        self._in_doubt &= self.roster.aside | self.muster.absent
+        self._in_doubt.intersection_update(self._quiet())
         if self.closing or not self._in_doubt:
             self._end(events.Finished(self.out.wall, last_save.step, last_save.hash))
 

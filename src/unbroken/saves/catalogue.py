@@ -117,7 +117,7 @@ def go_back(store: Store, step: int) -> Manifest | None:
     for shard in manifest.shards if manifest else ():
         read_shard(store, shard)
     for claim in (claim for claim in store.list("claims") if _step_of(claim) > step):
-        store.delete(claim)  # Or its save would be sealed again.
+        store.put(claim, b"")  # Given up, so that neither a successor nor a coordinator that wakes will seal it.
     for newer in (other for other in steps if other > step):
         if (data := store.get(manifest_path(newer), LARGEST_MANIFEST)) is not None:
             store.put(f"set-aside/step-{newer:09}.json", data)

@@ -138,6 +138,8 @@ class Assign(_Message, frozen=True):
     """Of the steps whose updates are transferred."""
     without_groups: bool = False
     """torch.distributed keeps failing, so gradients are summed over ZeroMQ whatever `--exchange` says."""
+    quiet: tuple[str, ...] = ()
+    """Workers that the run goes round, and has not evicted yet. A successor must not forget them."""
 
 
 class Pupil(msgspec.Struct, frozen=True):
@@ -171,6 +173,8 @@ class Work(_Message, frozen=True):
     """The state, on the held-out set, for the vote. With no step to compute, the vote has nothing else."""
     timed: bool = False
     """Whether the vote is to have the layers' times."""
+    quiet: tuple[str, ...] = ()
+    """As in `Assign`."""
 
 
 class Learn(_Message, frozen=True):
@@ -256,6 +260,8 @@ class Inventory(_Message, frozen=True):
     departed: tuple[str, ...] = ()
     kept: tuple[tuple[int, str], ...] = ()
     """The updates that it can give, by step and part."""
+    quiet: tuple[str, ...] = ()
+    """As its last order had them. Only beside a layout."""
 
 
 class Vote(_Message, frozen=True):
