@@ -45,7 +45,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [planted-bugs.md](planted-bugs.md) | The bugs that each check is shown to catch. |
 | [chaos.md](chaos.md) | A thousand faults against real processes. |
 | [audit.md](audit.md) | The promises checked from outside, on 16 machines. |
-| [second-audit.md](second-audit.md) | A fresh audit on 32 machines, with relays: 26 of its 32 checks pass. |
+| [second-audit.md](second-audit.md) | A fresh audit on 32 machines, with relays and without. |
 | [repair-bugs.md](repair-bugs.md) | What a review of repairs and joins found. |
 | [relay-bugs.md](relay-bugs.md) | What a review and a simulation of the relays found. |
 | [second-review.md](second-review.md) | What a review of the matrix product, the cheaper passes and `replay` found. |
@@ -56,12 +56,12 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 - **`make storm`** passes, but the worker that once gained three threads was never caught again, and most relays live too briefly to be judged ([chaos.md](chaos.md#holding-less)).
 - **A late upload** from a silent writer can put one shard into a store that has room for four saves only ([saves.md](saves.md#left-open)).
 - **On rack,** the cost of repair and the storm at a fault a minute meet their targets by less than the noise ([rack.md](rack.md#thirty-faults-of-each-kind)).
-- **Larkspur on today's code.** The relays and the new order of passes have not run on more than 67 machines. Its targets were all measured before them.
+- **512 and 1,000 hosts on today's code.** The relays and the new order of passes have not run on more than 67 machines. The [large runs](../benchmarks/README.md#results-on-larkspur) came before them.
 - **`unbroken plan`** is 22 to 37% too hopeful on separate AMD hosts, where passes take longer than the survey says ([planner.md](planner.md)).
 - **A starved coordinator** keeps its office, though another host is idle ([relays.md](relays.md#on-a-real-network)).
-- **False reports of an eviction.** A coordinator that is cut off may report workers that train on under another.
-- **Descriptors.** A worker in a larger pool holds more of them, and the storm's check cannot tell that from a leak ([chaos.md](chaos.md)).
-- The simulation has its own model of `worker/seat.py` and `worker/trainer.py`, since it has no tensors.
+- **False reports of an eviction.** A coordinator that is cut off may report workers that train on under another. A new one may report a quiet worker that has just recovered, or miss a stalled newcomer ([failover.md](failover.md#a-quiet-worker-and-a-new-coordinator)).
+- **Descriptors.** A worker in a larger pool holds more of them, and the storm's check cannot tell that from a leak ([chaos.md](chaos.md#still-open)).
+- **The simulation** has its own model of `worker/seat.py` and `worker/trainer.py`, since it has no tensors.
 
 ## The next bottleneck
 

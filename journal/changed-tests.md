@@ -112,9 +112,8 @@ Checked by someone who wrote neither, by reading.
 
 `crowd.py` has its earlier settings again: the store on disk, faults of the
 default length every 15 s, a deadline of 5 s, and 50 steps. Easing them had
-hidden failures instead of mending them. The restored form has not been rerun,
-and we expect `make crowd` to fail: the cause of the evictions on a slow store
-is not mended. The crowd's recorded passes all belong to the eased form.
+hidden failures instead of mending them. The restored form failed several times, and
+[now passes](relays.md#1000-workers-on-one-machine).
 
 ## What two cores showed
 
@@ -200,9 +199,9 @@ The system has since been changed for all three.
 | The storm's watching a host anew once it relays | A relay is a process, which ends once it is replaced (935c6fb). | The same, with each host judged over its whole life. |
 | The simulation's excuse for "silent when the run ended" | The end waits out a quiet worker's deadline (1a9775c). | Seed 6000002501 passes, and is in the suite. |
 
-## All changes from 405bf8c to c324267
+## All changes from 405bf8c to e2b9664
 
-Checked by reading, by someone who wrote none of them. No limit, time, workload or seed of an older test was eased, but see the last row. What is not listed only adds, or renames.
+Checked by reading, by someone who wrote none of them. No limit, time, workload or seed of an older test was eased, but see the row on `strikes.py`. What is not listed only adds, or renames.
 
 | change | was the old form wrong? | as strict? |
 |---|---|---|
@@ -222,5 +221,11 @@ Checked by reading, by someone who wrote none of them. No limit, time, workload 
 | Three tests' stand-in peers are DEALER sockets, and `test_memory.py` grants permits | The old ones could not talk to the new code. | Yes. No assertion changed. |
 | `test_trace.py` allows for errands (ab5719e) | Yes. An errand repeats a forward pass on purpose. | Yes. Every backward pass must still run once. |
 | `benchmarks/strikes.py` leaves 4 s more between faults with `--cold` (c324267) | It measures what one fault costs, and left no time for a host's imports. | Milder with that flag, and the same without. Such runs say nothing of a fault that meets a starting host. |
+| The audit lets one side of a split load the other's newer save (35ba7a5) | Yes. That side was at step 223, and 224 had been reported as saved, so the first promise asks for it. | Nearly. Of the 29 restores in the two records, it excuses only that one. In a split it would also excuse any restore by hosts that had printed no step, or none beyond the save until 0.25 s before. `recovery_is_never_older` still judges those. |
+| The first checker's order of `_WARNINGS` (86cc43e) | Yes. The first match counts, so "lack a writer" passed for a spared writer. | Stricter. The share of 0.2 is the same, and only the warning of a spared writer counts towards it. |
+| Its tests of a long-lived relay and of late shards (059655c) | They only add. | Yes. The second drives `Saving` alone, so it shows that a tidying is asked for. `test_room.py` shows that one removes the shard. |
+| Its race of a seal with a rival's tidying (76429a4) | It only adds. | Yes. It has no `assert`, but fails with either guard of `check_arrival` taken out. |
+| `test_trace.py` again, and a new assertion in `test_surroundings.py` (ab5719e) | Yes, as above. | Nearly. Only a pass that is marked as an errand is excused, and only once. But a forward pass with that mark needs no backward pass with it. |
+| The tests of a successor that evicts a quiet worker (e2b9664) | They only add. | Yes. But the returning worker reports first. If it reports last, it is [evicted](failover.md#a-quiet-worker-and-a-new-coordinator). |
 
-What is in bold is the checker's own, and only adds checks.
+What is in bold is the checker's own, and only adds checks. The last six rows are by a second checker, who wrote none of this.

@@ -73,7 +73,17 @@ runs evicted a healthy worker. Now none of 3,000 does (`python -m tests.simulati
 - In its first deadline, or if a worker was out of touch, it asks etcd before it takes a closed connection for a death.
 - Revisions start anew, so a host took an old doubt for a new one that had gone unanswered (seed 3000000245).
 
-If etcd goes away just after both have won, a healthy worker is [still evicted](simulation.md#the-last-runs).
+If etcd went away just after both had won, a healthy worker was still evicted. That was [mended later](simulation.md#the-last-runs).
+
+## A quiet worker and a new coordinator
+
+[The second audit](second-audit.md) froze a worker for 8 s, and the coordinator stepped down after it had gone round that worker. No eviction
+followed, since a successor awaited only the last layout's workers. Orders now name the quiet workers, and the team passes that on (e2b9664).
+A review found three gaps, which are left. None touches a bit or a save.
+
+- A successor does not wait for a quiet worker. If that has recovered, and reports after all of the layout, it is reported as evicted, and rejoins.
+- The list is taken from the first worker that reports a layout. A newcomer's or a spare's may be old.
+- A newcomer or a spare that freezes is on no list, so a successor never reports it.
 
 ## Other waits that had no end
 

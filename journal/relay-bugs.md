@@ -73,5 +73,4 @@ The next 3,000 had two failures of other kinds, which are in [changed-tests.md](
 ## Still open
 
 - A host tells of a crash in the job's code once. If its relay is lost just then, the crash does not count against the job.
-- A relay that has been replaced keeps its thread and its port until its host ends.
 - The simulation has no cost for a packet or a handshake, so it says nothing of a swamped coordinator.
