@@ -62,6 +62,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 - **False reports of an eviction.** A coordinator that is cut off may report workers that train on under another. A new one may report a quiet worker that has just recovered, or miss a stalled newcomer ([failover.md](failover.md#a-quiet-worker-and-a-new-coordinator)).
 - **Descriptors.** A worker in a larger pool holds more of them, and the storm's check cannot tell that from a leak ([chaos.md](chaos.md#still-open)).
 - **The simulation** has its own model of `worker/seat.py` and `worker/trainer.py`, since it has no tensors.
+- **On desk,** the planner sometimes picks cuts that are 7 to 9% slower ([step-overheads.md](step-overheads.md#what-is-left)), and about one join in four costs over half a step ([repair.md](repair.md#on-desk)).
 
 ## The next bottleneck
 

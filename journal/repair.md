@@ -133,11 +133,18 @@ less noise, had given about 0.5 and 1.0 s at `f0cf764`.
 | A full search in place of the hurried plan after a crash | On the sleeping job the hurried layout's step was 0.3 s or more too long. But for desk the search predicts a gain of at most 3.4% of a step, and moves up to five times the layers. Not done. |
 | Not waiting 0.7 s for the workers of a crashed coordinator's host | That is the worst crash. But nothing tells a successor that they died too, and it would have to put off evictions. Not done. |
 
-**Joins.** The worst cost 1.05 s in the first round and 1.9 s in the second. So we timed the halt itself: 0.06 to 0.16 s in 102 joins, and
-the first step with the newcomers was hardly slower than the next. We found nothing to mend. Both joins over half a step were the last of their runs. When the benchmark
-on the other cores ends, steps get 15% quicker, and a loss is reckoned against the steps after it. That would explain them, but we have not shown it.
+**A coordinator that leaves.** At `8261b9e` one such leave cost 0.88 s, and we meant to build a hand-over to a named successor. First we timed the six of one run on Intel.
+The old coordinator goes about 0.6 s into a step, and the workers compute on through the election. From the first one's report to the new layout takes 0.06 to 0.11 s,
+and the step is repaired. That is all the stall, so we built nothing. At `c324267` successors repaired 37 steps of 37, and such a leave cost 0.15 s more in the mean than
+any other, and 0.62 s at worst. The 0.88 s is about what a refused repair would cost there, and `8261b9e` still refused some. That cause is only inferred.
 
-With no faults the shares at `e4b89fd` were 67.9% with repair and 67.8% without, as medians of three runs. The fullest worker peaked at 499 to 567 MiB with it, and at 490 to 491 without.
+**Joins.** We had taken the slow ones for noise, and half of that was wrong. At `c324267`, with the machine to itself, 31 joins cost a mean of 0.49 s (standard error 0.06). The halt is 0.05 to 0.13 s.
+Most of the rest is the last step before it: ten workers do it while two catch up, and it is held against the pace of twelve, which is about 0.35 s quicker.
+Noise of up to 0.45 s on top puts seven over half a step. The worst, 1.5 s, had two layouts in it, since its hosts came two steps apart. Importing PyTorch
+is over before the measure begins. **This is not mended.** A halt for the state at once would save that step, but all would wait for the copy. We have not raced that on desk.
+
+**With no faults** whole runs were too noisy to show a cost of 2%. In 7 races of short turns with the same layout on both sides, repair ran at 1.014 times the speed of
+`--no-repair`, with a standard error of 0.007. In six more the planner chose differently for the two, which moved the ratio by up to 10% either way.
 
 ## On rack
 

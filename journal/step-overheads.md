@@ -25,8 +25,27 @@ points.
 **The rota** helps because a virtual core's speed changes within a second, with whatever runs beside it. No plan can
 follow that, but a worker that visits every core gets the mean. It acts only if a host has exactly one core for each
 single-threaded worker, leaves nobody pinned, and stops if someone else pins a worker. Every 20 ms gave 0.735, and
-every 150 ms 0.719. It does nothing for hosts of one worker. On a quiet machine it can only cost, and we have not raced
+every 150 ms 0.719. It does nothing for hosts of one worker, unless `chaos` runs them. On a quiet machine it can only cost, and we have not raced
 it there: ten steps with pinned workers, and so without it, once reached 0.78.
+
+## Separate hosts
+
+With no faults, `chaos` ran [12 and 14% slower](../benchmarks/results/desk-calm.jsonl) than `run` on as many cores. A profile on Intel put 2.9% of the cores in libsodium, 1% more in copies and TCP, and 0.5% in the
+11 further supervisors. That was too little, so we [raced](../benchmarks/results/races-hosts-and-repair.jsonl) each suspect. Speeds are over that of `run`, with standard errors.
+
+| | Intel at `ed4d261`, 5 races of 40 turns | AMD at `056fbd3`, 16 turns |
+|---|---|---|
+| `run`, with its Unix sockets replaced by encrypted TCP | 0.945 (0.008) | 0.98 (0.03) |
+| 12 hosts, as they were | 0.908 (0.012) | 0.89 (0.03) |
+| **12 hosts, with `chaos` doing the rota for them** | 0.958 (0.017) | 0.92 (0.02) |
+| the same, with ZeroMQ's threads at a higher priority | | 0.93 (0.03) |
+| the same, with `zb-h1`, which sends half the letters | | 0.92 (0.03) |
+
+So about half was the rota, which a host of one worker cannot do. That was an artefact of sharing one machine, and **no real cluster gains by the change.** The rest is mostly
+encryption, which stays: a faster cipher would mean cryptography of our own in place of CURVE.
+
+The rota stops while a host is down, since a core is then spare. Keeping it on gave 1.00 (0.02) with 11 workers and 1.03 (0.015) with 10, on Intel. The two sides
+chose different layouts, so that proves little, and we left it.
 
 ## What did not help
 
@@ -42,5 +61,8 @@ is 32 ms, the sum 21 and splitting about 50. A profile of a real worker shows no
 unpacking, sending, seeding and choosing the next pass take about 1% each. In one process on another processor the
 same passes cost 0.99 to 1.07 times the plain loop, so much of the gap was unexplained. We guessed at cold activations, and
 [were wrong](cost-of-passes.md).
+
+**The planner sometimes cuts badly.** In 3 of 15 starts in races on AMD it gave one pool layers 0, 1 and 10 to 12, in place of the even V, and never went back. Two of them ran
+7 and 9% slower than an even twin, with nearly twice the bubble. We suspect noise in the survey's times. It is not mended, and is the next thing to look at.
 
 Not tried: shared memory between a host's workers, and dealing micro-batches during a step.
