@@ -99,7 +99,8 @@ A second reader went through each place where a fault had been taken out or a ch
 | 8cc9969 | 0 to 99,999 | one of `healthy`: in seed 78661 a coordinator stepped down while etcd was away. It now stays | `simulation-8cc9969.txt` |
 | 024e0e2 | 0 to 99,999, and 3,000 with relays | none, and one of `healthy` (seed 6000002501) once [an excuse was taken out](changed-tests.md#three-easings-are-undone) | `simulation-024e0e2.txt`, `simulation-relays-024e0e2.txt` |
 | 27e7ea0 | from 0, until we stopped it | five of `liveness` (4767, 8150, 13377, 17186, 26371): after an outage the last save never got its permits. [A review](saves.md) had just found the same, and 72b4adc mends it | |
-| **c324267** (its `src/`) | 0 to 99,999; 3,000 with relays; 900 of each of the six aimed scenarios, and with a held-out set | none | `simulation.txt`, `simulation-relays.txt` |
+| c324267 (its `src/`) | 0 to 99,999; 3,000 with relays; 900 of each of the six aimed scenarios, and with a held-out set | none | |
+| **e2b9664** | `make simulate`: 0 to 99,999, and 3,000 with relays | none | `simulation.txt`, `simulation-relays.txt` |
 
 **The crashes were the model's** (seeds 52043, 61247, 68819 and 83958). Once a letter had been lost, its mail dropped all
 further ones, even a worker's to itself. An errand in the last span takes such a letter without waiting for it.
@@ -121,6 +122,8 @@ The last save is whole by then. In that seed it costs 2.6 s, since another worke
 
 ## Wrong guesses
 
+- We thought that `deadline` covered every eviction. It watches one coordinator at a time, so it missed a quiet worker that a
+  successor forgot. [The audit](second-audit.md) found that, and a transcript now guards it.
 - We expected bugs in the commit. There were none: they were in waiting, in restoring and in the store.
 - A cut that is always mended hides a hang. The deaf worker showed only once some cuts were left for good, and then
   in 48 of 8,000 runs.
