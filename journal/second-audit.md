@@ -2,7 +2,8 @@
 
 Written from the README, SECURITY.md, docs/ and the fixed interface, without reading the source, the tests, this
 journal or the first audit. It is in `tests/second_audit/`, where `promises.md` lists each promise with its check,
-and those that have none.
+and those that have none. After round 2 another auditor took it over on the same terms, listed the promises afresh,
+and added eight checks and eight faults.
 
 ## How it works
 
@@ -19,10 +20,12 @@ The faults: crashes, freezes, and cuts both ways, in and out, of workers, coordi
 through `/proc`; clocks two hours ahead and a day behind; full disks; a bucket over its quota; a store at 5 Mbit/s; 3% of
 packets lost; an etcd that comes back empty; a wrong token, junk and a forged entry in etcd; a lost stage; a pause; and
 the loss of power, with all unsynced writes, on six hosts and then on all hosts and etcd. Every second host comes back
-with its disk wiped, though it is the same machine. The last stretch has `--exchange torch`.
+with its disk wiped, though it is the same machine. The next stretch has `--exchange torch`. Since round 3 there follow a
+wrong update in a large pool and in a pool of two, a hang in a layer, a host and the coordinator blocked from the store, a slow
+host, the coordinator cut off with etcd's leader, and SIGTERM to the coordinator and to 24 hosts.
 
 ```sh
-sudo tests/second_audit/rehearse.sh /tmp/tapes    # most of that, on one machine
+sudo tests/second_audit/rehearse.sh /tmp/tapes    # most of that, on one machine; AUDIT_SEED and AUDIT_FLAGS vary it
 cd tests; python -m second_audit.record /tmp/tapes /tmp/record.json.xz; python -m second_audit.check /tmp/record.json.xz
 ```
 
@@ -34,15 +37,18 @@ hosts die at once), a step within the deadline plus 3 s, and a return within 45 
 | | promised | seen |
 |---|---|---|
 | 1 | A cut-off worker is evicted within the deadline, 5 s. | 5.9 s and 5.6 s, in two rehearsals, when the coordinator's host reached etcd but no other host. Fixed: 3.6 s in round 1. |
-| 2 | `status` gives the loss. | It was null from a failover until the next step, so for the whole of a pause. In the final round 1 answer still had none: a new coordinator knew step 194, and its predecessor had not been able to write the history for 8 s. Fixed since: `status` shows the last step whose loss it has (`tests/test_status.py`). |
-| 3 | A store needs room for four saves. | Five and six folders, for up to 17 s, when saves were abandoned on a slow store or under a coordinator with a wrong clock. The promise was then weakened, and the cleaning made earlier. In the final round a writer died on the slow store, and five folders stayed for over 13 s with no failover. Since then the promise is back, and [a save waits for its room](saves.md#room-for-four). An upload that was already on its way can still land late. |
+| 2 | `status` gives the loss. | It was null from a failover until the next step, so for the whole of a pause. In round 2 1 answer still had none: a new coordinator knew step 194, and its predecessor had not been able to write the history for 8 s. Fixed since: `status` shows the last step whose loss it has (`tests/test_status.py`). |
+| 3 | A store needs room for four saves. | Five and six folders, for up to 17 s, when saves were abandoned on a slow store or under a coordinator with a wrong clock. The promise was then weakened, and the cleaning made earlier. In round 2 a writer died on the slow store, and five folders stayed for over 13 s with no failover. Since then the promise is back, and [a save waits for its room](saves.md#room-for-four). An upload that was already on its way can still land late. |
+| 4 | A frozen worker is evicted within the deadline. | In both runs of round 3, one that was frozen for 8 s was never evicted. The run had gone round it, and then the coordinator stepped down. Training did not wait. Fixed at e2b9664. |
+| 5 | A host that leaves costs at most half a step. | **Open.** In round 4, one leave cost 0.68 s, against 0.56 s. |
+| 6 | As 4, and SIGTERM to one host hands over its work. | **Open.** At e2b9664, on one machine: if the coordinator's host is told to stop while a worker is frozen, training stands for over 5 s, and the eviction came as late as 7.6 s. See [below](#a-trial-of-the-last-fix). |
 
 ## Round 1
 
 At a0392a3, on 32 hosts with `--fan-in 10`: 600 steps. Two checks failed, for findings 2 and 3. The first seven faults
 of the script were left out for lack of time.
 
-## The final round
+## Round 2
 
 At ece1b7b, with the same seed and limits, and the whole script: 600 steps on 32 hosts with relays, and 744 on the lone
 machine, which lost power 8 times. Every update, step, evaluation and save equalled the reference, and no reported save
@@ -57,8 +63,7 @@ audit. They were left as they are, since there was no time to have a change chec
 | `a_bad_store_only_delays_saves` | The lone machine's warning came 0.03 s before the recorder noted that the disk was full. | Date the fault from when the filling begins. |
 | `only_a_lost_layer_restores` | The lone machine's resume came 52 s after Ctrl-C, as the tampering lay between. The check looks back 45 s. | Allow a restore at any start of the whole run. |
 
-`record.json.xz` is this round. To keep it small, it has the workers' checksums only for the saved steps that were
-read; the round was judged with all of them. Runs without relays were audited only in rehearsals, on 8 hosts on one machine.
+Until then, runs without relays were audited only in rehearsals, on 8 hosts on one machine.
 At ece1b7b one case failed there, in `only_the_struck_are_evicted`: a bit flipped in a stage of two, both were evicted, and
 the run went back to its save. docs/failures.md allows that for a wrong update, and the check does not.
 
@@ -66,9 +71,43 @@ That stays so. Each replica hashes its state just before an update, and a flip u
 that hash and the next leaves two replicas with the same right hash before, and different ones after. The update is made in
 place, so neither can repeat it, and both must drop their state. docs/failures.md now says that both are reported evicted.
 
+## Rounds 3 and 4
+
+Each had two runs of 32 hosts side by side, and two lone machines: the old seed, 48611, with `--fan-in 10`, and a new
+one, 73529, without relays. Round 4 repeats round 3 after the fix for finding 4. There are 40 checks.
+
+| round | commit | relays | steps | checks that pass | evictions in time | the slowest of those | what failed |
+|---|---|---|---|---|---|---|---|
+| 3 | c324267 | yes | 880 | 39 | 75 of 76 | 4.85 s | finding 4 |
+| 3 | c324267 | no | 920 | 38 | 72 of 73 | 4.88 s | finding 4, and a wrong check (35ba7a5, below) |
+| 4 | e2b9664 | yes | 760 | 40 | 76 of 76 | 4.90 s | |
+| 4 | e2b9664 | no | 800 | 39 | 73 of 73 | 4.92 s | finding 5 |
+
+In all four, every step, evaluation and save equalled the reference, and no spoilt update spread. No reported save was
+lost, the store never had more than four folders, and `status` always had its loss. So findings 2 and 3 did not return.
+The lone machines passed every check, each through 8 losses of power.
+
+`record.json.xz` is round 4, with one of its lone machines. To keep it small, it has the workers' right checksums only
+for the saved steps that were read; the round was judged with all of them.
+
+### A trial of the last fix
+
+Round 4 does not test the fix for finding 4: in both runs the coordinator stepped down only after the eviction. So a short
+script was played on 8 hosts on one machine, with no relays. It froze a worker for 9 s, and then struck the coordinator's host.
+
+| the second fault | at c324267 | at e2b9664: evicted, after the freeze |
+|---|---|---|
+| SIGKILL after 1.5 s | never evicted | 2.4 s |
+| SIGTERM after 1.5 s | never evicted; the host left in 0.9 s | **7.6 s**; the host left in 5.9 s, and no step came for 5.7 s |
+| SIGKILL after 3 s | not tried | **5.7 s** |
+| SIGTERM after 3 s | not tried | 4.0 s, and again at 8.8 s; the host left in 5.7 s, and no step came for 5.1 s |
+
+Each was tried once. The stall may have come with the fix. `script.py` does not have this pair of faults yet.
+
 ## Seen, with no check failing
 
 - A cut-off coordinator prints `evicted` for every healthy worker, and `paused`, on its own host.
+- With 7 workers and `--stages 4`, the planner often chose pools of 1, 1, 4 and 1, where a second fault costs a restore.
 - In round 1, a frozen relay got healthy workers left out of the layout for some seconds, though none was evicted.
 - In round 1, one of eight hosts that were killed at once was evicted for silence, after 3.9 s, and not at once.
 
@@ -81,5 +120,20 @@ No limit was changed after a failure.
 - In round 1 the filling of a disk stopped short on ext4, and the recorder gave up. So no disk was quite full, and the lone
   machine's record has no end. It now fills again after a sync, and notes what is free.
 - After round 1 the promise behind `room_for_four_is_enough` was weakened. That check stays, and
-  `leftovers_go_within_a_deadline` was added for the new words, before the final round. It also holds a dead writer's
+  `leftovers_go_within_a_deadline` was added for the new words, before round 2. It also holds a dead writer's
   shards to a deadline, where docs/saves.md says only that they go "while the next is written".
+
+The second auditor judged round 2's failures again from the record, and found the checks wrong, not the system:
+
+| commit | check | change |
+|---|---|---|
+| 2763a60, 4651a62 | `the_struck_come_back` | The 45 s still count from the first fault, but not while a later one holds that host down. |
+| 3b859ff | `a_bad_store_only_delays_saves` | The store is full from when the filling begins. The warning must now say that saves are delayed. |
+| f604839 | `only_a_lost_layer_restores` | It allows the first restore within 45 s of the start of all hosts, before any step. |
+| 3a71cb1 | that one, and `only_the_struck_are_evicted` | Both of a pool of two may be evicted as corrupt, if the flip fell into an update and a restore follows. |
+| 2e44df3 | `every_update_is_the_references` | The optimizer's trial before step 1 grew to 106 updates, which failed a rehearsal. They must equal the reference's own trial. |
+| 35ba7a5 | `only_a_lost_layer_restores` | In round 3, one side of the split was at step 223, and loaded the other's save of 224. A restore in a split may go forward. |
+
+Three rehearsals came before round 3. One failed `training_goes_on` and `one_fault_costs_no_more_than_its_target`, since the
+host that the script freezes while etcd is down happened to coordinate. docs/cluster.md says that this waits for etcd.
+Both checks stay as they are, so that chance can fail them again.

@@ -9,10 +9,8 @@ import pytest
 from .check import CHECKS
 from .record import Note, Run, read, runs
 
-# See journal/second-audit.md for both.
-OPEN_FINDINGS = {"room_for_four_is_enough", "leftovers_go_within_a_deadline", "the_commands_agree"}
-OWN_FAULTS = {"a_bad_store_only_delays_saves", "the_script_was_played"}  # The record is older than the recorder.
-NOT_RECORDED = {"saves_go_round_a_blocked_host", "a_wrong_update_is_outvoted_or_undone", "a_hang_is_named"}
+# The one leave that cost more than half a step. See journal/second-audit.md.
+OPEN_FINDINGS = {("without relays", "one_fault_costs_no_more_than_its_target"): 1}
 
 Notes = list[Note]
 Doctor = Callable[[Notes], Notes]
@@ -131,12 +129,12 @@ def failures(name: str, run: Run) -> int:
 
 
 def test_the_record_fails_only_what_the_journal_reports(record: dict[str, Run]) -> None:
-    assert {name for name in CHECKS for run in record.values() if failures(name, run)} == OPEN_FINDINGS | OWN_FAULTS
+    found = {(title, name): failures(name, run) for title, run in record.items() for name in CHECKS}
+    assert {key: count for key, count in found.items() if count} == OPEN_FINDINGS
 
 
 def test_each_check_fails_on_a_doctored_record(record: dict[str, Run]) -> None:
     assert {name for name, _ in DOCTORED} == set(CHECKS)
-    alone = next(run for run in record.values() if run["damage"])
     for number, (name, doctor) in enumerate(DOCTORED):
-        run = alone if name == "damage_is_named_and_refused" else record["cluster"]
-        assert name in NOT_RECORDED or failures(name, Run(doctor(run.notes))) > failures(name, run), (number, name)
+        run = record["alone" if name == "damage_is_named_and_refused" else "cluster"]
+        assert failures(name, Run(doctor(run.notes))) > failures(name, run), (number, name)
