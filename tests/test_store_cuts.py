@@ -9,6 +9,7 @@ import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from itertools import pairwise
 from pathlib import Path
 from time import time
 
@@ -143,4 +144,19 @@ def test_a_restore_goes_round_a_coordinator_whose_requests_hang(
             for pid in pids(c.layout):
                 os.kill(pid, signal.SIGKILL)
             watcher.wait_for("restored")
+        c.network.heal()
+
+
+def test_a_coordinator_that_leaves_does_not_keep_its_office_while_the_store_hangs(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with cluster(tmp_path, monkeypatch) as c:
+        c.network.cut(HOSTS, [STORE])
+        leaver, watcher = c.hosts.pop(0), c.hosts[0]
+        seen = len(watcher.events)
+        leaver.process.terminate()
+        watcher.wait_for("layout", lambda event: boss(event) != boss(c.layout), since=seen)
+        times = sorted(event["time"] for event in watcher.events[seen:] if event["event"] in ("step", "layout"))
+        print(f"the longest stall: {(gap := max(b - a for a, b in pairwise(times))):.3f} s")
+        assert gap < DEADLINE
         c.network.heal()

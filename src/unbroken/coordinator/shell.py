@@ -180,8 +180,10 @@ class _Shell:
                 time.sleep(_NAP_SECONDS * slack)
         if not self._outranked:
             # While other hosts' workers remain, one of those hosts takes over.
-            self._clerk.status = self._status(stopped=self._machine.closing or not self._machine.roster.live)
-            self._clerk.close(deadline)
+            last_one = self._machine.closing or not self._machine.roster.live
+            self._clerk.status = self._status(stopped=last_one)
+            # That has to wait until we have gone. Its workers know the steps that we have yet to write.
+            self._clerk.close(deadline if last_one or self._machine.ended else _LINGER)
         return None
 
     def _take_input(self, ready: dict[object, int], now: float) -> int:
