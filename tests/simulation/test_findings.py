@@ -419,6 +419,14 @@ def test_a_successor_evicts_a_worker_that_the_last_coordinator_had_only_gone_rou
         new.say(worker, member.report().answer, _state(2, parts[worker]))
     assert new.machine.out.lost == (set() if returns else {"d"})
 
+    patient = Desk()  # After a hand-over it allows for a rival, but not for one who was silent before.
+    patient.machine.muster.allow_for_a_rival()
+    for worker in "abcd" if returns else "abc":
+        patient.say(worker, member.report().answer, _state(2, parts[worker]))
+    for tick in range(20):
+        patient.machine.tick(tick / 20, 0)
+    assert patient.machine.out.lost == (set() if returns else {"d"})
+
 
 def test_an_absent_worker_is_evicted_as_soon_as_its_replacement_reports() -> None:
     desk, team = Desk(vacancy=2.0), ["h-0-0", "h-1-0", "h-2-0"]

@@ -45,8 +45,10 @@ class Muster:
         """Workers of an earlier coordinator that have not reported. The run goes on, but they are not evicted yet."""
         self.gone_round: set[str] = set()
         """Those that it had left out of its last layout, but not evicted. Nobody waits for them."""
+        self.silent: set[str] = set()
+        """Those of them whose deadline began to run under it."""
         self.given_up: set[str] = set()
-        """Those of them that were evicted, and have not reported since."""
+        """The absent that were evicted, and have not reported since."""
         deadline, vacancy = charter.deadline, charter.vacancy
         self._in_a_hurry = doubt_seconds(deadline) < vacancy < deadline
         """The last coordinator fell silent, and its workers' deadline is running. They may only be slow, too."""
@@ -62,6 +64,7 @@ class Muster:
         self._arrival = self._roster.now
         self.absent.discard(report.peer.id)
         self.given_up.discard(report.peer.id)
+        self.silent.discard(report.peer.id)
         if report.turn.generation:
             self._return = self._roster.now
 
@@ -95,7 +98,8 @@ class Muster:
         us for longer than we have been here, so its deadline counts from then. The others' counts from the vacancy.
         """
         if not self.crowded:
-            return set(self.absent) if self._roster.now >= self._due else set()
+            found = self._roster.now - self._overslept > _FINDING_SECONDS
+            return set(self.absent) if self._roster.now >= self._due else self.absent & self.silent if found else set()
         deadline, vacancy, served = self._charter.deadline, self._charter.vacancy, self._roster.now - self._overslept
         if not self.absent or served < (SILENCE * deadline - vacancy if vacancy < deadline else _WITNESSES * deadline):
             return set()

@@ -135,6 +135,9 @@ class Phases:
         """Those that are neither present nor evicted."""
         return tuple(sorted(self.roster.aside | self.muster.absent))
 
+    def _silent(self) -> tuple[str, ...]:
+        return tuple(sorted(self.roster.aside | (self.muster.absent & self.muster.silent)))
+
     def evict_absent(self, workers: Iterable[str]) -> None:
         for worker in sorted(workers):
             self.out.announce_loss(worker, ABSENT)
@@ -168,7 +171,7 @@ class Phases:
         team.members = {*layout.workers, *(move.giver for move in moves)}
         addresses = {worker: report.peer.address for worker, report in team.reports().items()}
         turn, news = team.next_turn(), self.ledger.news(whole=True)
-        how = moves, repair, verdicts, self.strikes.groups_given_up, self._quiet()
+        how = moves, repair, verdicts, self.strikes.groups_given_up, self._quiet(), self._silent()
         return team.issue(m.Assign(turn, news, layout, addresses, state.step, state.digests, *how))
 
     def _pause(self, whole: bool) -> None:
@@ -234,7 +237,7 @@ class Phases:
         news, excused = self.ledger.news(whole=False), tuple(sorted(spared)) if save else ()
         evaluate = final or (compute and held_out is not None and held_out.is_due(step, steps))
         timed = not self.placement.calibration.over
-        how = pupils, quotas, excused, evaluate, timed, self._quiet()
+        how = pupils, quotas, excused, evaluate, timed, self._quiet(), self._silent()
         team.issue(m.Work(turn, news, decision, save, compute, False, *how))
 
     def _after_votes(self, order: m.Work) -> None:
@@ -250,7 +253,7 @@ class Phases:
                 raise unrepeatable(step)
             turn, news = self.team.next_turn(), self.ledger.news(whole=False)
             again = m.Work(turn, news, None, False, True, regrid=True, evaluate=order.evaluate, timed=order.timed)
-            return self.team.issue(replace(again, quiet=self._quiet()))
+            return self.team.issue(replace(again, quiet=self._quiet(), silent=self._silent()))
         if len({norm for tally in tallies for norm in tally.norms.items()}) != len(self.state.digests):
             return self._distrust("replicas got different sums of the gradient")
         return self._decide(order, verdict)

@@ -140,6 +140,8 @@ class Assign(_Message, frozen=True):
     """torch.distributed keeps failing, so gradients are summed over ZeroMQ whatever `--exchange` says."""
     quiet: tuple[str, ...] = ()
     """Workers that the run goes round, and has not evicted yet. A successor must not forget them."""
+    silent: tuple[str, ...] = ()
+    """Those of them that fell silent, and have not just been slow to find the coordinator."""
 
 
 class Pupil(msgspec.Struct, frozen=True):
@@ -174,7 +176,8 @@ class Work(_Message, frozen=True):
     timed: bool = False
     """Whether the vote is to have the layers' times."""
     quiet: tuple[str, ...] = ()
-    """As in `Assign`."""
+    silent: tuple[str, ...] = ()
+    """Both as in `Assign`."""
 
 
 class Learn(_Message, frozen=True):
@@ -261,7 +264,8 @@ class Inventory(_Message, frozen=True):
     kept: tuple[tuple[int, str], ...] = ()
     """The updates that it can give, by step and part."""
     quiet: tuple[str, ...] = ()
-    """As its last order had them. Only beside a layout."""
+    silent: tuple[str, ...] = ()
+    """Both as its last order had them. Only beside a layout."""
 
 
 class Vote(_Message, frozen=True):
