@@ -70,3 +70,8 @@ did not suit short deadlines, so a worker now says when it last heard the coordi
 **The network thread gets its turn between two calls that hold the GIL.** On an idle machine it does. But it needs the
 GIL anew after each ZeroMQ call, and on two busy cores the next layer took it first. Now the training thread waits
 before a call while a heartbeat is overdue. Six copies of the test at once on two cores then evicted nobody.
+
+## A crash that its host reports first
+
+On a busy machine, a test in which one call crashes all workers for good hung once: the run paused, and did not fail. We take it that the host's reports came
+before the closed connections, so each worker seemed to have others to take over; a transcript shows that this order does it. A slot that will not be restarted now no longer counts among those.

@@ -41,7 +41,7 @@ hosts die at once), a step within the deadline plus 3 s, and a return within 45 
 | 3 | A store needs room for four saves. | Five and six folders, for up to 17 s, when saves were abandoned on a slow store or under a coordinator with a wrong clock. The promise was then weakened, and the cleaning made earlier. In round 2 a writer died on the slow store, and five folders stayed for over 13 s with no failover. Since then the promise is back, and [a save waits for its room](saves.md#room-for-four). An upload that was already on its way can still land late. |
 | 4 | A frozen worker is evicted within the deadline. | In both runs of round 3, one that was frozen for 8 s was never evicted. The run had gone round it, and then the coordinator stepped down. Training did not wait. Fixed at e2b9664. |
 | 5 | A host that leaves costs at most half a step. | **Open.** In round 4, one leave cost 0.68 s, against 0.56 s. |
-| 6 | As 4, and SIGTERM to one host hands over its work. | **Open.** At e2b9664, on one machine: if the coordinator's host is told to stop while a worker is frozen, training stands for over 5 s, and the eviction came as late as 7.6 s. See [below](#a-trial-of-the-last-fix). |
+| 6 | As 4, and SIGTERM to one host hands over its work. | At e2b9664, on one machine: if the coordinator's host was told to stop while a worker was frozen, training stood for over 5 s, and the eviction came as late as 7.6 s. Mended for SIGTERM; **one case of SIGKILL is open.** See [below](#a-trial-of-the-last-fix). |
 
 ## Round 1
 
@@ -102,7 +102,16 @@ script was played on 8 hosts on one machine, with no relays. It froze a worker f
 | SIGKILL after 3 s | not tried | **5.7 s** |
 | SIGTERM after 3 s | not tried | 4.0 s, and again at 8.8 s; the host left in 5.7 s, and no step came for 5.1 s |
 
-Each was tried once. The stall may have come with the fix. `script.py` does not have this pair of faults yet.
+Each was tried once. `script.py` does not have this pair of faults yet. The developers then found two causes:
+
+- **The stall was the store's,** and older than that fix. A coordinator that left waited a deadline to write its history, and kept its office
+  meanwhile. It now waits 0.3 s if others can take over (f41107b). With a store that hangs, a test's stall fell from 4.8 to 0.9 s.
+- **The successor began the frozen worker's deadline anew,** since an empty office makes it allow for a rival. That gave 6.3 s. It now waits
+  0.7 s for one that was silent before (713f1a9).
+
+At 713f1a9 the four cases gave 2.5, 3.5, **5.7** and 4.4 s, in the table's order. In the third the killed host was a stage's last holder, and the successor waits half a deadline
+for holders before it evicts anybody. So that report came 2.7 s after the second fault, and later than the deadline of the first. **These fixes came after
+round 4, and have not been audited on separate machines.**
 
 ## Seen, with no check failing
 

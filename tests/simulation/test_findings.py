@@ -428,6 +428,15 @@ def test_a_successor_evicts_a_worker_that_the_last_coordinator_had_only_gone_rou
     assert patient.machine.out.lost == (set() if returns else {"d"})
 
 
+def test_a_call_that_crashes_all_for_good_fails_the_job_before_their_connections_are_seen_to_close() -> None:
+    desk, slots = Desk(), [f"h-{number}" for number in range(6)]
+    for slot in slots:
+        desk.arrive(f"{slot}-0", m.Holding())
+    for slot in slots:
+        desk.machine.incident(m.Incident(slot, "a layer", 1, 0, True))
+    assert isinstance(desk.machine.ended, events.Failed)
+
+
 def test_an_absent_worker_is_evicted_as_soon_as_its_replacement_reports() -> None:
     desk, team = Desk(vacancy=2.0), ["h-0-0", "h-1-0", "h-2-0"]
     for tick in range(10):

@@ -40,6 +40,8 @@ class Coordinator(Phases):
         super().__init__(charter)
         self._clock = Stopwatch(charter.deadline)
         self._checked = self._plan_at = 0.0
+        self._spent: tuple[str, ...] = ()
+        """Slots that will not be restarted. Their host may say so before we see their connections close."""
 
     @property
     def order(self) -> m.Order:
@@ -129,7 +131,8 @@ class Coordinator(Phases):
         self.muster.expect(workers)
 
     def incident(self, incident: m.Incident) -> None:
-        others = [worker for worker in self.roster.live if not worker.startswith(f"{incident.slot}-")]
+        self._spent += (f"{incident.slot}-",) * incident.final
+        others = [worker for worker in self.roster.live if not worker.startswith((f"{incident.slot}-", *self._spent))]
         if why := self.strikes.incident(incident, self.ledger.progress, alone=not self.placement.usable(others)):
             self.fail(JobFailed(why))
 
