@@ -79,9 +79,9 @@ If etcd went away just after both had won, a healthy worker was still evicted. T
 
 [The second audit](second-audit.md) froze a worker for 8 s, and the coordinator stepped down after it had gone round that worker. No eviction
 followed, since a successor awaited only the last layout's workers. Orders now name the quiet workers, and the team passes that on (e2b9664).
-A review found three gaps, which are left. None touches a bit or a save.
+A review found three gaps. The first is mended. None touches a bit or a save.
 
-- A successor does not wait for a quiet worker. If that has recovered, and reports after all of the layout, it is reported as evicted, and rejoins.
+- A quiet worker that had recovered, and reported after all of the layout, was reported as evicted. It now has 0.7 s.
 - The list is taken from the first worker that reports a layout. A newcomer's or a spare's may be old.
 - A newcomer or a spare that freezes is on no list, so a successor never reports it.
 

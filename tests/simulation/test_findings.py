@@ -414,18 +414,16 @@ def test_a_successor_evicts_a_worker_that_the_last_coordinator_had_only_gone_rou
     obey(m.Halt(m.Turn(m.first_generation(3, 0), 0), m.News(), (), (), ()))
     assert sorted(member.layout.workers) == list("abc") and events.Evicted not in old.events()
 
-    new = Desk()
-    for worker in "dabc" if returns else "abc":
-        new.say(worker, member.report().answer, _state(2, parts[worker]))
-    assert new.machine.out.lost == (set() if returns else {"d"})
-
-    patient = Desk()  # After a hand-over it allows for a rival, but not for one who was silent before.
-    patient.machine.muster.allow_for_a_rival()
-    for worker in "abcd" if returns else "abc":
-        patient.say(worker, member.report().answer, _state(2, parts[worker]))
-    for tick in range(20):
-        patient.machine.tick(tick / 20, 0)
-    assert patient.machine.out.lost == (set() if returns else {"d"})
+    # It may allow for a rival, or wait for a stage's holders, but not for one who was silent before.
+    for rival, present in ((False, "abc"), (True, "abc"), (False, "a")):
+        new = Desk()
+        if rival:
+            new.machine.muster.allow_for_a_rival()
+        for worker in present + "d" * returns:
+            new.say(worker, member.report().answer, _state(2, parts[worker]))
+        for tick in range(20):
+            new.machine.tick(tick / 20, 0)
+        assert new.machine.out.lost & {*present, "d"} == (set() if returns else {"d"})
 
 
 def test_a_call_that_crashes_all_for_good_fails_the_job_before_their_connections_are_seen_to_close() -> None:

@@ -285,6 +285,7 @@ class Coordinator(Phases):
             # Until now we knew only newcomers, and may have stopped waiting for those that hold the state.
             self.placement.layout, self.muster.gone_round = inventory.layout, set(inventory.quiet)
             self.muster.silent = set(inventory.silent) - self.roster.live.keys()
+            self.muster.absent |= self.muster.silent  # Their deadline runs while we wait for the others.
             self.roster.crowd = max(self.roster.crowd, m.size_of(inventory.layout))
             self.muster.gathering |= self.order.turn.generation == self.charter.generation + 1
             if self.muster.crowded:  # Its halt may outlast the deadline, so evictions cannot wait for the end of that.

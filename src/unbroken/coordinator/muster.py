@@ -99,7 +99,8 @@ class Muster:
         """
         if not self.crowded:
             found = self._roster.now - self._overslept > _FINDING_SECONDS
-            return set(self.absent) if self._roster.now >= self._due else self.absent & self.silent if found else set()
+            due = self._roster.now >= self._due
+            return {worker for worker in self.absent if (found if worker in self.silent else due)}
         deadline, vacancy, served = self._charter.deadline, self._charter.vacancy, self._roster.now - self._overslept
         if not self.absent or served < (SILENCE * deadline - vacancy if vacancy < deadline else _WITNESSES * deadline):
             return set()
