@@ -76,7 +76,7 @@ def _export(flags: Namespace) -> int:
     else:
         from unbroken.observe.export import export
 
-        step = export(flags.dir, flags.out)
+        step = export(flags.dir, flags.out, warn=lambda text: print(text, file=sys.stderr))
     print(f"exported step {step} to {flags.out}")
     return 0
 

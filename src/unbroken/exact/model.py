@@ -9,8 +9,10 @@ from torch.optim import Optimizer, SparseAdam
 from unbroken.errors import Refused
 from unbroken.exact.calls import Calls
 from unbroken.exact.digests import Digests
+from unbroken.exact.extra_state import ExtraState
 from unbroken.exact.facts import BUILDING, layer_name
-from unbroken.exact.parts import Part, State, Trainable
+from unbroken.exact.parts import Part, Trainable
+from unbroken.exact.state import State
 from unbroken.job import Job
 
 
@@ -47,8 +49,9 @@ class Model:
                 shared.add(self._share(module, index, name, tie, overwrite=first and at_start))
         own = {f"{index}.{name}": p for name, p in module.named_parameters() if p not in shared}
         sparse = {m.weight for m in module.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag) and m.sparse}
-        self.parts[str(index)] = self._part(str(index), own, sparse, lambda: _buffers(module, index), uses=1)
-        self.layers[index] = module
+        part = self._part(str(index), own, sparse, lambda: _buffers(module, index), uses=1)
+        part.extra_state = ExtraState(module, index, self.calls, self.device)
+        self.parts[part.name], self.layers[index] = part, module
 
     def keep(self, parts: Collection[str]) -> None:
         """Drops every other part, except the tied weights of the layers that stay."""

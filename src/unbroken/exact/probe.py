@@ -24,6 +24,7 @@ from unbroken.exact.facts import Cost, LayerFacts
 from unbroken.exact.model import Model, tie_names
 from unbroken.exact.optimizers import check_optimizer, describe_optimizer
 from unbroken.exact.parts import Part
+from unbroken.exact.state import EXTRA
 from unbroken.exact.step import Step
 from unbroken.exact.summation import Bucket
 from unbroken.exact.tensors import Tensors, dense, tensor_digest
@@ -211,7 +212,7 @@ def _digest(results: Tensors, step: Step) -> str:
 
 def _refuse_changes(model: Model, index: int, initial: dict[str, str]) -> None:
     """The modules that are known to change are also found on a branch that this micro-batch did not take."""
-    changed = [key for key, value in _hashes(model).items() if initial.get(key) != value]
+    changed = [key.removeprefix(EXTRA) for key, value in _hashes(model).items() if initial.get(key) != value]
     for path, module in model.layers[index].named_modules(prefix=str(index)):
         if isinstance(module, _NormBase) and module.training and module.track_running_stats:
             changed.append(f"{path}.running_mean")

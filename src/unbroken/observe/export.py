@@ -2,6 +2,7 @@
 
 import json
 import tempfile
+import warnings
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -10,7 +11,8 @@ import safetensors.torch
 from torch import Tensor
 
 from unbroken.errors import Damaged, Refused, UnbrokenError
-from unbroken.exact.parts import EXTRA, State
+from unbroken.exact import extra_state
+from unbroken.exact.state import EXTRA, State
 from unbroken.observe.history import open_run
 from unbroken.saves.catalogue import newest_save, still_counts
 from unbroken.saves.manifest import Manifest
@@ -25,7 +27,9 @@ Rename = Callable[[str, Tensor], str]
 """Of several tensors that it gives one name, only one is written. They must be uses of one weight."""
 
 
-def export(directory: str, out: str, rename: Rename = lambda name, _: name) -> int:
+def export(
+    directory: str, out: str, rename: Rename = lambda name, _: name, warn: Callable[[str], None] = warnings.warn
+) -> int:
     """Returns the step. An earlier export in `out` is replaced, but only once the whole save has been read."""
     store, _ = open_run(directory)
     if "://" in out:
@@ -33,6 +37,11 @@ def export(directory: str, out: str, rename: Rename = lambda name, _: name) -> i
     while manifest := newest_save(store):
         try:
             _write(store, manifest, Path(out), rename)
+            if names := _left_out(manifest):
+                warn(
+                    f"The export lacks {', '.join(names)}, since safetensors can hold extra state only if it is one "
+                    "tensor. Load it with strict=False, which leaves that state as the builder made it."
+                )
             return manifest.step
         except Damaged:
             if still_counts(store, manifest.step):  # Otherwise a live run cleared it away as we read it.
@@ -40,6 +49,12 @@ def export(directory: str, out: str, rename: Rename = lambda name, _: name) -> i
         except (OSError, safetensors.SafetensorError) as error:
             raise UnbrokenError(f"Cannot write to {out}: {error}. Choose another folder.") from None
     raise Refused(f"{directory} has no save yet. Wait for one, or stop the run, which saves first.")
+
+
+def _left_out(manifest: Manifest) -> list[str]:
+    """The extra state that the save has only in a flattened form."""
+    names = (name for shard in manifest.shards for tensors in shard.tensors.values() for name in tensors)
+    return sorted(n.removeprefix(EXTRA) for n in names if n.startswith(EXTRA) and n.endswith(extra_state.KEY))
 
 
 def _write(store: Store, manifest: Manifest, out: Path, rename: Rename) -> None:

@@ -7,7 +7,7 @@ import safetensors.torch
 import torch
 
 from unbroken.exact.digests import digest
-from unbroken.exact.parts import State
+from unbroken.exact.state import State
 from unbroken.exact.tensors import dense
 from unbroken.saves.catalogue import read_shard
 from unbroken.saves.manifest import Manifest, damaged

@@ -12,7 +12,7 @@ from unbroken.errors import UnbrokenError
 from unbroken.exact.calls import Calls
 from unbroken.exact.facts import BUILDING, Facts
 from unbroken.exact.model import Model
-from unbroken.exact.parts import State
+from unbroken.exact.state import State
 from unbroken.exact.step import Step
 from unbroken.exact.verdict import Losses, Tally, Verdict
 from unbroken.job import Job

@@ -11,7 +11,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 
 from unbroken.errors import UnbrokenError, vital
-from unbroken.exact.parts import State
+from unbroken.exact.state import State
 from unbroken.saves.logs import Evidence, evidence_log
 from unbroken.saves.manifest import shard_prefix
 from unbroken.saves.shards import Contents, serialise, write_shard
