@@ -1,6 +1,7 @@
 """Checks that an optimizer gives the same result however the model is cut, and wherever it is resumed."""
 
 import inspect
+import math
 import time
 from collections.abc import Sequence
 from contextlib import suppress
@@ -38,7 +39,6 @@ def check_optimizer(model: Model, part: Part) -> None:
     closure = inspect.signature(part.optimizer.step).parameters.get("closure")
     if closure is not None and closure.default is inspect.Parameter.empty:
         raise Refused(f"{problem}: it needs a closure over the whole model. Use a per-parameter optimizer.")
-    trials = [(2, 1)] if _is_stock(part.optimizer) else [(2, 1), (_LONG_TRIAL, _LONG_TRIAL)]
     # An optimizer may take only dense gradients, or only sparse ones, or only its parameters' real sizes. So a
     # failure here proves nothing, and one that is real comes again in the first update.
     for sparse in (False, True) if any(trainable.rows for trainable in part.trainables) else (False,):
@@ -49,7 +49,7 @@ def check_optimizer(model: Model, part: Part) -> None:
                     "Use a per-parameter optimizer, and clip_norm for clipping."
                 )
         with suppress(JobFailed):
-            if any(_forgets(model, part, sparse, *trial) for trial in trials):
+            if _forgets(model, part, sparse):
                 raise Refused(
                     f"{problem}: it keeps state outside `state` and `param_groups`, which a save would lose. "
                     "Keep it there, and put a schedule in learning_rate."
@@ -71,12 +71,22 @@ def _depends_on_others(model: Model, part: Part, sparse: bool) -> bool:
     return len(results) > 1
 
 
-def _forgets(model: Model, part: Part, sparse: bool, before: int, after: int) -> bool:
-    """With so many updates before a save, and so many after it."""
+def _forgets(model: Model, part: Part, sparse: bool) -> bool:
+    if _resumes_otherwise(model, part, sparse, before=2, after=1):
+        return True
+    if _is_stock(part.optimizer):
+        return False
+    return _resumes_otherwise(model, part, sparse, _LONG_TRIAL, _LONG_TRIAL, patience=_LONG_TRIAL_SECONDS)
+
+
+def _resumes_otherwise(
+    model: Model, part: Part, sparse: bool, before: int, after: int, patience: float = math.inf
+) -> bool:
+    """With so many updates before a save, and so many after it. False if the first take longer than `patience`."""
     plain, resumed, scales = _miniature(model, part), _miniature(model, part), [1.0] * len(part.trainables)
-    end = time.monotonic() + _LONG_TRIAL_SECONDS
+    end = time.monotonic() + patience
     for turn in range(before):
-        if before == _LONG_TRIAL and time.monotonic() > end:
+        if time.monotonic() > end:
             return False
         _update(model, plain, turn, sparse, scales)
     resumed.load(plain.state())
