@@ -101,7 +101,8 @@ def witness(made: torch.optim.Optimizer, named: dict[str, nn.Parameter]) -> None
     if asked(f"spoil {layer}"):
         weights[0].detach()[0] += 1e-3
     sums = [zlib.crc32(b"".join(t.detach().numpy().tobytes() for t in part)) for part in (weights, tensors)]
-    note = [time.monotonic(), os.getpid(), layer, int(made.state[weights[0]]["step"]), *sums]
+    miniature = len(weights[0]) < WIDTH  # A start tries the optimizer on such. That is no step of the model.
+    note = [time.monotonic(), os.getpid(), layer, 0 if miniature else int(made.state[weights[0]]["step"]), *sums]
     with Path(os.environ["AUDIT_NOTES"]).open("a") as file:
         file.write(json.dumps([*note, tensors[-3].data_ptr(), tensors[-2].data_ptr()]) + "\n")
 

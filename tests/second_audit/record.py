@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 Note = dict[str, Any]
-TRIAL_STEPS = 3  # A starting worker tries each optimizer for at least so many steps, on gradients of its own.
+TRIAL_STEPS = 3  # A starting worker may try each optimizer for so many steps, on gradients of its own.
 
 
 def lines(path: Path) -> list[Any]:
@@ -101,13 +101,8 @@ class Run:
     def sums(self) -> dict[tuple[int, int], list[int]]:
         return {(update["layer"], update["step"]): update["sums"] for update in self["reference update"]}
 
-    @cached_property
-    def all_sums(self) -> set[tuple[int, ...]]:
-        """With those of the optimizer's trial, which the reference runs before it trains, as every host does."""
-        return {(update["layer"], update["step"], *update["sums"]) for update in self["reference update"]}
-
     def is_right(self, update: Note) -> bool:
-        return (update["layer"], update["step"], *update["sums"]) in self.all_sums
+        return update["sums"] == self.sums.get((update["layer"], update["step"]))
 
     @cached_property
     def last_step(self) -> int:

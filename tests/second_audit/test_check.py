@@ -6,8 +6,11 @@ from typing import Any
 
 import pytest
 
+from tests.harness import unbroken
+
 from .check import CHECKS
-from .record import Note, Run, read, runs
+from .record import TRIAL_STEPS, Note, Run, lines, read, runs
+from .tape import JOB
 
 # The one leave that cost more than half a step. See journal/second-audit.md.
 OPEN_FINDINGS = {("without relays", "one_fault_costs_no_more_than_its_target"): 1}
@@ -44,6 +47,12 @@ def late(notes: Notes) -> Notes:
     return [n | {"seen": {p: t + 1.5 for p, t in n["seen"].items()}} if matches(n, "evicted", {}) else n for n in notes]
 
 
+def as_in_a_trial(notes: Notes) -> Notes:
+    """A worker's update has a checksum that the reference noted too, but before it trained."""
+    real = next(note for note in notes if note["kind"] == "run update")
+    return [*notes, real | {"sums": [1, 2]}, real | {"sums": [1, 2], "kind": "reference update", "t": 0}]
+
+
 def without(host: str) -> Doctor:
     def doctor(notes: Notes) -> Notes:
         after = [n["t"] > 45 and matches(n, "layout", {}) for n in notes]
@@ -77,6 +86,7 @@ DOCTORED: list[tuple[str, Doctor]] = [
     ("damage_is_named_and_refused", change("answer", {"out": "", "err": "no"}, label="lost manifest")),
     ("export_is_the_last_step", change("export", lambda export: {"sums": export["sums"] | {"2": 1}})),
     ("every_update_is_the_references", change("run update", lambda update: {"sums": [update["sums"][0], 1]})),
+    ("every_update_is_the_references", as_in_a_trial),
     ("events_equal_the_reference", change("step", lambda event: {"loss": event["loss"] * (1 + 2**-52)})),
     ("events_equal_the_reference", change("evaluated", {"count": 1})),
     ("events_equal_the_reference", edit_history('"hash":"', '"hash":"0')),
@@ -138,3 +148,12 @@ def test_each_check_fails_on_a_doctored_record(record: dict[str, Run]) -> None:
     for number, (name, doctor) in enumerate(DOCTORED):
         run = record["alone" if name == "damage_is_named_and_refused" else "cluster"]
         assert failures(name, Run(doctor(run.notes))) > failures(name, run), (number, name)
+
+
+def test_the_job_tells_the_models_updates_from_the_optimizers_trial(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("AUDIT_NOTES", str(notes := tmp_path / "updates"))
+    unbroken("reference", JOB, "--dir", tmp_path / "run", "--set", "steps=5")
+    noted = sorted((layer, step) for _, _, layer, step, *_ in lines(notes) if step > TRIAL_STEPS)
+    assert noted == [(layer, step) for layer in range(9) for step in (4, 5)]
