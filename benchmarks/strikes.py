@@ -31,8 +31,8 @@ from unbroken.chaos.log import FAULT_LOG, Strike, decode_log
 _WHOLESALE = ("stage", "power")
 
 
-def spaced(kinds: Sequence[Kind], step: float, start: float) -> Iterator[Fault]:
-    """Endless. The spacing is no multiple of a step, so faults fall in all its parts. A host needs `start` seconds."""
+def spaced(kinds: Sequence[Kind], step: float) -> Iterator[Fault]:
+    """Endless. The spacing is no multiple of a step, so faults fall in all parts of one."""
     at, directions = 4 * step, cycle(("both", "out", "both", "in"))
     for turn, kind in enumerate(cycle(kinds)):
         if kind in _WHOLESALE:
@@ -43,7 +43,7 @@ def spaced(kinds: Sequence[Kind], step: float, start: float) -> Iterator[Fault]:
         away = max(apart - step, DEADLINE + 1 if kind in ("freeze", "cut") else 0)
         yield Fault(at, kind, seconds=apart + away, direction=next(directions))
         yield Fault(at + apart, kind, seconds=away, direction=next(directions))
-        at += apart + away + 6.3 * step + start
+        at += apart + away + 6.3 * step + 1.5
 
 
 def by_first_upset(heard: Sequence[Event], strikes: Sequence[Strike]) -> dict[str, list[float]]:
@@ -93,7 +93,7 @@ def main() -> None:
     parser.add_argument("--step", type=float, required=True, help="seconds that a calm step takes")
     parser.add_argument("--coordinator", action="store_true", help="each fault strikes the coordinator's host")
     flags, others = parser.parse_known_args()
-    endless = spaced(flags.kinds, flags.step, start=5.5 if "--cold" in others else 1.5)
+    endless = spaced(flags.kinds, flags.step)
     faults = [replace(fault, coordinator=flags.coordinator) for fault in islice(endless, flags.count)]
     stopped = sum(12 for fault in faults if fault.kind in _WHOLESALE)
     setting = chosen_setting(flags).having(f"steps={round(max(0, faults[-1].at - stopped) / flags.step / 1.08) + 12}")

@@ -38,16 +38,30 @@ def at_once(run: Run, fault: Note) -> set[str]:
     return {f["host"] for f in run.during(fault["t"], fault["t"] + DEADLINE, *SILENCING, "term")} & run.hosts
 
 
-def undecided(run: Run, moment: float) -> set[str]:
-    """A pool of two in whose update a bit has just flipped. No majority can tell which of them is right."""
-    for flip in run.between("flip", moment - DEADLINE, moment + SLACK):
-        pool = {w["host"] for w in run.layout_at(flip["t"] - SLACK)["workers"] if flip["layer"] in w["layers"]}
-        updates = [u for u in run.between("run update", flip["t"] - 0.1, moment + 0.1) if u["host"] == flip["host"]]
-        wrong = not all(map(run.is_right, updates))
-        done = flip["step"] in [event["step"] for event in run.between("step", flip["t"] - DEADLINE, flip["t"])]
-        if len(pool) == 2 and (wrong or not done):
-            return pool
-    return set()
+def same_copy(flip: Note, update: Note) -> bool:
+    """Whether this update is of the layer whose bit flipped, on that worker alone."""
+    return update["times"] == 1 and all(flip[key] == update[key] for key in ("host", "pid", "layer"))
+
+
+def tie(run: Run, flip: Note) -> list[Note]:
+    """The two evictions and the restore, if the bit flipped within an update in a pool of two, which has no majority.
+
+    It spoilt that update, or came between it and its hash. Either way the run never got to report that step.
+    """
+    pool = {w["id"] for w in run.layout_at(flip["t"] - SLACK)["workers"] if flip["layer"] in w["layers"]}
+    updates = [u for u in run.between("run update", flip["t"] - 0.1, flip["t"] + 0.1) if same_copy(flip, u)]
+    step = next((update["step"] for update in updates if not run.is_right(update)), flip["step"])
+    for restore in run.between("restored", flip["t"] - SLACK, flip["t"] + DEADLINE)[:1]:
+        evicted = run.between("evicted", flip["t"] - SLACK, restore["t"])
+        both = [event for event in evicted if event["worker"] in pool and "corrupt" in event["reason"]]
+        reported = any(event["step"] >= step for event in run.between("step", 0, restore["t"])[-1:])
+        if len(pool) == len({event["worker"] for event in both}) == 2 and not reported:
+            return [*both, restore]
+    return []
+
+
+def of_a_tie(run: Run, event: Note) -> bool:
+    return any(event in tie(run, flip) for flip in run["flip"])
 
 
 # Saves are whole
@@ -144,9 +158,7 @@ def every_update_is_the_references(run: Run) -> Cases:
     for update in run["run update"]:
         kept = run.is_right(update)
         for flip in run.between("flip", update["t"] - DEADLINE, update["t"] + 0.1) if not kept else []:
-            if (flip["host"], flip["pid"], flip["layer"], 1) == tuple(
-                update[k] for k in ("host", "pid", "layer", "times")
-            ):
+            if same_copy(flip, update):
                 kept = spoilt.setdefault(flip["t"], update["step"]) == update["step"]
         yield kept, update
 
@@ -282,9 +294,8 @@ def only_the_struck_are_evicted(run: Run) -> Cases:
         struck = {fault["host"] for fault in faults}
         partial = any(fault.get("peers", "hosts") not in ("everyone", "hosts") for fault in faults)
         unseen = {host_of(process) for process in event["seen"]} <= struck
-        if "corrupt" in event["reason"] and run.between("restored", event["t"], event["t"] + RECOVERY):
-            struck |= undecided(run, event["t"])
-        yield homes.get(event["worker"], event["worker"].split("-")[0]) in struck or partial or unseen, brief(event)
+        home = homes.get(event["worker"], event["worker"].split("-")[0])
+        yield home in struck or partial or unseen or of_a_tie(run, event), brief(event)
 
 
 @check
@@ -359,7 +370,7 @@ def only_a_lost_layer_restores(run: Run) -> Cases:
         struck, layouts = {f["host"] for f in faults}, [run.layout_at(f["t"])["workers"] for f in faults]
         spared = [{n for w in workers if w["host"] not in struck for n in w["layers"]} for workers in layouts]
         lost = struck >= run.hosts or any(len(held) < LAYERS for held in spared)
-        allowed = resumes(run, event) or catches_up(run, event) or bool(undecided(run, event["t"]))
+        allowed = resumes(run, event) or catches_up(run, event) or of_a_tie(run, event)
         yield not event["step"] or lost or allowed, brief(event)
 
 

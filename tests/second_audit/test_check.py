@@ -150,6 +150,19 @@ def test_each_check_fails_on_a_doctored_record(record: dict[str, Run]) -> None:
         assert failures(name, Run(doctor(run.notes))) > failures(name, run), (number, name)
 
 
+@pytest.mark.parametrize("name", ["only_the_struck_are_evicted", "only_a_lost_layer_restores"])
+def test_a_flip_may_cost_a_pool_of_two_only_within_its_update(record: dict[str, Run], name: str) -> None:
+    flip = record["cluster"]["flip"][-1]
+    moment, step = flip["t"], flip["step"]
+    spoilt = drop("fault", moment - 60, moment - 1)(record["cluster"].notes)  # They would excuse a restore too.
+    before_its_hash = drop("run update", moment - 0.1, moment + 0.1, times=1)(spoilt)
+    after_its_hash = change("step", {"t": moment + 0.001, "step": step}, step=step - 1)(before_its_hash)
+    long_before = change("flip", {"t": moment - 0.5, "step": step - 1}, t=moment)(spoilt)
+    long_before = change("step", {"t": moment - 0.6}, step=step - 1)(long_before)
+    found = [failures(name, Run(notes)) for notes in (spoilt, before_its_hash, after_its_hash, long_before)]
+    assert [count - found[0] for count in found] == [0, 0, 1, 1]
+
+
 def test_the_job_tells_the_models_updates_from_the_optimizers_trial(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
