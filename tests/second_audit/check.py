@@ -356,11 +356,23 @@ def resumes(run: Run, event: Note) -> bool:
 
 
 def catches_up(run: Run, event: Note) -> bool:
-    """Whether one side of a split loads the other's save, of a step that it has not reached itself."""
-    split = any(fault["peers"] == "others" for fault in run.during(event["t"], event["t"], "cut"))
-    before = event["t"] - SLACK  # The steps that it skips are printed with the restore.
-    reached = [e["step"] for e in run["step"] if any(e["seen"].get(p, 1e9) < before for p in event["seen"])]
-    return split and event["step"] > max(reached, default=0)
+    """Whether one side of a split loads the other's save, of a step that it has not reached itself.
+
+    It prints the steps that it skips, so a step counts for the side that printed it first.
+    """
+    cuts = [fault for fault in run.during(event["t"], event["t"], "cut") if fault["peers"] == "others"]
+    near, began = {fault["host"] for fault in cuts}, min((fault["t"] for fault in cuts), default=event["t"])
+
+    def side(note: Note) -> bool:
+        return host_of(min(note["seen"], key=note["seen"].get)) in near
+
+    def theirs(note: Note) -> bool:
+        return note["t"] > began and side(note) != side(event)
+
+    ours = [step for step in run.between("step", 0, event["t"]) if not theirs(step)]
+    trained = any(step["seen"].get(process, 1e9) < began for step in ours for process in event["seen"])
+    saved = [save["step"] for save in run.between("saved", began, event["t"] + SLACK) if theirs(save)]
+    return trained and event["step"] in saved and event["step"] > max(step["step"] for step in ours)
 
 
 @check

@@ -8,7 +8,7 @@ import pytest
 
 from tests.harness import unbroken
 
-from .check import CHECKS
+from .check import CHECKS, catches_up
 from .record import TRIAL_STEPS, Note, Run, lines, read, runs
 from .tape import JOB
 
@@ -161,6 +161,29 @@ def test_a_flip_may_cost_a_pool_of_two_only_within_its_update(record: dict[str, 
     long_before = change("step", {"t": moment - 0.6}, step=step - 1)(long_before)
     found = [failures(name, Run(notes)) for notes in (spoilt, before_its_hash, after_its_hash, long_before)]
     assert [count - found[0] for count in found] == [0, 0, 1, 1]
+
+
+def printed(event: str, step: int, **hosts: float) -> Note:
+    return {"kind": "event", "event": event, "step": step, "t": min(hosts.values()), "seen": hosts}
+
+
+@pytest.mark.parametrize(
+    ("doctor", "excused"),
+    [
+        (list, True),
+        (drop("fault"), False),
+        (drop("saved"), False),
+        (change("saved", {"seen": {"far": 12}}), False),
+        (change("step", {"seen": {"near": 9}}, step=7), False),
+        (lambda notes: [*notes, printed("step", 9, far=13.9)], False),
+    ],
+    ids=["behind", "no split", "no such save", "its own save", "it had not trained", "just ahead"],
+)
+def test_a_side_of_a_split_may_load_only_the_others_newer_save(doctor: Doctor, excused: bool) -> None:
+    cut = {"kind": "fault", "t": 10, "what": "cut", "seconds": 18, "host": "near", "peers": "others"}
+    steps = [printed("step", 7, near=9, far=9), printed("step", 8, near=11, far=13.99)]
+    restore = printed("restored", 8, far=14)
+    assert catches_up(Run(doctor([cut, *steps, printed("saved", 8, near=12), restore])), restore) == excused
 
 
 def test_the_job_tells_the_models_updates_from_the_optimizers_trial(
