@@ -1,7 +1,8 @@
 """A worker's connections to its peers cost little, close when they should, and do not hold each other up."""
 
 import socket
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 import psutil
 import pytest
@@ -75,47 +76,45 @@ def test_a_peer_can_be_dialled_again_at_once(network: Network) -> None:
     assert eventually(lambda: drain(inbox), "the letter") == [[b"letter"]]
 
 
-def test_a_peer_may_die_just_after_we_hung_up_on_it_in_mid_letter(network: Network) -> None:
-    """Without the linger, ZeroMQ aborts this process."""
-    outbox, (inbox, address) = Outbox(network, 2.0), network.listen(zmq.DEALER)
+@contextmanager
+def frozen_peer(network: Network) -> Iterator[tuple[zmq.Socket, str, Callable[[], None]]]:
+    """One that takes little and dies at the end, its address, and a way to let our ZeroMQ catch up."""
+    inbox, address = network.listen(zmq.DEALER)
+    witness = network.dial(zmq.DEALER, address)
 
-    def let_zeromq_catch_up() -> None:
+    def catch_up() -> None:
         witness.send(b"")
         eventually(lambda: drain(inbox), "a message through the same thread")
 
     with network_of(KEYS) as other:
         frozen = other.context.socket(zmq.DEALER)
         frozen.curve_secretkey, frozen.curve_server, frozen.rcvhwm = KEYS.server_secret, True, 1
-        outbox.dial("peer", f"127.0.0.1:{frozen.bind_to_random_port('tcp://127.0.0.1')}")
+        yield frozen, f"127.0.0.1:{frozen.bind_to_random_port('tcp://127.0.0.1')}", catch_up
+        catch_up()
+    catch_up()
+
+
+def test_a_peer_may_die_just_after_we_hung_up_on_it_in_mid_letter(network: Network) -> None:
+    """Without the linger, ZeroMQ aborts this process."""
+    outbox = Outbox(network, 2.0)
+    with frozen_peer(network) as (frozen, address, catch_up):
+        outbox.dial("peer", address)
         for _ in range(8):
             outbox.send("peer", [bytes(1 << 20)] * 16)
-        witness = network.dial(zmq.DEALER, address)
         assert frozen.poll(60_000)
-        let_zeromq_catch_up()
+        catch_up()
         outbox.hang_up("peer")
-        let_zeromq_catch_up()
-    let_zeromq_catch_up()
 
 
 def test_a_peer_may_die_just_after_a_letter_of_many_tensors_outlasted_the_linger(network: Network) -> None:
     """If the tensors shared a message, ZeroMQ could abort this process."""
-    mail, (inbox, address) = Mail(network, "me", deadline=0), network.listen(zmq.DEALER)
-    witness = network.dial(zmq.DEALER, address)
-
-    def let_zeromq_catch_up() -> None:
-        witness.send(b"")
-        eventually(lambda: drain(inbox), "a message through the same thread")
-
-    with network_of(KEYS) as other:
-        frozen = other.context.socket(zmq.DEALER)
-        frozen.curve_secretkey, frozen.curve_server, frozen.rcvhwm = KEYS.server_secret, True, 1
-        mail.introduce("peer", f"127.0.0.1:{frozen.bind_to_random_port('tcp://127.0.0.1')}")
+    mail = Mail(network, "me", deadline=0)
+    with frozen_peer(network) as (frozen, address, catch_up):
+        mail.introduce("peer", address)
         mail.send(0, "peer", ("state",), (torch.zeros(1 << 15),) * 512)
         assert frozen.poll(60_000) and len(frozen.recv_multipart()) == 2
-        let_zeromq_catch_up()
+        catch_up()
         mail._hang_up("peer")
-        let_zeromq_catch_up()
-    let_zeromq_catch_up()
 
 
 def test_a_ping_that_a_letter_has_overtaken_is_no_sign_of_a_loss(network: Network) -> None:
