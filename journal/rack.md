@@ -87,6 +87,7 @@ set aside. The trouble was in the measuring.
   took one layout after a freeze or a cut, and two after their processes had been killed.
 - One crash made a step of 11.9 s among steps of 8, and one freeze a step of 10.2. Both look like a step done again, but the history does not say.
 - Twice, a worker that had been frozen or cut off came back and warned that saves lacked a writer. The store was well.
+  Their requests had timed out while they were away. The warning now comes only when a save goes without a worker that still cannot write.
 
 ## Wrong guesses
 

@@ -85,8 +85,14 @@ Left as they are:
 
 - ZeroMQ looks up an `--advertise` name on the thread that carries all of a process's messages. In a small script, a silent name server held an
   unrelated message for 9.8 s. Only peers can tell what such a name means, so the docs advise an address.
-- By reading only: a stage whose workers all lack the store cannot be restored, and tries again for as long as that lasts. Each try on a hung mount leaves a few threads.
-- By reading only: a `join` that starts while its mount is missing finds no run, and begins one of its own. It cannot reach the real one.
+
+Mended later:
+
+- **A stage whose workers all lack the store** tried its restore again and again, and each try on a hung mount left a few threads. It still waits,
+  but a worker's reads share 32 threads, and the warning names the save. The test showed that `status` went on saying that the run had no workers.
+- **A `join` whose mount was missing** found no run, and began one of its own. The token alone cannot tell, since runs may share it and an etcd.
+  A lasting entry for each DIR would keep out a user who deletes DIR to begin again. So the coordinator's claim, which dies with it, has a hash of its `--dir`.
+  A host that finds no run, and sees such a claim outlive a lease, waits for its mount. It cannot tell if all hosts start at once.
 
 ## Stopping
 

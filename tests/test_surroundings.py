@@ -15,10 +15,11 @@ import psutil
 import pytest
 
 from tests.harness import PATIENCE
-from tests.servers import eventually
+from tests.servers import EtcdCluster, eventually
 from tests.trial import Trial, boss, evicted_in_time, pids, settled
 from unbroken.chaos.network import why_no_cuts
 from unbroken.saves.catalogue import newest_save
+from unbroken.saves.record import read_run, read_status
 from unbroken.saves.store import open_store
 from unbroken.wire.etcd import Etcd, EtcdAway
 
@@ -53,6 +54,55 @@ def test_a_worker_that_starts_after_an_unmount_saves_nothing_on_its_own_disk(tmp
             reached = other.all("step")[-1]["step"] + 1
             other.wait_for("saved", lambda event: event["step"] > reached)
             assert newest_save(open_store(str(trial.directory)))
+        trial.finish(other, host)
+
+
+def test_a_host_that_starts_without_its_mount_waits_for_it_and_begins_no_run_of_its_own(tmp_path: Path) -> None:
+    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode:
+        pytest.skip("a host with mounts of its own needs root")
+    with Trial(tmp_path, "--max-stages", 1) as trial:
+        other = trial.run(1)
+        settled(other, 1)
+        (empty := tmp_path / "empty").mkdir()
+        hidden = ["unshare", "--mount", "sh", "-c", f'mount --bind {empty} {trial.directory} && exec "$@"', "sh"]
+        host = trial.join(other.wait_for("started")["etcd"], 1, prefix=hidden)
+        host.wait_for("warning", lambda event: "check that it is mounted" in event["message"])
+        subprocess.run(["nsenter", "--mount", f"--target={host.process.pid}", "umount", trial.directory], check=True)
+        settled(other, 2)
+        trial.finish(other, host)
+        assert not list(empty.iterdir())
+
+
+def test_a_new_run_begins_beside_another_and_in_a_directory_that_was_deleted(tmp_path: Path) -> None:
+    with EtcdCluster(tmp_path, size=1) as etcd, Trial(tmp_path) as trial:
+        first = trial.join(etcd.endpoints, 1)
+        settled(first, 1)
+        settled(trial.join(etcd.endpoints, 1, "--dir", tmp_path / "beside"), 1)
+        deleted = read_run(open_store(str(trial.directory)))
+        first.kill()  # Its claim stays in etcd for a while.
+        shutil.rmtree(trial.directory)
+        again = trial.join(etcd.endpoints, 1)
+        settled(again, 1)
+        assert read_run(open_store(str(trial.directory))) != deleted
+
+
+def test_a_stage_that_cannot_read_the_save_says_so_and_waits(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--stages", 2, "--save-every", 5) as trial:
+        other = trial.run(1)
+        (mount := tmp_path / "mount").symlink_to(trial.directory)
+        etcd = other.wait_for("started")["etcd"]
+        other.wait_for("paused")
+        host = trial.join(etcd, 1, "--dir", mount)
+        victims = pids(settled(other, 2))
+        other.wait_for("saved")
+        with unmounted(mount):
+            for victim in victims:
+                os.kill(victim, signal.SIGKILL)
+            warning = other.wait_for("warning", lambda event: "has read the save of step" in event["message"])
+            assert "is mounted" in warning["message"]
+            store = open_store(str(trial.directory))
+            eventually(lambda: (s := read_status(store)) and "has read the save" in s.detail, "the status to say so")
+        other.wait_for("restored")
         trial.finish(other, host)
 
 

@@ -279,6 +279,24 @@ def test_a_long_save_outlasts_a_quiet_writer_but_not_an_evicted_one() -> None:
     assert "d" not in desk.machine.roster.live and desk.machine.saving.save is None
 
 
+@pytest.mark.parametrize("asks", [0, 1], ids=["still failing", "has written again"])
+def test_a_writer_s_trouble_is_warned_of_only_if_a_save_goes_without_it(asks: int) -> None:
+    """A request that a freeze has outlasted times out as its worker wakes, though the store is well."""
+    desk, parts = _working_pools_of_two()
+    save = desk.machine.saving.save
+    assert save is not None
+    desk.machine.saving.abandon()
+    desk.writing = m.Writing(save.turn, trouble="The store does not answer.")
+    desk.say("d", None, _state(2, parts["d"]))
+    assert events.Warned not in desk.events()
+    for worker, part in parts.items():
+        desk.writing = m.Writing(save.turn, trouble="The store does not answer.", asks=asks) if worker == "d" else None
+        desk.say(worker, m.Vote(Tally({}, {}, {part: 1.0}, True, True, None), 1.0), _state(2, part))
+    assert isinstance(order := desk.machine.order, m.Work) and order.spared == ("d",)
+    desk.say("d", None, _state(2, parts["d"]))
+    assert (events.Warned in desk.events()) == (not asks)
+
+
 def test_a_save_that_follows_a_lost_writer_looks_again_for_its_late_shards() -> None:
     saving, looks = Saving(Cadence(1), generation=1, deadline=5), []
     saving.start_if_due(1, False, m.Turn(2, 1), "ab", now=100)

@@ -1,16 +1,19 @@
 """Who coordinates, as etcd has it. That is all that etcd holds, and no step waits for it."""
 
 import hmac
+import os
 from dataclasses import dataclass
 
 import msgspec
 
 from unbroken.events import Started
+from unbroken.exact.digests import digest
 from unbroken.exact.facts import Facts
 from unbroken.wire.etcd import Etcd
 from unbroken.wire.settings import Membership, Settings
 from unbroken.wire.sockets import Keys
 
+_ROOT = "/unbroken/"
 _SIGNATURE = 64
 
 
@@ -50,6 +53,8 @@ class Claim(msgspec.Struct, frozen=True):
     """Set by a host that hears nothing from it. A coordinator that lives, and reaches etcd, clears it."""
     hosts: int = 0
     """Rounded down, so that it seldom changes. It tells a newcomer whether it is in a crowd."""
+    directory: str = ""
+    """The `directory_tag` of its --dir. It tells a newcomer that finds no run there that there should be one."""
 
 
 @dataclass(frozen=True)
@@ -63,7 +68,7 @@ class Election:
     def __init__(self, etcd: Etcd, run: str, keys: Keys) -> None:
         self.etcd = etcd
         self._keys = keys
-        self._prefix = f"/unbroken/{run}/"
+        self._prefix = f"{_ROOT}{run}/"
         self._key = self._prefix + keys.sign(b"election").hex()[:16]
 
     def look(self) -> Office:
@@ -98,6 +103,18 @@ class Election:
 
     def _signature(self, body: bytes) -> bytes:
         return self._keys.sign(b"claim " + body).hex().encode()
+
+
+def directory_tag(directory: str) -> str:
+    """A hash, so that a reader of etcd does not learn where the store is."""
+    return digest(os.fsencode(directory.rstrip("/")))
+
+
+def is_coordinated(etcd: Etcd, token: str, directory: str) -> bool:
+    """Whether any run with this token and this --dir has a coordinator. For a host that does not know the run's id."""
+    runs = {entry.key.removeprefix(_ROOT).partition("/")[0] for entry in etcd.under(_ROOT)}
+    claims = (Election(etcd, run, Keys(token, run)).look().claim for run in runs)
+    return any(claim and claim.directory == directory_tag(directory) for claim in claims)
 
 
 def lease_seconds(deadline: float) -> int:

@@ -225,10 +225,7 @@ class Coordinator(Phases):
         self.saving.hear(worker, report.writing, self.roster.now)
         self._answer_writer(worker)
         if report.writing and report.writing.trouble:
-            effect = (
-                "are delayed" if self.saving.waits_for(worker) else "lack a writer, as it cannot write to the store"
-            )
-            self.warn("store", f"Saves {effect}. Worker {worker} says: {report.writing.trouble}")
+            self._warn_of_trouble(worker, report.writing)
         if worker not in team.members and team.open:
             team.add([worker])
         if worker in team.members:
@@ -237,6 +234,14 @@ class Coordinator(Phases):
             self.dismiss([worker])
         elif worker in school.courses and (lesson := school.hear(report)):
             self.out.send([worker], lesson)
+
+    def _warn_of_trouble(self, worker: str, writing: m.Writing) -> None:
+        """Only if a save suffers. A worker that was frozen or cut off comes back with trouble that is soon over."""
+        said, order = f"Worker {worker} says: {writing.trouble}", self.order
+        if self.saving.waits_for(worker):
+            self.warn("store", f"Saves are delayed. {said}")
+        elif isinstance(order, m.Work) and worker in order.spared and worker in self.team.members and not writing.asks:
+            self.warn("store", f"Saves lack a writer, as it cannot write to the store. {said}")
 
     def _answer_writer(self, worker: str) -> None:
         if permit := self.saving.answer(self.roster.live[worker].writing):
@@ -271,7 +276,8 @@ class Coordinator(Phases):
             advice = "so the run goes on with --exchange zeromq, which gives the same bits"
             self.warn("groups", f"torch.distributed keeps failing, {advice}. Worker {worker} says: {problem.message}")
         else:
-            self.warn("broken", f"A step was interrupted. Worker {worker} says: {problem.message}")
+            what = self.restore.awaited or "A step was interrupted."
+            self.warn("broken", f"{what} Worker {worker} says: {problem.message}")
             if not self.team.halted:
                 self.restore.interrupted(len(self.team.members))
         if not self.team.halted:

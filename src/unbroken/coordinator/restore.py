@@ -25,6 +25,11 @@ class Restore:
         if from_save is None:
             self.ask()  # The run may have finished already.
 
+    @property
+    def awaited(self) -> str:
+        """For the user, while the workers load a save."""
+        return f"The run waits until a worker of each stage has read the save of step {self.step}." if self.step else ""
+
     def ask(self) -> None:
         if not self._asked:
             self._asked, self._saved_when_asked = True, self._ledger.saved

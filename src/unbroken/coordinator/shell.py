@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from unbroken import events
 from unbroken.coordinator.clerk import Clerk
 from unbroken.coordinator.effects import Emit, FindSave, Resign, Seal, Send, Tidy
-from unbroken.coordinator.election import Candidacy, Claim, Election
+from unbroken.coordinator.election import Candidacy, Claim, Election, directory_tag
 from unbroken.coordinator.machine import Charter, Coordinator
 from unbroken.coordinator.reception import ROLL_SECONDS, Reception
 from unbroken.coordinator.status import describe
@@ -58,7 +58,8 @@ def stand(candidacy: Candidacy, host: socket.socket) -> None:
     term = max(candidacy.term, _or_else(0, partial(highest_term, store), settings.deadline / 10)) + 1
     generation = m.first_generation(term, secrets.randbits(32))
     election = Election(Etcd(settings.etcd, timeout=max(1.0, settings.deadline / 5)), membership.run, keys)
-    tenure = Tenure(election, Claim(generation, address), settings.deadline)
+    claim = Claim(generation, address, directory=directory_tag(settings.directory))
+    tenure = Tenure(election, claim, settings.deadline)
     if tenure.win(candidacy.revision):
         host.send(encode(Claim(generation, address)))
         if timings.slack(candidacy.hosts) > 1:  # A crowd slows etcd and the store, and the deadline has run meanwhile.

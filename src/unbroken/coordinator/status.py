@@ -41,7 +41,9 @@ def _state(machine: Coordinator, stopped: bool) -> tuple[RunState, str]:
     if stopped:
         return "stopped", ""
     if paused := machine.paused:
+        if machine.restore.awaited and len(machine.team.members) >= paused.need:  # Only a layout ends a pause.
+            return "paused", machine.restore.awaited
         return "paused", f"It has {paused.have} workers and needs {paused.need} for one pipeline."
     if machine.placement.layout is None and not machine.ledger.saved:
         return "starting", ""
-    return ("training" if isinstance(machine.order, Work) else "recovering"), ""
+    return ("training", "") if isinstance(machine.order, Work) else ("recovering", machine.restore.awaited)

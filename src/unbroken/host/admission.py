@@ -15,12 +15,12 @@ from typing import TypeVar
 import msgspec
 import psutil
 
-from unbroken.coordinator.election import Election, lease_seconds
+from unbroken.coordinator.election import Election, is_coordinated, lease_seconds
 from unbroken.errors import Refused, UnbrokenError, error_for
 from unbroken.exact.digests import digest
 from unbroken.exact.identity import Survey
 from unbroken.host.forker import Forker, Surveyed, Surveyor
-from unbroken.saves.record import read_status
+from unbroken.saves.record import read_run, read_status
 from unbroken.saves.store import Store, StoreError, open_store
 from unbroken.wire.etcd import Etcd, EtcdAway, EtcdDenies
 from unbroken.wire.settings import Settings
@@ -31,6 +31,8 @@ _PATIENCE = 12
 """Deadlines for which a starting host waits for etcd or the store."""
 _STATUS_SECONDS = 3.0
 """A live coordinator has rewritten its status within this time."""
+_EXPIRY_SECONDS = 1.5
+"""What etcd may take to remove an entry whose lease has run out."""
 
 
 def memory_share(workers: int) -> int:
@@ -108,8 +110,29 @@ def _refuse_if_live(store: Store, directory: str) -> None:
             raise _in_use(directory)
 
 
+def is_unmounted(store: Store, etcd: Etcd, token: str, settings: Settings) -> bool:
+    """Whether --dir holds no run here, although other hosts are training in it.
+
+    A user who has deleted it to begin again leaves a dead coordinator's claim at most, and that expires.
+    """
+    end = time.monotonic() + 2 * lease_seconds(settings.deadline) + _EXPIRY_SECONDS  # A crowd's lease is doubled.
+    while read_run(store) is None and is_coordinated(etcd, token, settings.directory):
+        if time.monotonic() > end:
+            return True
+        time.sleep(0.2)
+    return False
+
+
+def require_run(store: Store, directory: str) -> None:
+    if read_run(store) is None:
+        raise StoreError(
+            f"Other hosts are training in {directory}, but it holds no run on this one: "
+            "check that it is mounted, or stop them first if you mean to begin again."
+        )
+
+
 def refuse_wrong_token(election: Election, deadline: float) -> None:
-    end = time.monotonic() + lease_seconds(deadline) + 1.5  # A dead coordinator's claim has expired by then.
+    end = time.monotonic() + lease_seconds(deadline) + _EXPIRY_SECONDS  # A dead coordinator's claim has gone by then.
     while not election.reserve(lease_seconds(deadline)):
         if time.monotonic() > end:
             raise Refused("UNBROKEN_TOKEN is not the token of the live run: use the one that its other hosts have.")

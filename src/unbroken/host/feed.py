@@ -8,9 +8,10 @@ from contextlib import closing, suppress
 
 from unbroken.errors import UnbrokenError
 from unbroken.events import Evaluated, Event, Finished, Restored, Saved, Stepped, Warned, is_overtaken
+from unbroken.saves.impatient import Impatient
 from unbroken.saves.logs import read_backwards, read_steps
+from unbroken.saves.readers import Readers
 from unbroken.saves.store import Store
-from unbroken.saves.watchdog import Impatient
 
 _TRIES = 6
 """A step reaches the store within a second or two of being reported."""
@@ -20,7 +21,7 @@ _PATIENCE = 5.0
 
 class Feed:
     def __init__(self, store: Store, show: Callable[[Event], None]) -> None:
-        self._store, self._show = store, show
+        self._store, self._readers, self._show = store, Readers(), show
         self._events: queue.SimpleQueue[Event | None] = queue.SimpleQueue()
         self._step: int | None = None
         self._saved: Saved | None = None
@@ -61,7 +62,7 @@ class Feed:
 
     def _fill_last_evaluation(self, step: int) -> None:
         """No step carries it. It was in the store before the last save was."""
-        with suppress(UnbrokenError), closing(Impatient(self._store, _PATIENCE)) as store:
+        with suppress(UnbrokenError), closing(Impatient(self._store, self._readers, _PATIENCE)) as store:
             if event := next((e for e in read_backwards(store) if isinstance(e, Evaluated) and e.step == step), None):
                 self._pass_on(event)
 
@@ -70,7 +71,7 @@ class Feed:
         if not missed:
             return
         found: list[Stepped] = []
-        with closing(Impatient(self._store, _PATIENCE)) as store:
+        with closing(Impatient(self._store, self._readers, _PATIENCE)) as store:
             for _ in range(_TRIES):
                 with suppress(UnbrokenError):
                     found = read_steps(store, missed)

@@ -91,6 +91,8 @@ def host(
         Planner(survey.facts, settings.wishes).check(settings.memory)
         patiently = partial(admission.patiently, deadline=settings.deadline, warn=feed.warn)
         admission.claim_directory(store, settings.directory, held, alone=local)
+        if not local and patiently(lambda: admission.is_unmounted(store, etcd, token, settings)):
+            patiently(lambda: admission.require_run(store, settings.directory))
         run = patiently(lambda: enrol(store, survey, computes=settings.workers > 0))
         started = _started(settings, survey.facts.steps, patiently(lambda: saved_steps(store)), dashboard)
         membership, keys = Membership(run.id, token), Keys(token, run.id)

@@ -34,7 +34,7 @@ class Status(msgspec.Struct, frozen=True):
     time: float
     state: RunState
     detail: str
-    """What a paused run waits for, or why it failed."""
+    """What a paused or recovering run waits for, or why it failed."""
     step: int
     steps: int
     loss: float | None

@@ -6,14 +6,11 @@ A store says nothing of a write until it ends. So while work with the store drag
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future, wait
 from contextlib import contextmanager, suppress
-from typing import TypeVar
 
 from unbroken.errors import UnbrokenError
 from unbroken.saves.contract import Store, StoreError
-
-T = TypeVar("T")
+from unbroken.saves.readers import Readers
 
 _TICK = 0.1
 """The time between two checks, as a share of the patience."""
@@ -22,18 +19,22 @@ _QUIET, _BETWEEN_READS = 0.3, 0.15
 
 A read that hangs may stay hung when the network is back, so others follow it.
 """
-_MOST_READS = 32
-_LOOK_SECONDS = 0.02
 
 
 class Watchdog:
-    def __init__(self, store: Store, patience: float, on_silence: Callable[[StoreError, float], None]) -> None:
+    def __init__(
+        self,
+        store: Store,
+        patience: float,
+        on_silence: Callable[[StoreError, float], None],
+        readers: Readers | None = None,
+    ) -> None:
         """After `patience` seconds of silence, `on_silence` is called with its length, again and again."""
         self.patience = patience
         self._store, self._on_silence = store, on_silence
         self._waiting, self._heard = False, 0.0
         self._closed = threading.Event()
-        self._readers = threading.Semaphore(_MOST_READS)
+        self._readers = readers or Readers()
         threading.Thread(target=self._run, name="watchdog", daemon=True).start()
 
     @contextmanager
@@ -56,9 +57,8 @@ class Watchdog:
                 self._heard = now
             silence = now - self._heard if self._waiting else 0.0
             due = silence > _QUIET * self.patience and now - asked > _BETWEEN_READS * self.patience
-            if due and self._readers.acquire(blocking=False):
+            if due and self._readers.start(self._read):
                 asked = now
-                threading.Thread(target=self._read, name="watchdog's read", daemon=True).start()
             if silence > self.patience:
                 error = StoreError(f"The store has not answered for {silence:.0f} s; check it, and the network to it.")
                 self._on_silence(error, silence)
@@ -67,45 +67,3 @@ class Watchdog:
         with suppress(UnbrokenError):
             self._store.get("absent")
             self._heard = time.monotonic()
-        self._readers.release()
-
-
-class Impatient:
-    """A store whose reads can be walked away from. A mounted one that hangs has no timeout of its own."""
-
-    def __init__(self, store: Store, patience: float, meanwhile: Callable[[], None] = lambda: None) -> None:
-        """A read ends once the store has been silent for `patience` seconds, or `meanwhile` raises."""
-        self.put, self.create, self.delete = store.put, store.create, store.delete
-        self._store, self._meanwhile = store, meanwhile
-        self._silent = Future[None]()
-        self._watchdog = Watchdog(store, patience, self._give_up)
-
-    def get(self, path: str, limit: int | None = None) -> bytes | None:
-        return self._await(lambda: self._store.get(path, limit))
-
-    def list(self, prefix: str) -> list[str]:
-        return self._await(lambda: self._store.list(prefix))
-
-    def close(self) -> None:
-        self._watchdog.close()
-
-    def _give_up(self, error: StoreError, _: float) -> None:
-        self.close()
-        self._silent.set_exception(error)
-
-    def _await(self, read: Callable[[], T]) -> T:
-        answer = Future[T]()
-
-        def run() -> None:
-            try:
-                answer.set_result(read())
-            except Exception as error:
-                answer.set_exception(error)
-
-        threading.Thread(target=run, name="read", daemon=True).start()
-        with self._watchdog.watching():
-            while not wait([answer], _LOOK_SECONDS).done:
-                self._meanwhile()
-                if self._silent.done():
-                    self._silent.result()
-        return answer.result()

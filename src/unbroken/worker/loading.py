@@ -9,9 +9,10 @@ from unbroken.errors import Damaged
 from unbroken.exact.model import describe_part
 from unbroken.plan.costs import Costs
 from unbroken.saves.catalogue import read_manifest, saved_steps
+from unbroken.saves.impatient import Impatient
+from unbroken.saves.readers import Readers
 from unbroken.saves.shards import read_parts
 from unbroken.saves.store import Store, StoreError
-from unbroken.saves.watchdog import Impatient
 from unbroken.wire import messages as m
 from unbroken.wire.settings import Settings
 from unbroken.worker.heap import trim_after
@@ -23,14 +24,23 @@ from unbroken.worker.writer import Writer
 
 _LEAST_PATIENCE = 10.0
 """Seconds of silence from the store. A restore swamps it, and to give up on a read only adds to that."""
+_RETRY_SECONDS = 0.2
+"""After the store has failed us. The next order follows at once, and an unmounted store fails at once too."""
 
 
 class Loading:
     def __init__(
-        self, order: m.Assign, replica: Replica, mail: Mail, store: Store, writer: Writer, settings: Settings
+        self,
+        order: m.Assign,
+        replica: Replica,
+        mail: Mail,
+        store: Store,
+        readers: Readers,
+        writer: Writer,
+        settings: Settings,
     ) -> None:
         self._order, self._replica, self._model, self._facts = order, replica, replica.model, replica.facts
-        self._mail, self._store, self._writer, self._settings = mail, store, writer, settings
+        self._mail, self._store, self._readers, self._writer, self._settings = mail, store, readers, writer, settings
         self._courier = Courier(replica.model, mail, order.turn.generation)
         layout = order.layout
         self.layers = layout.layers_of(layout.stage_of(mail.me)) if mail.me in layout.workers else ()
@@ -105,7 +115,7 @@ class Loading:
             return
         halted = partial(self._mail.check, order.turn.generation)
         patience = max(2 * self._settings.deadline, _LEAST_PATIENCE)
-        with closing(Impatient(self._store, patience, halted)) as store:
+        with closing(Impatient(self._store, self._readers, patience, halted)) as store:
             yield from self._read(store, unheld)
 
     def _read(self, store: Store, parts: list[str]) -> Iterator[str]:
@@ -116,6 +126,9 @@ class Loading:
                 self._model.parts[part].load(state)
                 state.clear()  # Before the next is read.
                 yield part
+        except StoreError:
+            time.sleep(_RETRY_SECONDS)
+            raise
         except Damaged:
             if max(saved_steps(store), default=0) > order.step:
                 raise StoreError(f"The save of step {order.step} was replaced while it was read.") from None

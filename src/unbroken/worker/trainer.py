@@ -17,6 +17,7 @@ from unbroken.exact.step import Step
 from unbroken.exact.verdict import Losses, Tally, Verdict
 from unbroken.job import Job
 from unbroken.saves.logs import Evidence
+from unbroken.saves.readers import Readers
 from unbroken.saves.shards import share_of
 from unbroken.saves.store import Store, StoreError
 from unbroken.saves.traces import StepTrace
@@ -55,6 +56,7 @@ class Trainer:
     ) -> None:
         self._facts, self._settings = facts, settings
         self._mail, self._board, self._store, self._writer = mail, board, store, writer
+        self._readers = Readers()
         device = torch.get_default_device()
         self._model = Model(job, Calls(job.seed, device, self._announce), device)
         self._replica = Replica(self._model, facts)
@@ -191,7 +193,7 @@ class Trainer:
             self._attempt.generation = generation
         else:
             self._attempt = None
-        loading = Loading(order, self._replica, mail, self._store, self._writer, self._settings)
+        loading = Loading(order, self._replica, mail, self._store, self._readers, self._writer, self._settings)
         loading.run(self._trace)
         if loading.layers:
             self._seat = Seat(self._model, self._facts, order, mail, self._shelf, self._settings, self._attempt)
