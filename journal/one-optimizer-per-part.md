@@ -47,6 +47,11 @@ A process also gives all its memory back, and can be given a limit: it may grow 
 | An optimizer that fails on miniatures is broken. | It may pick parameters by size. | Such a failure proves nothing, and the real update decides. |
 | Two updates, a save and a third find state that a save loses. | Lookahead with its count in an attribute, and a `StepLR` behind a hook, passed, and had other bits after a resume. | Any optimizer but PyTorch's own, unhooked, also gets 53 updates on each side of a save. |
 | Every key of `state` is a parameter. | An optimizer with a count in `state["k"]` was refused, and told to keep it in `state`. | Other keys are saved too. |
+| A dictionary in an optimizer's state can be saved with its keys sorted. | An optimizer that takes the oldest entry first goes on differently if they come back sorted. | They keep their order (`27e7ea0`). Only a group's settings are sorted. |
+| The order of `state` itself does not matter. | It is that of the parameters' first gradients. An optimizer that drew noise in that order, with one parameter that began late, had other bits after a resume. | For any optimizer but PyTorch's own, the order is saved if a load would change it. |
+| A layer's state is its parameters and buffers. | An export lacked what `get_extra_state` returns, and did not load strictly. | It is hashed and saved like a buffer (`exact/extra_state.py`). |
+| Layers of one form can share all that was measured of them. | A block with noise on its gradients, among blocks without, was found to give other bits when its backward pass is split. It then took over their times, was split all the same, and the run differed from its reference. | That finding stays with the layer. A weight with a hook is never put off. |
+| A layer changes nothing outside itself. | By reading: a builder that sets the default type or a precision would affect only the layers that share its process. | Nine such settings are compared before and after. |
 | A tied weight's gradient in one layer is of the same kind as in the whole model. | A sparse embedding tied to a dense head failed in Adam before step 1, and so did a tied matrix that one layer left unused. | If that update fails, it is tried again with a dense gradient. |
 | A layer can be tried with the value that its own builder gives a tied weight. | One left at `torch.empty` was refused for differing between two builds. | The first use's layer is built too, and dropped but for that weight. |
 | A scripted module computes the same on every call. | TorchScript profiles the first call, which has other bits. One job was refused for it, and another ran and differed from its reference. | Its optimizing is turned off. |

@@ -75,6 +75,12 @@ def test_failures_in_one_process(fault: str) -> None:
         train(load("faulty", fault=fault))
 
 
+def test_a_layer_may_not_change_how_its_process_computes(tmp_path: Path) -> None:
+    """In a process of its own, since the change would outlast the test."""
+    done = unbroken("reference", FAULTY, *sets(fault="switch"), "--dir", tmp_path, status=2)
+    assert_one_message(done, r"layer 2 \(Linear\) cannot be made exact: it changes the flushing of denormal numbers")
+
+
 def test_unequal_weights_cannot_be_tied() -> None:
     model = empty_model(load("faulty", fault="tie unequal"))
     model.build(1, at_start=True)

@@ -121,6 +121,7 @@ def test_awkward_text_agrees_with_a_plain_loop(reference: Reference, tmp_path: P
         ("text", {"chance": True}, Shape(2, 1), Shape(5, 3)),
         ("edges", {"edge": "an optimizer that remembers"}, Shape(3, 3), Shape(2, 1)),
         ("edges", {"edge": "an optimizer of optimizers"}, Shape(2, 1), Shape(2, 2)),
+        ("edges", {"edge": "an optimizer that goes through its state"}, Shape(1, 1), Shape(2, 1)),
     ],
     ids=lambda value: str(value) if isinstance(value, str | Shape) else "",
 )

@@ -58,6 +58,12 @@ def hook_on_a_weight(m: Layer, x: Tensor) -> Tensor:
     return m.b(m.a(x))
 
 
+def noise_on_gradients(m: Layer, x: Tensor) -> Tensor:
+    m.a.weight.register_hook(lambda gradient: gradient + torch.randn_like(gradient))
+    m.b.bias.register_post_accumulate_grad_hook(lambda bias: bias.grad.add_(torch.randn(8)) is None or None)
+    return m.c(m.b(m.a(x)))
+
+
 def hook_on_a_module(m: Layer, x: Tensor) -> Tensor:
     m.b.register_full_backward_hook(lambda _, gradients, __: (gradients[0] * 0.3,))
     return m.b(m.a(x))
@@ -95,12 +101,13 @@ LAYERS: dict[str, Forward] = {
             hook_before_a_node,
             hook_after_a_node,
             hook_on_a_weight,
+            noise_on_gradients,
             hook_on_a_module,
             half_frozen,
         )
     },
 }
-NEVER_SPLIT = {"a weight as an output", "reentrant checkpoint", "hook on a module"}
+NEVER_SPLIT = {"a weight as an output", "reentrant checkpoint", "hook on a module", "hook on a weight"}
 
 
 def gradients(forward: Forward, split: bool) -> tuple[dict[str, str | None], int]:

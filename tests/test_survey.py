@@ -3,12 +3,14 @@
 import dataclasses
 from functools import partial
 
+import msgspec
 import pytest
 import torch
 from torch import Tensor, nn
 
 from tests.inprocess import load, probe
 from unbroken.errors import Refused
+from unbroken.exact.survey import layer_facts
 from unbroken.job import Job
 
 
@@ -46,3 +48,27 @@ def test_a_late_layer_with_other_arguments_is_examined() -> None:
     layers = [partial(nn.Linear, 3, 3), *[sound] * 6, faulty, sound]
     with pytest.raises(Refused, match=r"layer 7 .* run twice"):
         probe(dataclasses.replace(stack([]), layers=layers))
+
+
+class Noisy(nn.Linear):
+    """With noise, the two halves of a split backward pass would each draw the first random numbers."""
+
+    def __init__(self, noise: float) -> None:
+        super().__init__(3, 3)
+        self.noise = noise
+
+    def forward(self, x: Tensor) -> Tensor:
+        transposed = self.weight.t()
+        y = (x @ transposed).tanh()
+        for tensor in (transposed, y):
+            tensor.register_hook(lambda gradient: gradient + self.noise * torch.randn_like(gradient))
+        return y
+
+
+def test_a_layer_is_not_split_because_its_like_can_be() -> None:
+    layers = [partial(nn.Linear, 3, 3), *(partial(Noisy, noise) for noise in (0, 0, 0, 1)), nn.Identity]
+    probes = probe(dataclasses.replace(stack([]), layers=layers))
+    for index, one in enumerate(probes):  # Equal times, and a split that pays wherever it is exact.
+        facts = msgspec.structs.replace(one.facts, forward=1.0, backward=1.0, deferrable=0.5 * (index != 4))
+        probes[index] = msgspec.structs.replace(one, facts=facts)
+    assert [facts.deferrable for facts in layer_facts(probes, layers)[1:5]] == [0.5, 0.5, 0.5, 0.0]

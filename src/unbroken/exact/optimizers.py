@@ -11,7 +11,7 @@ from torch import nn
 
 from unbroken.errors import JobFailed, Refused
 from unbroken.exact.model import Model, describe_part
-from unbroken.exact.parts import Part, Trainable
+from unbroken.exact.parts import Part, Trainable, is_stock
 from unbroken.exact.tensors import tensor_digest
 
 _SIDE = 4
@@ -74,7 +74,7 @@ def _depends_on_others(model: Model, part: Part, sparse: bool) -> bool:
 def _forgets(model: Model, part: Part, sparse: bool) -> bool:
     if _resumes_otherwise(model, part, sparse, before=2, after=1):
         return True
-    if _is_stock(part.optimizer):
+    if is_stock(part.optimizer):
         return False
     return _resumes_otherwise(model, part, sparse, _LONG_TRIAL, _LONG_TRIAL, patience=_LONG_TRIAL_SECONDS)
 
@@ -94,12 +94,6 @@ def _resumes_otherwise(
         for turn in range(before, before + after):
             _update(model, one, turn, sparse, scales)
     return plain.digests() != resumed.digests()
-
-
-def _is_stock(optimizer: object) -> bool:
-    """PyTorch's own, with no hook and no scheduler, which wraps its `step`."""
-    added = any(name == "step" or (name.endswith("hooks") and value) for name, value in vars(optimizer).items())
-    return type(optimizer).__module__.startswith("torch.optim.") and not added
 
 
 def _miniature(model: Model, part: Part, copies: int = 1) -> Part:

@@ -86,21 +86,40 @@ class Part:
         # What belongs to no parameter, such as a count of steps.
         if common := {key: value for key, value in optimizer.state.items() if not isinstance(key, Tensor)}:
             record["common"] = flatten(common, f"{self._notes}{suffix}.common", tensors)
+        # A user's optimizer may go through `state` in its order, which is that of the parameters' first gradients.
+        if not is_stock(self.optimizer):
+            places = {key: place for place, key in enumerate(self._keys(common))}
+            order = [places[key] for key in optimizer.state if key in places]
+            if order != [place for place, value in enumerate([*common, *record["state"]]) if value is not None]:
+                record["order"] = order
         return record
 
     def _restore(self, optimizer: Optimizer, record: dict[str, Any], tensors: State) -> None:
         # Optimizer.load_state_dict would cast the state to the parameter's type, which loses bits.
         device = self.trainables[0].parameter.device
         optimizer.state.clear()
-        optimizer.state.update(unflatten(record.get("common", {}), tensors, device))
+        optimizer.state.update(common := unflatten(record.get("common", {}), tensors, device))
         for trainable, value in zip(self.trainables, record["state"], strict=True):
             if value is not None:
                 optimizer.state[trainable.parameter] = unflatten(value, tensors, device)
+        keys = self._keys(common)
+        for place in record.get("order", ()):
+            optimizer.state[keys[place]] = optimizer.state.pop(keys[place], {})
         for group, values in zip(optimizer.param_groups, unflatten(record["groups"], tensors, device), strict=True):
             group.update(values)
 
+    def _keys(self, common: Mapping[Any, object]) -> list[Any]:
+        """All that an optimizer's `state` may have, in the order in which they are recorded."""
+        return [*common, *(trainable.parameter for trainable in self.trainables)]
+
     def _weights(self) -> State:
         return {name: storable(tensor) for name, tensor in (*self.parameters.items(), *self.buffers().items())}
+
+
+def is_stock(optimizer: object) -> bool:
+    """PyTorch's own, with no hook and no scheduler, which wraps its `step`."""
+    added = any(name == "step" or (name.endswith("hooks") and value) for name, value in vars(optimizer).items())
+    return type(optimizer).__module__.startswith("torch.optim.") and not added
 
 
 def _within(optimizer: Optimizer | None) -> list[Optimizer]:

@@ -44,6 +44,8 @@ class Probe(msgspec.Struct, frozen=True):
     aliases: dict[str, str]
     make: str
     """The same for layers with one builder, and the same forms of inputs, weights and optimizer."""
+    split_differs: bool
+    """Whether a backward pass in two halves was tried, and failed or gave other bits."""
 
 
 def probe_layer(model: Model, index: int, samples: Samples, earlier: Sequence[Probe] = ()) -> tuple[Probe, Samples]:
@@ -52,6 +54,7 @@ def probe_layer(model: Model, index: int, samples: Samples, earlier: Sequence[Pr
     If enough `earlier` layers were of the same make, this one gets only the pass and the update that its hash needs.
     """
     inputs, other_inputs = samples
+    switches = refusals.switches()
     _build(model, index)
     make = _make(model, index, inputs)
     alike = sorted((probe.facts for probe in earlier if probe.make == make), key=lambda facts: facts.seconds)
@@ -75,6 +78,7 @@ def probe_layer(model: Model, index: int, samples: Samples, earlier: Sequence[Pr
     trial.bucket.settle([max(peak, grid.ALL_ZERO) for peak in trial.bucket.local_peaks()])
     for part in parts:
         _update(model, passes[-1].step, part, index)
+    refusals.refuse_switching(model, index, switches)
     facts = LayerFacts(
         kind=type(model.layers[index]).__name__,
         cost=_cost(model.parts[str(index)]),
@@ -92,6 +96,7 @@ def probe_layer(model: Model, index: int, samples: Samples, earlier: Sequence[Pr
         ties={part.name: _cost(part) for part in parts if part.name != str(index)},
         aliases=_aliases(model, index),
         make=make,
+        split_differs=not typical and (split is None or split.digest != first.digest),
     )
     return probe, (first.outputs, other_outputs)
 

@@ -1,5 +1,8 @@
 """Signs that a layer cannot be made exact, and what to tell the user. optimizers.py has those of an optimizer."""
 
+import sys
+
+import torch
 from torch import nn
 from torch.nn.modules.batchnorm import _NormBase
 
@@ -30,6 +33,30 @@ def refuse_changes(model: Model, index: int, initial: dict[str, str]) -> None:
             "do, so the result would depend on which worker saw which micro-batch. Use GroupNorm or LayerNorm, "
             "or track_running_stats=False, or put the module in eval mode."
         )
+
+
+def switches() -> dict[str, object]:
+    """Settings of the whole process that change how a layer computes."""
+    return {
+        "the default dtype": torch.get_default_dtype(),
+        "the number of threads": torch.get_num_threads(),
+        "the precision of products": torch.backends.mkldnn.matmul.fp32_precision,  # type: ignore[attr-defined]
+        "the use of oneDNN": torch.backends.mkldnn.enabled,
+        "the use of deterministic algorithms": torch.are_deterministic_algorithms_enabled(),
+        "the choice of attention kernels": torch.backends.cuda.flash_sdp_enabled(),
+        "autocast": torch.is_autocast_enabled("cpu"),
+        "the recording of gradients": torch.is_grad_enabled(),
+        "the flushing of denormal numbers": sys.float_info.min / 2 == 0,
+    }
+
+
+def refuse_switching(model: Model, index: int, initial: dict[str, object]) -> None:
+    for name, value in switches().items():
+        if value != initial[name]:
+            raise Refused(
+                f"{model.name(index)} cannot be made exact: it changes {name} for the whole process, so other layers "
+                "would compute differently on its workers. Set that as the job file loads, or only within a `with`."
+            )
 
 
 def passes_differ(model: Model, index: int) -> Refused:

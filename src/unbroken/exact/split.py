@@ -1,7 +1,8 @@
 """A backward pass in two halves: first what the layer before is waiting for, and the large weights' gradients later.
 
 Both halves are run by autograd, with the kernels of the whole pass. Only a weight that is used once, straight by a
-matrix product or a convolution, is put off: with more uses, the order of their sum could change.
+matrix product or a convolution, is put off: with more uses, the order of their sum could change. A weight
+with a hook is not, since the hook would get other random numbers in the second half.
 """
 
 import weakref
@@ -90,13 +91,17 @@ def _postpone(node: Node, uses: Counter[Node], weights: Collection[Tensor]) -> P
         if end is not None and uses[branch] == uses[end] == 1 and (leaf := _leaf(end)) is not None and leaf in weights:
             found.append(leaf)
     # With no other branch the first half would skip the node, and we would never see its gradient.
-    if not 0 < len(found) < len(branches):
+    if not 0 < len(found) < len(branches) or any(map(_has_hook, found)):
         return None
     postponed = Postponed(node, found)
     # The hook must not own the node: Python cannot collect a cycle that passes through autograd.
     intercept = weakref.WeakMethod(postponed.intercept)
     node.register_prehook(lambda incoming: method(incoming) if (method := intercept()) else None)
     return postponed
+
+
+def _has_hook(weight: Tensor) -> bool:
+    return bool(weight._backward_hooks or weight._post_accumulate_grad_hooks)
 
 
 def _leaf(node: Node) -> Tensor | None:

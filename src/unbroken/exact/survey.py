@@ -6,6 +6,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
 import numpy
 import torch
 
@@ -62,9 +63,8 @@ def assemble(
     job = model.job
     names = [layer_name(index, probe.facts.kind) for index, probe in enumerate(probes)]
     aliases = {alias: name for probe in probes for alias, name in probe.aliases.items()}
-    layer_facts = steadied([probe.facts for probe in probes], job.layers)
-    ties, held = _ties(job, probes), held_out(job)
-    facts = Facts(layer_facts, ties, data_order(job), job.steps, job.clip_norm, aliases, footprint, held)
+    layers, ties, held = layer_facts(probes, job.layers), _ties(job, probes), held_out(job)
+    facts = Facts(layers, ties, data_order(job), job.steps, job.clip_norm, aliases, footprint, held)
     settings = {
         "the number of layers": str(len(probes)),
         "clip_norm": str(job.clip_norm and float(job.clip_norm)),
@@ -76,8 +76,8 @@ def assemble(
         settings[f"the list of weights of layer {index}"] = ", ".join(probe.weights)
         settings[f"the optimizer of layer {index}"] = probe.optimizer
     identity = JobIdentity(FORMAT, file.arithmetic, facts.order, settings, _rates(model), held)
-    layers = {name: probe.digest for name, probe in zip(names, probes, strict=True)}
-    bits = BitsIdentity(library(), processor(), kernels, examples, layers)
+    hashes = {name: probe.digest for name, probe in zip(names, probes, strict=True)}
+    bits = BitsIdentity(library(), processor(), kernels, examples, hashes)
     return Survey(facts, identity, bits, _sources(file), file=file)
 
 
@@ -104,6 +104,15 @@ def _ties(job: Job, probes: Sequence[Probe]) -> tuple[Tie, ...]:
         name, layers = f"{group[0][0]}.{group[0][1]}", tuple(index for index, _ in group)
         ties.append(Tie(name, layers, probes[layers[0]].ties[name]))
     return tuple(ties)
+
+
+def layer_facts(probes: Sequence[Probe], builders: Sequence[object]) -> tuple[LayerFacts, ...]:
+    """A layer may take over the times of one like it, but not the leave to split its backward pass."""
+    never_split = {probe.make for probe in probes if probe.split_differs}
+    return tuple(
+        msgspec.structs.replace(facts, deferrable=0.0) if probe.make in never_split else facts
+        for probe, facts in zip(probes, steadied([probe.facts for probe in probes], builders), strict=True)
+    )
 
 
 def steadied(layers: Sequence[LayerFacts], builders: Sequence[object]) -> tuple[LayerFacts, ...]:

@@ -104,6 +104,22 @@ class Counting(torch.optim.SGD):
             parameter.data -= 0.05 * parameter.grad / self.state["steps"]
 
 
+class Late(nn.Linear):
+    """Its weight gets a first gradient a step after its bias, and only now and then."""
+
+    def forward(self, x: Tensor) -> Tensor:
+        return super().forward(x) if (x[:, 0] > 50).any() else x + self.bias
+
+
+class Langevin(torch.optim.SGD):
+    """Draws noise for the parameters in the order of `state`."""
+
+    def step(self) -> None:
+        super().step()
+        for parameter in self.state:
+            parameter.data += 0.01 * torch.randn_like(parameter)
+
+
 class Lagging(torch.optim.SGD):
     """Fails on a sparse gradient, but only after it has kept it."""
 
@@ -178,6 +194,11 @@ def job(edge: str, steps: int = 20) -> Job:
         "eight bits between layers": {"layers": [linear, lambda: Cast(torch.float8_e5m2), lambda: Cast(torch.float32)]},
         "an optimizer that remembers": {"optimizer": Anchored, "tied": [[(2, "weight"), (0, "weight")]]},
         "an optimizer with ordered state": {"optimizer": Remembering},
+        "an optimizer that goes through its state": {
+            "layers": [lambda: Late(3, 3)],
+            "dataset": [*usual.dataset[:4], (data[4, 0] + 99, data[4, 1])],
+            "optimizer": lambda named: Langevin(named, lr=1e-5, momentum=0.5),
+        },
         "an optimizer that counts": {"optimizer": Counting},
         "an optimizer of optimizers": {"optimizer": MuonAndAdam},
         "an optimizer that picks": {

@@ -107,6 +107,11 @@ def scheduled(named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
     return optimizer
 
 
+def flushing() -> nn.Module:
+    torch.set_flush_denormal(True)
+    return nn.Linear(3, 3)
+
+
 def loss(output: Tensor, target: Tensor) -> tuple[Tensor, int]:
     return (output - target).square().sum(), len(target)
 
@@ -136,6 +141,7 @@ def job(fault: str = "", steps: int = 4) -> Job:
         "statistics": last(lambda: nn.BatchNorm1d(3)),
         "spectral norm": last(lambda: nn.utils.parametrizations.spectral_norm(nn.Linear(3, 3), "weight", 1)),
         "max_norm": {"layers": [lambda: Lookup(20, 3, max_norm=99.0)]},
+        "switch": last(flushing),
         "lazy": last(lambda: nn.LazyLinear(3)),
         "built": last(outside),
         "built outside": last(lambda: outside),
