@@ -114,6 +114,15 @@ def test_a_successor_seals_what_a_dead_coordinator_had_claimed_but_not_after_fro
     assert files.list("saves") == []
 
 
+def test_from_save_does_not_let_a_coordinator_that_wakes_seal_what_was_given_up() -> None:
+    files = Files()
+    manifest = written(files, 2, OLD)
+    tries.tidy(files, KEPT, NEW)
+    catalogue.go_back(files, 0)
+    tries.seal(files, manifest, OLD)
+    assert catalogue.saved_steps(files) == []
+
+
 def test_a_save_that_is_given_up_leaves_no_shards_behind() -> None:
     files = Files()
     wanted = [shard.path for turn in (NEW, NEWER) for shard in written(files, 3, turn).shards]

@@ -1,7 +1,7 @@
 """What the simulation found, as transcripts. Unlike a seed, they outlive a change to the simulation."""
 
 from collections.abc import Sequence
-from itertools import pairwise
+from itertools import pairwise, product
 
 import pytest
 
@@ -413,35 +413,59 @@ def test_at_the_end_a_quiet_worker_is_reported_only_if_it_stays_silent(returns: 
     assert desk.events() == [events.LaidOut, events.Saved, *[events.Evicted] * (not returns), events.Finished]
 
 
-@pytest.mark.parametrize("returns", [False, True])
-def test_a_successor_evicts_a_worker_that_the_last_coordinator_had_only_gone_round(returns: bool) -> None:
-    old, parts = _working_pools_of_two()
-    for tick in range(20):
-        old.machine.tick(tick / 20, 0)
-        for worker in "abc":
-            old.say(worker, None, _state(2, parts[worker]))
+def _told_to_a_successor(old: Desk, parts: dict[str, str], working: bool) -> m.Inventory:
+    """By a worker whose coordinator has just assigned a layout without "d", or has gone on to work in it."""
     member = Member(m.Peer("a", "host", 1, "a", _MEMORY))
 
     def obey(order: m.Order) -> None:
         member.finished(member.obey(order)[-1], Outcome(_state(2, parts["a"])))
 
+    obey(m.Halt(m.Turn(old.machine.order.turn.generation, 0), m.News(), (), (), ()))
     obey(old.machine.order)
-    for worker in "abc":
-        old.say(worker, m.Inventory(None, None, m.News(), None), _state(2, parts[worker]))
-    obey(old.machine.order)
+    if working:
+        for worker in "abc":
+            old.say(worker, m.Done(), _state(2, str(member.layout.stage_of(worker))))
+        assert isinstance(old.machine.order, m.Work)
+        obey(old.machine.order)
     obey(m.Halt(m.Turn(m.first_generation(3, 0), 0), m.News(), (), (), ()))
     assert sorted(member.layout.workers) == list("abc") and events.Evicted not in old.events()
+    return member.report().answer
+
+
+@pytest.mark.parametrize("working", [False, True])
+def test_a_successor_evicts_a_worker_that_the_last_coordinator_had_only_gone_round(working: bool) -> None:
+    old, parts = _working_pools_of_two()
+    for tick in range(20):
+        old.machine.tick(tick / 20, 0)
+        for worker in "abc":
+            old.say(worker, None, _state(2, parts[worker]))
+    for worker in "abc":
+        old.say(worker, m.Inventory(None, None, m.News(), None), _state(2, parts[worker]))
+    inventory = _told_to_a_successor(old, parts, working)
 
     # It may allow for a rival, or wait for a stage's holders, but not for one who was silent before.
-    for rival, present in ((False, "abc"), (True, "abc"), (False, "a")):
+    for rival, present in product((False, True), ("abc", "a", "abcd", "dabc", "ad")):
         new = Desk()
         if rival:
             new.machine.muster.allow_for_a_rival()
-        for worker in present + "d" * returns:
-            new.say(worker, member.report().answer, _state(2, parts[worker]))
+        for worker in present:
+            new.say(worker, inventory, _state(2, parts[worker]))
         for tick in range(20):
             new.machine.tick(tick / 20, 0)
-        assert new.machine.out.lost & {*present, "d"} == (set() if returns else {"d"})
+        assert new.machine.out.lost & {*present, "d"} == {"d"} - set(present)
+
+
+@pytest.mark.parametrize("working", [False, True])
+def test_a_second_successor_evicts_a_worker_that_never_reported_to_the_first(working: bool) -> None:
+    old, new, parts = Desk(vacancy=2.0), Desk(), dict(zip("abc", "011", strict=True))
+    for tick in range(10):
+        old.machine.tick(tick / 10, 0)
+        for worker, part in parts.items() if old.machine.team.halted else ():
+            old.arrive(worker, _state(2, part), team="abcd")
+    inventory = _told_to_a_successor(old, parts, working)
+    for worker, part in parts.items():
+        new.say(worker, inventory, _state(2, part))
+    assert new.machine.out.lost == {"d"}
 
 
 def test_a_call_that_crashes_all_for_good_fails_the_job_before_their_connections_are_seen_to_close() -> None:
