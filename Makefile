@@ -43,6 +43,7 @@ simulate: $(READY)
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 100000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 6000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 8000000000
+	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 10000000000
 
 # As root, with Debian's slurmctld, slurmd, slurm-client, munge and iproute2. Slurm sees only loopback, and ends with the test.
 # It needs an address other than 127.0.0.1 to look names up.

@@ -79,11 +79,20 @@ If etcd went away just after both had won, a healthy worker was still evicted. T
 
 [The second audit](second-audit.md) froze a worker for 8 s, and the coordinator stepped down after it had gone round that worker. No eviction
 followed, since a successor awaited only the last layout's workers. Orders now name the quiet workers, and the team passes that on (e2b9664).
-A review found three gaps. The first is mended. None touches a bit or a save.
+A review found three gaps. None touches a bit or a save.
 
 - A quiet worker that had recovered, and reported after all of the layout, was reported as evicted. It now has 0.7 s.
-- The list is taken from the first worker that reports a layout. A newcomer's or a spare's may be old.
-- A newcomer or a spare that freezes is on no list, so a successor never reports it.
+- The layout and the list were taken from the first worker to report, and one that has been away knows only old ones. We had guessed that this
+  was too rare to matter, and the simulation agreed only because it judged each coordinator alone. `tests/simulation/losses.py` now follows an
+  eviction from one to the next. It found nothing in 3,000 ordinary seeds, and 6 evictions that never came in the 3,000 from 10000000000,
+  which wake a sleeper just as the coordinator goes. Each inventory now says which order it goes back to, and the latest counts.
+  Those seeds then lose none. They also report a dead worker a second time less often: 439 times, against 593.
+- A newcomer or a spare that freezes is on no list, so a successor never reports it. That stays. Nobody waits for it, and to list them all would put
+  hundreds of names into each order while a crowd joins.
+
+**One report can still be late.** If the coordinator freezes just before an eviction is due, at 0.8 deadlines, the next comes 0.3 to 0.5 deadlines later.
+The worker has been out of the layout since about 0.1, so nobody waits, and only the event is late. To close that gap we would have to evict at about 0.35 deadlines.
+That would evict a worker for holding the GIL for half a deadline, which the docs allow, so we did not.
 
 ## Other waits that had no end
 

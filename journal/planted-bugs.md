@@ -39,6 +39,7 @@ They are in `tests/simulation/planted.py`, and each must be caught within 3,000 
 | `exact` | replicas' hashes not compared |
 | `healthy` | a paused coordinator blames its workers; a lost order is not repeated |
 | `deadline` | the silent are never evicted; a worker that hears nothing is waited for; cuts between workers ignored |
+| `unreported` | a successor forgets the suspects |
 | `history` | a failover drops unrecorded steps |
 | `liveness` | the evicted never return; kept tensors are not sent again; pupils never join; layouts never stop changing; an errand's result is not passed on |
 | `crash` | keepers of two generations mixed |
@@ -50,5 +51,7 @@ They are in `tests/simulation/planted.py`, and each must be caught within 3,000 
 - A bug in the trainer, the attempt or the writer is planted in its model. That shows that the check would see it,
   and not that the real file is free of it.
 - Keepers of two generations claim the same passes, and the coordinator raises as it counts them. No sum is reached.
+  Since a successor goes by the latest layout, none of 3,000 seeds offers it such keepers, where 12 did. So that bug is planted
+  together with the old choice of layout, and a transcript in `test_findings.py` tests the guard alone.
   The exchange that overwrites kept sums is the bug that shows micro-batches counted twice.
 - `hand-over` and `failed` have no planted bug. Each has found a real one.

@@ -6,7 +6,7 @@ The protocol's windows last milliseconds, and its worst cases need two or three 
 processes take seconds for each fault, and never fail the same way twice. So `tests/simulation/` plays whole runs in
 one thread, with all time and chance drawn from a seed.
 
-    make simulate                               # 100,000 runs, 3,000 with relays and 3,000 on saves, on all cores
+    make simulate                               # 100,000 runs, and 3,000 each on relays, saves and failovers
     python -m tests.simulation --seed 1234      # one run, as a transcript
     pytest tests/simulation                     # 1,300 runs, the planted bugs and the findings
 
@@ -71,6 +71,7 @@ deadlines.
 | `exact` | every step event, repeats too, has the true hash, loss, norm, count and examples |
 | `history` | no step up to a reported save is missing from the store's history |
 | `deadline` | the silent and the stuck are out within a deadline of the coordinator's true running time; so, later, are the deaf and the cut off |
+| `unreported` | a stopped worker that drops out of the layout is evicted by some coordinator, however often the office changes hands |
 | `healthy` | nobody is evicted or set aside for being slow, or for a fault of the coordinator, the store or etcd; nor evicted for an order that was not repeated |
 | `liveness` | the run finishes, or its layout settles with everyone in it |
 | `hand-over`, `failed` | hosts that only leave lose no step; a run fails only for a save that was damaged on purpose |
@@ -123,7 +124,7 @@ The last save is whole by then. In that seed it costs 2.6 s, since another worke
 ## Wrong guesses
 
 - We thought that `deadline` covered every eviction. It watches one coordinator at a time, so it missed a quiet worker that a
-  successor forgot. [The audit](second-audit.md) found that, and a transcript now guards it.
+  successor forgot. [The audit](second-audit.md) found that, and `unreported` now guards it.
 - We expected bugs in the commit. There were none: they were in waiting, in restoring and in the store.
 - A cut that is always mended hides a hang. The deaf worker showed only once some cuts were left for good, and then
   in 48 of 8,000 runs.

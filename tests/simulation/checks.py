@@ -3,6 +3,7 @@
 from collections import defaultdict
 from typing import TYPE_CHECKING
 
+from tests.simulation.losses import Losses
 from tests.simulation.room import Room
 from tests.simulation.scenario import CORRUPTING
 from tests.simulation.symbols import built, digests_of, held_out_loss, reference
@@ -45,7 +46,7 @@ class Checks:
         self.ending: events.Finished | events.Failed | None = None
         self.offers: dict[int, dict[str, m.Progress]] = defaultdict(dict)
         """By the generation of the halt, and by worker."""
-        self.room = Room(run)
+        self.room, self.losses = Room(run), Losses(run)
         self._run, self._paths, self._files = run, run.world.paths, run.storage.files
         self._truth = reference(run.scenario.shape)
         self._furthest = 0
@@ -150,8 +151,11 @@ class Checks:
             case events.Evicted():
                 self._paths[f"evicted: {_gist(event.reason, _REASONS)}"] += 1
                 leader.vigil.evicted(event)
+                self.losses.evicted(event.worker)
                 if self._run.faults.spared_workers():
                     raise Violation("healthy", f"{event.worker} was evicted, but no fault has touched a worker")
+            case events.LaidOut():
+                self.losses.laid_out(leader, event)
             case events.Warned():
                 self._paths[f"warning: {_gist(event.message, _WARNINGS)}"] += 1
             case events.Paused():

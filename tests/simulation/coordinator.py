@@ -144,7 +144,7 @@ class Leader(Process):
         if now - self._woke > DEADLINE:
             self.tenure.lapsed = False
         if self.tenure.contested:
-            self.machine.muster.allow_for_a_rival()
+            self.machine.absentees.allow_for_a_rival()
         self.machine.tick(now + self.skew, now)
         self.vigil.look_aside()
         call(*arguments)

@@ -104,6 +104,20 @@ class Harm:
         for host in self._hosts():
             self._freeze([host, *host.workers, *host.leaders])
 
+    def freeze_before_failover(self) -> None:
+        """The successor may hear first from a sleeper that knows only an older layout."""
+
+        def fail_over(sleepers: list[Worker]) -> None:
+            self._draw.choice((self.kill_coordinator, self.freeze_coordinator))()
+            for sleeper in sleepers:
+                sleeper.thaw()
+
+        sleepers = [worker for worker in self._run.workers.values() if worker.alive and not worker.running]
+        for worker in self._workers():
+            worker.freeze()
+            self._cures.append(worker.thaw)
+        self._world.after(self._draw.uniform(0, DEADLINE), None, fail_over, sleepers[:1])
+
     def hang(self) -> None:
         for worker in self._workers():
             worker.hang = self._a_while()

@@ -10,6 +10,7 @@ from tests.simulation.seat import Attempt
 from tests.simulation.trainer import Trainer
 from tests.simulation.writer import Writer
 from unbroken.coordinator import phases, recovery, repair
+from unbroken.coordinator.absentees import Absentees
 from unbroken.coordinator.effects import Outbox
 from unbroken.coordinator.ledger import Ledger
 from unbroken.coordinator.machine import Coordinator
@@ -37,10 +38,14 @@ class Bug:
     caught_by: str
     needs: str = ""
     """A kind of fault without which it cannot show."""
+    beside: "Bug | None" = None
+    """Takes out another guard, which would hide it."""
 
     def plant(self, patch: Callable[[object, str, object], None]) -> None:
         real = getattr(self.owner, self.name)
         patch(self.owner, self.name, lambda *arguments, **named: self.instead(real, *arguments, **named))
+        if self.beside:
+            self.beside.plant(patch)
 
 
 def _apply_undecided(real: Any, member: Member, decisions: Any) -> Any:
@@ -126,6 +131,10 @@ def _mix_generations(real: Any, layout: Any, step: int, offers: Any) -> Any:
     return {worker: offers[worker] for worker in real(layout, step, alike)}
 
 
+def _undated(real: Any, member: Member, outcome: Any) -> m.Inventory:
+    return msgspec.structs.replace(real(member, outcome), as_of=m.Turn(0, 0))
+
+
 def _ignore_balance(real: Any, coordinator: Coordinator, report: m.Report) -> None:
     if isinstance(report.answer, m.Vote):
         report = msgspec.structs.replace(report, answer=msgspec.structs.replace(report.answer, balance=0))
@@ -191,6 +200,7 @@ def _nothing(*_: object) -> dict[str, str]:
     return {}
 
 
+_FIRST_LAYOUT_COUNTS = Bug(Member, "_inventory", _undated, "unreported")
 BUGS = {
     "apply before the decision": Bug(Member, "_apply", _apply_undecided, "commit"),
     "decide without a lost worker's vote": Bug(Coordinator, "_evict", _decide_early, "commit"),
@@ -207,13 +217,14 @@ BUGS = {
     "replicas' hashes not compared": Bug(phases, "agree", _trust_first, "exact", "miscompute"),
     "a paused coordinator blames its workers": Bug(Stopwatch, "advance", _wall_clock, "healthy"),
     "the silent are never evicted": Bug(Roster, "stalled", _nothing, "deadline"),
+    "a successor forgets the suspects": Bug(Absentees, "inherit", _nothing, "unreported", "freeze_before_failover"),
     "a worker that hears nothing is waited for": Bug(Roster, "lags", _nothing, "deadline", "lose_orders"),
     "a sole witness is not called back": Bug(Placement, "sole_witnesses", _nothing, "witness"),
     "cuts between workers ignored": Bug(Roster, "cut_off", _nothing, "deadline"),
     "a failover drops unrecorded steps": Bug(Ledger, "learn", _forget_steps, "history"),
     "a lost order is not repeated": Bug(Outbox, "send", _no_resend, "healthy"),
     "the evicted never return": Bug(Roster, "_may_return", _nothing, "liveness"),
-    "keepers of two generations mixed": Bug(repair, "_keepers", _mix_generations, "crash"),
+    "keepers of two generations mixed": Bug(repair, "_keepers", _mix_generations, "crash", "", _FIRST_LAYOUT_COUNTS),
     "the balance is not checked": Bug(Coordinator, "hear", _ignore_balance, "replicas"),
     "a kept attempt forgets its balance": Bug(Attempt, "progress", _forget_balance, "balance"),
     "a lost share is not dealt again": Bug(m.Repair, "routes", _drop_a_lost_share, "replicas"),

@@ -62,6 +62,7 @@ AIMED = {
         *("slow_store", "slow_store", "kill_worker", "freeze_worker", "kill_coordinator", "freeze_coordinator"),
         *("rival", "partition", "refuse_deletes", "hold_seal"),
     ),
+    10 * 10**9: ("freeze_before_failover", "freeze_before_failover", "freeze_worker", "kill_worker", "join"),
 }
 """By their first seed, scenarios for what chance seldom reaches."""
 RELAYED = range(6 * 10**9, 7 * 10**9)

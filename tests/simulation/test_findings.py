@@ -447,7 +447,7 @@ def test_a_successor_evicts_a_worker_that_the_last_coordinator_had_only_gone_rou
     for rival, present in product((False, True), ("abc", "a", "abcd", "dabc", "ad")):
         new = Desk()
         if rival:
-            new.machine.muster.allow_for_a_rival()
+            new.machine.absentees.allow_for_a_rival()
         for worker in present:
             new.say(worker, inventory, _state(2, parts[worker]))
         for tick in range(20):
@@ -466,6 +466,39 @@ def test_a_second_successor_evicts_a_worker_that_never_reported_to_the_first(wor
     for worker, part in parts.items():
         new.say(worker, inventory, _state(2, part))
     assert new.machine.out.lost == {"d"}
+
+
+@pytest.mark.parametrize("order", ["sab", "asb", "abs"])
+def test_a_successor_goes_by_the_latest_layout_whoever_reports_first(order: str) -> None:
+    """Worker s has slept since before x was evicted, and before d fell silent."""
+    desk, planner, earlier = Desk(), Planner(_SHAPE.facts(9), _WISHES), m.first_generation(1, 0)
+
+    def inventory(team: str, aside: str, generation: int) -> m.Inventory:
+        layout, as_of = planner.plan([Candidate(name, _MEMORY) for name in team]).layout, m.Turn(generation, 2)
+        return m.Inventory(None, None, m.News(), layout, suspects=m.Suspects(tuple(aside)), as_of=as_of)
+
+    said = {"s": inventory("absx", "", earlier + 1), **dict.fromkeys("ab", inventory("ab", "d", earlier + 5))}
+    held = {"s": _state(1, "0"), "a": _state(3, "0"), "b": _state(3, "1")}
+    for tick in range(40):
+        desk.machine.tick(tick / 20, 0)
+        for worker in order:
+            desk.say(worker, said[worker] if desk.machine.team.halted else None, held[worker])
+    assert desk.machine.out.lost == {"d"}
+
+
+def test_a_sleeper_s_passes_are_not_kept_beside_those_of_the_mate_that_ran_them_again() -> None:
+    """It was taken back, and that coordinator died before either of the two had heard of the layout."""
+    desk, team = Desk(), "abcdefgh"
+    layout = Planner(_SHAPE.facts(9), _WISHES).plan([Candidate(name, _MEMORY) for name in team]).layout
+    sleeper, mate = layout.owners(0)[0], layout.pools[0][-1]
+    for worker in team:
+        stage = layout.stage_of(worker)
+        shares = (worker, sleeper) if worker == mate else (worker,)
+        batches = [batch for batch, owner in enumerate(layout.owners(stage)) if owner in shares]
+        done = tuple(Pass(stage, batch, kind) for batch in batches for kind in (Kind.FORWARD, Kind.BACKWARD))
+        progress = m.Progress(4, 1 if worker == sleeper else 2, layout.cuts, done)
+        desk.say(worker, m.Inventory(None, None, m.News(), layout, progress), _state(3, str(stage)))
+    assert set(desk.machine.order.repair.keepers) == set(team) - {sleeper}
 
 
 def test_a_call_that_crashes_all_for_good_fails_the_job_before_their_connections_are_seen_to_close() -> None:

@@ -69,6 +69,7 @@ def test_the_promises_hold_in_a_sample_whose_faults_bite(seeds: range, required:
         ("refuse_deletes", "saved in a store that cannot be tidied", 0.03),
         ("hold_seal", "a lost coordinator's save given up", 0.1),
         ("empty_etcd", "two coordinators at once", 0.2),
+        ("freeze_before_failover", "eviction left to a successor", 0.1),
     ],
 )
 def test_an_aimed_scenario_often_reaches_its_path(kind: str, path: str, share: float) -> None:
@@ -125,7 +126,7 @@ _TRIED_FIRST = {
 def test_a_planted_bug_is_caught(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
     bug = BUGS[name]
     bug.plant(monkeypatch.setattr)
-    aimed = bug.needs == "hold_seal"
+    aimed = bug.needs in ("hold_seal", "freeze_before_failover")
     sample = RESTLESS[:3000] if bug.needs in ERRANDS else _aimed_at(bug.needs) if aimed else range(3000)
     seeds = (seed for seed in sorted(sample, key=lambda seed: seed != _TRIED_FIRST.get(name)) if workers_for(seed) < 12)
     seeds = (seed for seed in seeds if not bug.needs or bug.needs in scenario_for(seed, random.Random(seed)).kinds)

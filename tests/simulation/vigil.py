@@ -64,6 +64,7 @@ class Vigil:
             return
         self._check_deaf()
         self._check_absent()
+        self._leader.run.checks.losses.tick(self._leader)
         complaints, live, generation = [], machine.roster.live, machine.order.turn.generation
         for worker, report in live.items():
             _, heard, lost_time = self._heard[worker]
@@ -102,9 +103,9 @@ class Vigil:
         machine, now = self._leader.machine, self._leader.awake - self.lost_time
         if self._inherited is None and (layout := machine.placement.layout):
             self._inherited, self._inherited_at = set(layout.workers), now
-        if not self._inherited or not machine.muster.crowded or now - self._inherited_at < DEADLINE / 15:
+        if not self._inherited or not machine.roster.crowded or now - self._inherited_at < DEADLINE / 15:
             return
-        self._inherited -= {*self._heard, *self._evicted, *machine.departed}
+        self._inherited -= {*self._heard, *self._evicted, *machine.absentees.departed}
         vacant = self._elected - (machine.charter.vacancy if machine.charter.vacancy < DEADLINE else 0)
         for worker in map(self._leader.run.workers.__getitem__, sorted(self._inherited)):
             since = self._elected if worker.running else min(max(worker.stopped_at, vacant), self._elected)

@@ -14,6 +14,7 @@ from unbroken.coordinator.phases import Phases
 from unbroken.coordinator.roster import CLOSED, least_patience
 from unbroken.coordinator.saving import spare, unable, unanswered
 from unbroken.errors import JobFailed, UnbrokenError
+from unbroken.plan.layout import Layout
 from unbroken.saves.manifest import Manifest, manifest_path
 from unbroken.wire import messages as m
 from unbroken.wire import timings
@@ -42,6 +43,8 @@ class Coordinator(Phases):
         self._checked = self._plan_at = 0.0
         self._spent: tuple[str, ...] = ()
         """Slots that will not be restarted. Their host may say so before we see their connections close."""
+        self._inherited = m.Turn(0, 0)
+        """The order of an earlier coordinator that our first idea of the layout comes from."""
 
     @property
     def order(self) -> m.Order:
@@ -54,7 +57,8 @@ class Coordinator(Phases):
     @property
     def weak(self) -> bool:
         """Whether a host that cannot reach us might coordinate more workers than we do."""
-        return self.paused is not None or self.roster.outnumbered(len(self.muster.given_up & self.out.missing.keys()))
+        never_came = self.absentees.given_up & self.out.missing.keys()
+        return self.paused is not None or self.roster.outnumbered(len(never_came))
 
     @property
     def _resting(self) -> bool:
@@ -81,7 +85,7 @@ class Coordinator(Phases):
         self._checked = now
         self._evict(self.roster.stalled())
         self._evict(self._cut_off())
-        if overdue := self.muster.overdue():
+        if overdue := self.absentees.overdue():
             self.evict_absent(overdue)
             if isinstance(self.order, m.Work):
                 self._follow_with_a_layout()
@@ -195,7 +199,7 @@ class Coordinator(Phases):
 
     def _may_plan(self) -> bool:
         """A crowd's plan takes so long that an eviction must not have to wait for it."""
-        return not (self.muster.crowded and (self.muster.absent or self.roster.eviction_is_near()))
+        return not (self.roster.crowded and (self.absentees.workers or self.roster.eviction_is_near()))
 
     def _tend_save(self) -> None:
         save, now, deadline = self.saving.save, self.roster.now, self.charter.deadline
@@ -285,20 +289,23 @@ class Coordinator(Phases):
 
     def _take_inventory(self, report: m.Report, inventory: m.Inventory) -> None:
         self.ledger.learn(inventory)
-        self.departed.update(inventory.departed)
+        self.absentees.have_left(inventory.departed)
         self.condemned.discard(report.peer.id)
-        if self.placement.layout is None and inventory.layout is not None:
-            # Until now we knew only newcomers, and may have stopped waiting for those that hold the state.
-            self.placement.layout, self.muster.gone_round = inventory.layout, set(inventory.quiet)
-            self.muster.silent = set(inventory.silent) - self.roster.live.keys()
-            self.muster.absent |= self.muster.silent  # Their deadline runs while we wait for the others.
-            self.roster.crowd = max(self.roster.crowd, m.size_of(inventory.layout))
-            self.muster.gathering |= self.order.turn.generation == self.charter.generation + 1
-            if self.muster.crowded:  # Its halt may outlast the deadline, so evictions cannot wait for the end of that.
-                self.note_absent()
-        self.muster.absent -= self.departed
+        # A worker that was away knows only an old layout, and may well be the first to find us.
+        later = not self.laid_out and self._inherited < inventory.as_of < m.Turn(self.charter.generation, 0)
+        if inventory.layout and (later or self.placement.layout is None):
+            self._inherit(inventory.layout, inventory.suspects, inventory.as_of)
         if (save := self.saving.save) and not (report.writing and report.writing.turn == save.turn):
             self.saving.lose(report.peer.id)
+
+    def _inherit(self, layout: Layout, suspects: m.Suspects, as_of: m.Turn) -> None:
+        self.placement.layout, self._inherited = layout, as_of
+        self.absentees.inherit(suspects)
+        self.roster.crowd = max(self.roster.crowd, m.size_of(layout))
+        # If we knew only newcomers until now, we may have stopped waiting for those that hold the state.
+        self.muster.gathering |= self.order.turn.generation == self.charter.generation + 1
+        if self.roster.crowded:  # Its halt may outlast the deadline, so evictions cannot wait for the end of that.
+            self.absentees.note(layout, self.out.lost)
 
     # Silence.
 
@@ -317,7 +324,7 @@ class Coordinator(Phases):
 
     def _follow_with_a_layout(self) -> None:
         """After an eviction, even if the run has gone round that worker already. In a crowd a halt is too dear."""
-        self.placement.halt_wanted |= not self.muster.crowded
+        self.placement.halt_wanted |= not self.roster.crowded
 
     def _cut_off(self) -> dict[str, str]:
         if self.team.halted:

@@ -11,13 +11,12 @@ whoever decided it, and two rival coordinators can waste time but cannot disagre
 from collections.abc import Iterable
 from itertools import chain
 
-from msgspec.structs import replace
-
 from unbroken import events
+from unbroken.coordinator.absentees import ABSENT
 from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.effects import Outbox, Seal
 from unbroken.coordinator.ledger import Ledger
-from unbroken.coordinator.muster import ABSENT, Muster
+from unbroken.coordinator.muster import Muster
 from unbroken.coordinator.placement import Placement
 from unbroken.coordinator.recovery import agree, passing_on, transfers
 from unbroken.coordinator.restore import Restore
@@ -39,6 +38,7 @@ class Phases:
         self.ledger = Ledger(charter.facts.order)
         self.team = Team(self.roster, self.out, charter.generation)
         self.muster = Muster(charter, self.roster)
+        self.absentees = self.muster.absentees
         self.placement = Placement(charter, self.roster)
         self.restore = Restore(self.ledger, self.out, charter.from_save)
         self.saving = Saving(charter.cadence, charter.generation, charter.deadline)
@@ -51,8 +51,6 @@ class Phases:
         """Set by the shell if no coordinator can follow this one. The run then saves, and computes no more."""
         self.condemned: set[str] = set()
         """Workers that have yet to drop a state which we know to be wrong."""
-        self.departed: set[str] = set()
-        """Workers that have left in good order since the last layout."""
         self.failure: m.Problem | None = None
         """Held back until a halt has shown that no corrupt state was the cause."""
         self._last_save: Manifest | None = None
@@ -100,7 +98,7 @@ class Phases:
         self.team.members |= self.placement.admit(self.team.members, self.state.step)
         self._graduating = False
         turn, decisions = m.Turn(self.team.order.turn.generation + 1, 0), tuple(self.ledger.decisions.values())
-        discard, departed = tuple(sorted(self.condemned)), tuple(sorted(self.departed | self.roster.leaving))
+        discard, departed = tuple(sorted(self.condemned)), tuple(sorted(self.absentees.departed | self.roster.leaving))
         self.team.issue(m.Halt(turn, self.ledger.news(whole=True), decisions, discard, departed))
 
     def _after_halt(self, order: m.Halt) -> None:
@@ -114,9 +112,9 @@ class Phases:
             return None
         if self.muster.should_wait(self.team.members, self.placement.layout, whole=state is not None):
             return None
-        self.note_absent()
+        self.absentees.note(self.placement.layout, self.out.lost)
         # A crowd's layout takes so long to make that an eviction must not have to wait for it.
-        self.evict_absent(self.muster.absent if state is None or self.muster.crowded else self.muster.overdue())
+        self.evict_absent(self.absentees.workers if state is None or self.roster.crowded else self.absentees.overdue())
         if agreement.dissenters:
             return self._expel(agreement.dissenters)
         if state:
@@ -126,22 +124,10 @@ class Phases:
         self.saving.abandon_if_unagreed()
         return self._lay_out(state)
 
-    def note_absent(self) -> None:
-        placed = set(self.placement.layout.workers if self.placement.layout else ())
-        self.muster.absent |= (placed | self.muster.gone_round) - self.roster.live.keys() - self.out.lost
-        self.muster.absent -= self.departed
-
-    def _quiet(self) -> tuple[str, ...]:
-        """Those that are neither present nor evicted."""
-        return tuple(sorted(self.roster.aside | self.muster.absent))
-
-    def _silent(self) -> tuple[str, ...]:
-        return tuple(sorted(self.roster.aside | (self.muster.absent & self.muster.silent)))
-
     def evict_absent(self, workers: Iterable[str]) -> None:
         for worker in sorted(workers):
             self.out.announce_loss(worker, ABSENT)
-            self.muster.give_up(worker)
+            self.absentees.give_up(worker)
 
     def _open_if_short(self, whole: bool) -> bool:
         """Calls in the outsiders if the team cannot go on alone, or should not. True if there are any to wait for."""
@@ -166,13 +152,23 @@ class Phases:
         layout, repair = self.placement.choose(workers, team.reports(), state, self._may_repair)
         self.restore.needed, self._may_repair, self._repairing = False, True, repair is not None
         whole = transfers(self.charter.facts, layout, state, team.holdings())
-        moves, verdicts = self.placement.absences.cheapen(whole, team.reports(), state.step)
+        moves, verdicts = self.placement.kept_updates.cheapen(whole, team.reports(), state.step)
         moves += tuple(passing_on(self.charter.facts, layout, state, team.holdings(), self.restore.readers))
         team.members = {*layout.workers, *(move.giver for move in moves)}
-        addresses = {worker: report.peer.address for worker, report in team.reports().items()}
-        turn, news = team.next_turn(), self.ledger.news(whole=True)
-        how = moves, repair, verdicts, self.strikes.groups_given_up, self._quiet(), self._silent()
-        return team.issue(m.Assign(turn, news, layout, addresses, state.step, state.digests, *how))
+        order = m.Assign(
+            team.next_turn(),
+            self.ledger.news(whole=True),
+            layout,
+            addresses={worker: report.peer.address for worker, report in team.reports().items()},
+            step=state.step,
+            digests=state.digests,
+            transfers=moves,
+            repair=repair,
+            verdicts=verdicts,
+            without_groups=self.strikes.groups_given_up,
+            suspects=self.absentees.suspects(),
+        )
+        return team.issue(order)
 
     def _pause(self, whole: bool) -> None:
         if self.roster.leaving and not self.saving.save:
@@ -198,14 +194,13 @@ class Phases:
             return self._expel(agreement.dissenters)
         if self.restore.step == order.step and (order.step or previous):
             out.emit(events.Restored(out.wall, order.step))
-        self.note_absent()
+        self.absentees.note(previous, out.lost)
         out.note_present(layout.workers, before=previous.workers if previous else ())
         self.state, self.placement.layout, self.team.members = agreement.state, layout, set(layout.workers)
         self.restore.finish()
         self.dismiss(self.roster.leaving - self.team.members)
         out.lost.clear()
-        self.departed.clear()
-        self.muster.gone_round.clear()
+        self.absentees.laid_out()
         if self.laid_out is None and order.step > self.ledger.saved:
             self.saving.inherit(self.ledger.saved, order.step)
         places, repaired = self.placement.describe(layout), order.repair is not None
@@ -231,14 +226,21 @@ class Phases:
         if decision is None:
             self.saving.agreed(self.state)
         fresh_too = self.placement.welcoming and not self._graduating
-        pupils = self.placement.school.feed(step, fresh_too) if decision else ()
         compute = not (last or self._graduating)
-        quotas = self.placement.deal_again() if decision and compute else ()
-        news, excused = self.ledger.news(whole=False), tuple(sorted(spared)) if save else ()
-        evaluate = final or (compute and held_out is not None and held_out.is_due(step, steps))
-        timed = not self.placement.calibration.over
-        how = pupils, quotas, excused, evaluate, timed, self._quiet(), self._silent()
-        team.issue(m.Work(turn, news, decision, save, compute, False, *how))
+        order = m.Work(
+            turn,
+            self.ledger.news(whole=False),
+            decision,
+            save=save,
+            spared=tuple(sorted(spared)) if save else (),
+            pupils=self.placement.school.feed(step, fresh_too) if decision else (),
+            compute=compute,
+            quotas=self.placement.deal_again() if decision and compute else (),
+            evaluate=final or (compute and held_out is not None and held_out.is_due(step, steps)),
+            timed=not self.placement.calibration.over,
+            suspects=self.absentees.suspects(),
+        )
+        team.issue(order)
 
     def _after_votes(self, order: m.Work) -> None:
         votes = {w: report.answer for w, report in self.team.reports().items() if isinstance(report.answer, m.Vote)}
@@ -249,14 +251,25 @@ class Phases:
             self.look_ahead()
         step, tallies, self._repairing = self.state.step + 1, [vote.tally for vote in votes.values()], False
         if (verdict := judge(step, tallies, self.charter.facts.clip_norm)) is None:
-            if order.regrid:
-                raise unrepeatable(step)
-            turn, news = self.team.next_turn(), self.ledger.news(whole=False)
-            again = m.Work(turn, news, None, False, True, regrid=True, evaluate=order.evaluate, timed=order.timed)
-            return self.team.issue(replace(again, quiet=self._quiet(), silent=self._silent()))
+            return self._regrid(order, step)
         if len({norm for tally in tallies for norm in tally.norms.items()}) != len(self.state.digests):
             return self._distrust("replicas got different sums of the gradient")
         return self._decide(order, verdict)
+
+    def _regrid(self, order: m.Work, step: int) -> None:
+        """A gradient did not fit its grid. The step is computed once more, on grids that are made for it."""
+        if order.regrid:
+            raise unrepeatable(step)
+        again = m.Work(
+            self.team.next_turn(),
+            self.ledger.news(whole=False),
+            compute=True,
+            regrid=True,
+            evaluate=order.evaluate,
+            timed=order.timed,
+            suspects=self.absentees.suspects(),
+        )
+        self.team.issue(again)
 
     def _decide(self, order: m.Work, verdict: Verdict) -> None:
         """The commit."""
@@ -264,7 +277,7 @@ class Phases:
         keep = self.placement.parts_to_keep(self.team.members, step)
         seconds, evaluated = self.roster.now - self._step_began, self._evaluation() if order.evaluate else None
         decision = self.ledger.decide(m.Decision(order.turn, verdict, seconds, keep, evaluated))
-        self.placement.absences.decided(decision)
+        self.placement.kept_updates.decided(decision)
         self._step_began = self.roster.now
         if step < self.charter.facts.steps and not self._stopping():
             self._graduating = self.placement.school.worth_waiting_for(self.state.step)
@@ -346,10 +359,10 @@ class Phases:
     def finish(self, last_save: Manifest) -> None:
         """Quiet workers get the rest of their deadline first. Then a stalled one is reported, and no healthy one."""
         if not self._last_save:
-            self._last_save, self._in_doubt = last_save, set(self._quiet())
+            self._last_save, self._in_doubt = last_save, self.roster.aside | self.absentees.workers
 
     def _end_if_none_in_doubt(self, last_save: Manifest) -> None:
-        self._in_doubt.intersection_update(self._quiet())
+        self._in_doubt &= self.roster.aside | self.absentees.workers
         if self.closing or not self._in_doubt:
             self._end(events.Finished(self.out.wall, last_save.step, last_save.hash))
 
@@ -391,7 +404,7 @@ class Phases:
     def dismiss(self, workers: Iterable[str]) -> None:
         for worker in sorted(workers):
             self.out.send([worker], m.Dismiss())
-            self.departed.add(worker)
+            self.absentees.have_left([worker])
             self.roster.evict(worker, "it left")
             self.leave_out(worker)
 

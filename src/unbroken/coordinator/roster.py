@@ -70,6 +70,10 @@ class Roster:
         self._entries: dict[str, _Entry] = {}
         self._cuts: dict[tuple[str, str], float] = {}
 
+    @property
+    def crowded(self) -> bool:
+        return slack(self.crowd) > 1
+
     def hear(self, report: Report, needed: bool) -> bool:
         """Whether this is news from a worker that is in. A run that has `needed` it skips a worker's wait."""
         worker = report.peer.id

@@ -159,7 +159,7 @@ class _Shell:
             if now - self._woke > deadline:
                 self._tenure.lapsed = False
             if self._tenure.contested:
-                self._machine.muster.allow_for_a_rival()
+                self._machine.absentees.allow_for_a_rival()
             self._machine.tick(now, time.time(), busy.since_last())
             if self._host.fileno() in ready:
                 poller.unregister(self._host.fileno())

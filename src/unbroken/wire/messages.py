@@ -121,6 +121,15 @@ class Repair(msgspec.Struct, frozen=True):
         return self.done[one.span][one.micro_batch] > one.kind
 
 
+class Suspects(msgspec.Struct, frozen=True):
+    """Workers that the run goes round, and has not evicted yet. A successor must not forget them."""
+
+    aside: tuple[str, ...] = ()
+    """They fell silent, so their deadline is running."""
+    absent: tuple[str, ...] = ()
+    """They have not reported to this coordinator, and may only be slow to find it."""
+
+
 class Assign(_Message, frozen=True):
     """Take your place in a layout, with the state after `step`."""
 
@@ -138,10 +147,7 @@ class Assign(_Message, frozen=True):
     """Of the steps whose updates are transferred."""
     without_groups: bool = False
     """torch.distributed keeps failing, so gradients are summed over ZeroMQ whatever `--exchange` says."""
-    quiet: tuple[str, ...] = ()
-    """Workers that the run goes round, and has not evicted yet. A successor must not forget them."""
-    silent: tuple[str, ...] = ()
-    """Those of them that fell silent, and have not just been slow to find the coordinator."""
+    suspects: Suspects = Suspects()
 
 
 class Pupil(msgspec.Struct, frozen=True):
@@ -160,24 +166,22 @@ class Work(_Message, frozen=True):
 
     turn: Turn
     news: News
-    decision: Decision | None
-    save: bool
-    compute: bool
-    regrid: bool
-    """Compute the same step again, on new grids."""
-    pupils: tuple[Pupil, ...] = ()
-    """They are sent what they need right after the update."""
-    quotas: Quotas = ()
-    """From this step on, in place of the layout's."""
+    decision: Decision | None = None
+    save: bool = False
     spared: tuple[str, ...] = ()
     """They cannot write to the store, so their shares of this save go to their replicas."""
+    pupils: tuple[Pupil, ...] = ()
+    """They are sent what they need right after the update."""
+    compute: bool = False
+    regrid: bool = False
+    """Compute the same step again, on new grids."""
+    quotas: Quotas = ()
+    """From this step on, in place of the layout's."""
     evaluate: bool = False
     """The state, on the held-out set, for the vote. With no step to compute, the vote has nothing else."""
     timed: bool = False
     """Whether the vote is to have the layers' times."""
-    quiet: tuple[str, ...] = ()
-    silent: tuple[str, ...] = ()
-    """Both as in `Assign`."""
+    suspects: Suspects = Suspects()
 
 
 class Learn(_Message, frozen=True):
@@ -263,9 +267,9 @@ class Inventory(_Message, frozen=True):
     departed: tuple[str, ...] = ()
     kept: tuple[tuple[int, str], ...] = ()
     """The updates that it can give, by step and part."""
-    quiet: tuple[str, ...] = ()
-    silent: tuple[str, ...] = ()
-    """Both as its last order had them. Only beside a layout."""
+    suspects: Suspects = Suspects()
+    as_of: Turn = Turn(0, 0)
+    """Of the order that `layout` and `suspects` were last true for."""
 
 
 class Vote(_Message, frozen=True):

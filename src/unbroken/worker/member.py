@@ -87,7 +87,7 @@ class Member:
         self._stood_under = -1
         """The reign that has seen our layout stand, and need not be told it by every worker at every halt."""
         self._departed: tuple[str, ...] = ()
-        self._quiet: tuple[tuple[str, ...], tuple[str, ...]] = (), ()
+        self._suspects, self._as_of = m.Suspects(), m.Turn(0, 0)
         self._steps: dict[int, Stepped] = {}
         self._recorded = self._saved = 0
 
@@ -99,7 +99,8 @@ class Member:
             return []
         self.turn, self._halting = order.turn, isinstance(order, m.Halt)
         self._remember(order.news)
-        self._quiet = (order.quiet, order.silent) if isinstance(order, m.Assign | m.Work) else self._quiet
+        if isinstance(order, m.Assign | m.Work):
+            self._suspects, self._as_of = order.suspects, order.turn
         # Corruption may be the cause of another worker's failure, so it is reported until we are placed again.
         if not (self._halting and self._problem and self._problem.kind == "corrupt"):
             self._problem = None
@@ -119,12 +120,7 @@ class Member:
         if task is not self._last_task:
             return
         if self._halting:
-            news = m.News(tuple(self._steps.values()), self._recorded, self._saved)
-            layout = None if m.reign_of(self.turn.generation) == self._stood_under else self.layout
-            quiet = self._quiet if layout else ((), ())
-            self._answer = m.Inventory(
-                self._prepared, self._decision, news, layout, outcome.progress, self._departed, outcome.kept, *quiet
-            )
+            self._answer = self._inventory(outcome)
         elif self._problem is None and outcome.vote is not None:
             self._answer, self._prepared = outcome.vote, task.turn
         elif self._problem is None and not isinstance(task, Compute):
@@ -167,6 +163,20 @@ class Member:
             self.leaving,
             deaf,
             hears,
+        )
+
+    def _inventory(self, outcome: Outcome) -> m.Inventory:
+        known = m.reign_of(self.turn.generation) == self._stood_under
+        return m.Inventory(
+            self._prepared,
+            self._decision,
+            m.News(tuple(self._steps.values()), self._recorded, self._saved),
+            layout=None if known else self.layout,
+            progress=outcome.progress,
+            departed=self._departed,
+            kept=outcome.kept,
+            suspects=m.Suspects() if known else self._suspects,
+            as_of=self._as_of,
         )
 
     def _tasks(self, order: m.Order) -> list[Task]:

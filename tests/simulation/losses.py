@@ -1,0 +1,57 @@
+"""The fourth promise, across coordinators: a stopped worker that drops out of the layout is reported by one of them.
+
+vigil.py holds one coordinator to the deadline. This looks for evictions that get lost when the office changes hands.
+"""
+
+from typing import TYPE_CHECKING
+
+from tests.simulation.world import DEADLINE, Violation
+from unbroken import events
+
+if TYPE_CHECKING:
+    from tests.simulation.coordinator import Leader
+    from tests.simulation.run import Run
+
+
+class Losses:
+    def __init__(self, run: "Run") -> None:
+        self._run = run
+        self._leader: Leader | None = None
+        self._placed: set[str] = set()
+        self._generation = 0
+        self._reported: set[str] = set()
+        """Since the last layout that they were in."""
+        self._owed: dict[str, tuple[float, float]] = {}
+        """When each stopped, and how long `_leader` had run when its layout first lacked it."""
+
+    def evicted(self, worker: str) -> None:
+        self._run.world.paths["eviction reported again"] += worker in self._reported and self._is_dead(worker)
+        self._reported.add(worker)
+        self._owed.pop(worker, None)
+
+    def laid_out(self, leader: "Leader", event: events.LaidOut) -> None:
+        if event.generation < self._generation:
+            return  # A rival that has lost.
+        placed, now = {worker.id for worker in event.workers}, leader.awake - leader.vigil.lost_time
+        if leader is not self._leader:
+            self._run.world.paths["eviction left to a successor"] += len(self._owed)
+            self._owed = {name: (stopped, now) for name, (stopped, _) in self._owed.items()}
+        for worker in map(self._run.workers.__getitem__, sorted(self._placed - placed - self._reported)):
+            # One that took the halt may have been made a spare, which nobody is promised to hear of.
+            if not (worker.running or worker.member.leaving or worker.member.turn.generation >= event.generation):
+                self._owed[worker.name] = worker.stopped_at, now
+        if placed.isdisjoint(self._placed):
+            self._owed = {}  # Only workers can tell a successor.
+        self._leader, self._placed, self._generation = leader, placed, event.generation
+        self._reported -= placed
+
+    def tick(self, leader: "Leader") -> None:
+        if leader is not self._leader:
+            return
+        for name, (stopped, since) in self._owed.items():
+            worker, late = self._run.workers[name], leader.awake - leader.vigil.lost_time - since > DEADLINE
+            if late and not worker.running and worker.stopped_at == stopped:
+                raise Violation("unreported", f"{name} has long been stopped and left out, and nobody has evicted it")
+
+    def _is_dead(self, worker: str) -> bool:
+        return not self._run.workers[worker].alive
