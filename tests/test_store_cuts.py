@@ -153,10 +153,10 @@ def test_a_coordinator_that_leaves_does_not_keep_its_office_while_the_store_hang
     with cluster(tmp_path, monkeypatch) as c:
         c.network.cut(HOSTS, [STORE])
         leaver, watcher = c.hosts.pop(0), c.hosts[0]
-        seen = len(watcher.events)
+        seen, struck = len(watcher.events), time()
         leaver.process.terminate()
         watcher.wait_for("layout", lambda event: boss(event) != boss(c.layout), since=seen)
-        times = sorted(event["time"] for event in watcher.events[seen:] if event["event"] in ("step", "layout"))
+        times = sorted([struck, *(e["time"] for e in watcher.events[seen:] if e["event"] in ("step", "layout"))])
         print(f"the longest stall: {(gap := max(b - a for a, b in pairwise(times))):.3f} s")
         assert gap < DEADLINE
         c.network.heal()
