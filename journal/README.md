@@ -59,7 +59,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 - **512 and 1,000 hosts on today's code.** The relays and the new order of passes have not run on more than 67 machines. The [large runs](../benchmarks/README.md#results-on-larkspur) came before them.
 - **`unbroken plan`** is 22 to 37% too hopeful on separate AMD hosts, where passes take longer than the survey says ([planner.md](planner.md)).
 - **A starved coordinator** keeps its office, though another host is idle ([relays.md](relays.md#on-a-real-network)).
-- **Four small fixes came after the last audit and storm,** which have to be repeated ([second-audit.md](second-audit.md#a-trial-of-the-last-fix)).
+- **Fixes came after the last audit and storm,** which have to be repeated. In that audit a new coordinator reported an old step again ([second-audit.md](second-audit.md#round-5)).
 - **False reports of an eviction.** A coordinator that is cut off may report workers that train on under another. A new one may miss a stalled newcomer ([failover.md](failover.md#a-quiet-worker-and-a-new-coordinator)).
 - **Descriptors.** A worker in a larger pool holds more of them, and the storm's check cannot tell that from a leak ([chaos.md](chaos.md#still-open)).
 - **The simulation** has its own model of `worker/seat.py` and `worker/trainer.py`, since it has no tensors.

@@ -229,3 +229,33 @@ Checked by reading, by someone who wrote none of them. No limit, time, workload 
 | The tests of a successor that evicts a quiet worker (e2b9664) | They only add. | Yes. But the returning worker reports first. If it reports last, it is [evicted](failover.md#a-quiet-worker-and-a-new-coordinator). |
 
 What is in bold is the checker's own, and only adds checks. The last six rows are by a second checker, who wrote none of this.
+
+## The wider checks are narrowed
+
+By someone who wrote none of the old forms. Each new one has a test with doctored evidence. **Nobody else has read them yet.**
+
+| was | excuses now | what is left |
+|---|---|---|
+| A pool of two (3a71cb1) | Both evictions and one restore, if the run never reported the step in which the bit flipped. A wrong update must be of that copy, and at that moment (3988cd4). | Updates are dated to 0.1 s, so a flip that long before one counts as within it. |
+| The optimizer's trial (2e44df3) | Nothing. The job knows the trial by its miniature tensors, and the check has its first form again (52d8064). | The first three steps are left out, as ever. |
+| A split (35ba7a5) | A side that trained before it, and loads a save that the other side reported, beyond every step of its own (df61c11). | |
+| `test_trace.py` (ab5719e) | The giver's forward pass, if another worker ran both passes for it (2c50d21). | |
+
+An older excuse is still wide: `only_a_lost_layer_restores` counts all hosts struck within 45 s as lost together. In three of the four runs of rounds 3 and 4, that alone excused the restore of the pool of two.
+
+**`strikes.py` has its old spacing again.** We found no sign that it ever failed. The one log from before c324267 passed, but three of its four returns overlapped the next
+fault, so it could not price a join. A cold host took about 5 to 7 s to return, the next fault came after 6.9 s, and a cost needs three more steps. The spacing was also set for steps of 0.85 s, where they took 1.1 to 1.5 s.
+On four workers with steps of 1 s, the old form passed twice: with no overlap at `--step 1.47`, and two at `--step 0.85`. It reports overlaps as such, so it was not wrong.
+
+## The tests of e2b9664 to d335429, and 75a3f5e
+
+Each was run with its mend taken out.
+
+| test | fails then? | verdict |
+|---|---|---|
+| The leaving coordinator, in `test_store_cuts.py` | Yes: 4.7 s, against 1.0 s. | Its measure began at the first event after the signal. **It now begins at the signal.** |
+| The frozen worker, in `test_stalls.py` | Yes. | It guards the event. It passes without 713f1a9, and counts the deadline from the coordinator's death. |
+| The successor's transcript | Without 713f1a9 or either half of d335429, yes. **Without e2b9664's `gone_round`, no.** | Its rewriting lost that, and the worker that is back first. No transcript asked that `Work` names the quiet. **All three are added,** and each fails without its mend. |
+| A call that crashes all for good | Yes. | Right. |
+| `--from-save` empties claims (e2b9664) | It had no test. | **Added** to `test_room.py`. |
+| A warning's new words (75a3f5e) | Yes, one of the two cases in `test_saves.py`. | The test is unchanged, and the words are its promise: the other hosts must be told of the store. |

@@ -40,8 +40,9 @@ hosts die at once), a step within the deadline plus 3 s, and a return within 45 
 | 2 | `status` gives the loss. | It was null from a failover until the next step, so for the whole of a pause. In round 2 1 answer still had none: a new coordinator knew step 194, and its predecessor had not been able to write the history for 8 s. Fixed since: `status` shows the last step whose loss it has (`tests/test_status.py`). |
 | 3 | A store needs room for four saves. | Five and six folders, for up to 17 s, when saves were abandoned on a slow store or under a coordinator with a wrong clock. The promise was then weakened, and the cleaning made earlier. In round 2 a writer died on the slow store, and five folders stayed for over 13 s with no failover. Since then the promise is back, and [a save waits for its room](saves.md#room-for-four). An upload that was already on its way can still land late. |
 | 4 | A frozen worker is evicted within the deadline. | In both runs of round 3, one that was frozen for 8 s was never evicted. The run had gone round it, and then the coordinator stepped down. Training did not wait. Fixed at e2b9664. |
-| 5 | A host that leaves costs at most half a step. | **Open.** In round 4, one leave cost 0.68 s, against 0.56 s. |
-| 6 | As 4, and SIGTERM to one host hands over its work. | At e2b9664, on one machine: if the coordinator's host was told to stop while a worker was frozen, training stood for over 5 s, and the eviction came as late as 7.6 s. Mended, but not audited again. See [below](#a-trial-of-the-last-fix). |
+| 5 | A host that leaves costs at most half a step. | One leave cost 0.68 s against 0.56 s in round 4, and 0.57 s against 0.46 s in round 5. Both fell on a step with an evaluation, which [explains most of it](#round-5). |
+| 6 | As 4, and SIGTERM to one host hands over its work. | At e2b9664, on one machine: if the coordinator's host was told to stop while a worker was frozen, training stood for over 5 s, and the eviction came as late as 7.6 s. Mended. The script still lacks that pair of faults. See [below](#a-trial-of-the-last-fix). |
+| 7 | Every host prints all steps from its start on. | **Open.** In round 5, a host whose first step was 55 printed step 51 after a failover, and never 52 to 54. |
 
 ## Round 1
 
@@ -110,8 +111,28 @@ Each was tried once. `script.py` does not have this pair of faults yet. The deve
   0.7 s for one that was silent before (713f1a9).
 
 At 713f1a9 the four cases gave 2.5, 3.5, **5.7** and 4.4 s, in the table's order. In the third the killed host was a stage's last holder, and the successor waits half a deadline
-for holders before it evicts anybody. So that report came 2.7 s after the second fault, and later than the deadline of the first. A silent worker's 0.7 s now run during that wait, which only a transcript has tested. **These fixes came after
-round 4, and have not been audited on separate machines.**
+for holders before it evicts anybody. So that report came 2.7 s after the second fault, and later than the deadline of the first. A silent worker's 0.7 s now run during that wait, which only a transcript has tested. These fixes came after round 4.
+
+## Round 5
+
+At d335429, with the seeds, script and checks of round 4, run by a third auditor.
+
+| relays | steps | checks that pass | evictions in time | the slowest | what failed |
+|---|---|---|---|---|---|
+| yes | 880 | 40 | 74 of 74 | 4.89 s | |
+| no | 880 | **38** | 74 of 74 | 4.87 s | findings 5 and 7 |
+
+Every step, evaluation and save equalled the reference, no reported save was lost, and the store never had more than four folders.
+The lone machines passed, each through 8 losses of power. The three [stricter checks](changed-tests.md#the-wider-checks-are-narrowed) give the same verdicts.
+`record.json.xz` is still round 4.
+
+- **Finding 4's fix was tested this time.** In both runs the coordinator stepped down during the frozen worker's silence. It was evicted 2.0 and 3.0 s after the freeze.
+- **Finding 7.** A successor reported step 51 again, just before step 70. The other hosts had printed it already. It had the right bits.
+  We infer the cause: a worker had been left out of the layout since step 51, and still held it as unrecorded. `Ledger.learn` takes such steps
+  without asking what the others know to be recorded. That worker was healthy, and was left out for 19 s.
+- **Finding 5 is mostly the check's.** In both rounds the leave fell on the step that carries an evaluation, and the check holds it against a step without one.
+  Here it took 1.49 s. The last such step, with the same exchange and no leave, took 1.50 s. In round 4 it took 1.81 s, and the next two 1.50 and 1.55 s.
+  The check is unchanged, and both rounds count as failing it.
 
 ## Seen, with no check failing
 
