@@ -14,6 +14,7 @@ from unbroken import events
 from unbroken.coordinator import phases
 from unbroken.coordinator.effects import Effect, Emit, FindSave, Send, Tidy
 from unbroken.coordinator.election import Claim
+from unbroken.coordinator.ledger import Ledger
 from unbroken.coordinator.machine import Charter, Coordinator
 from unbroken.coordinator.roster import Roster
 from unbroken.coordinator.saving import Saving
@@ -484,6 +485,15 @@ def test_a_successor_goes_by_the_latest_layout_whoever_reports_first(order: str)
         for worker in order:
             desk.say(worker, said[worker] if desk.machine.team.halted else None, held[worker])
     assert desk.machine.out.lost == {"d"}
+
+
+@pytest.mark.parametrize("order", ["sab", "abs"])
+def test_a_successor_does_not_report_a_step_that_only_an_idle_worker_takes_for_unrecorded(order: str) -> None:
+    ledger = Ledger(_SHAPE.facts(9).order)
+    old, new = (events.Stepped(0, step, 1.0, 1.0, 1, "hash", 1.0) for step in (1, 5))
+    for worker in order:
+        ledger.learn(m.Inventory(None, None, m.News((old,), 0) if worker == "s" else m.News((new,), 4), None))
+    assert [event.step for event in ledger.report(m.Holding(5), 0)] == [5]
 
 
 def test_a_sleeper_s_passes_are_not_kept_beside_those_of_the_mate_that_ran_them_again() -> None:

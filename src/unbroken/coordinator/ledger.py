@@ -45,6 +45,7 @@ class Ledger:
         """Takes in what a worker remembers of earlier coordinators."""
         self.saved = max(self.saved, inventory.news.saved)
         self._unrecorded |= {event.step: event for event in inventory.news.steps if event.step > self.furthest}
+        self.recorded(inventory.news.recorded)  # A worker that was idle remembers steps that are long in the store.
         if decision := inventory.decision:
             self.decisions[decision.attempt] = decision
             if decision.verdict.step > self.furthest:
