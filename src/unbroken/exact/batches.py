@@ -55,5 +55,6 @@ def _collate(model: Model, examples: list[Any], indices: list[int], when: str, *
         raise Refused("Each example of the data set must be a pair (input, target), and so must a collated batch.")
     # A copy, because a layer that works in place must not change the data set.
     inputs, target = tree_map_only(Tensor, lambda t: t.detach().to(model.device, copy=True), tuple(collated))
+    # A list with no tensor in it, such as one of strings, is a single argument.
     several = isinstance(inputs, tuple | list) and any(isinstance(item, Tensor) for item in inputs)
     return Batch(tuple(inputs) if several else (inputs,), target, tuple(indices))

@@ -18,7 +18,7 @@ from unbroken.job import Job
 
 def tie_names(job: Job) -> dict[tuple[int, str], str]:
     """For each use of a tied weight, the name of its part: the full name of its first use."""
-    return {(i, name): f"{group[0][0]}.{group[0][1]}" for group in job.tied or () for i, name in group}
+    return {(i, name): f"{group[0][0]}.{group[0][1]}" for group in job.tied for i, name in group}
 
 
 class Model:
@@ -92,6 +92,7 @@ class Model:
         return module.to(self.device)
 
     def _share(self, module: nn.Module, index: int, name: str, tie: str, overwrite: bool) -> nn.Parameter:
+        """Puts the tied weight in the place of the one that the builder made, and returns it."""
         try:
             built = module.get_parameter(name)
         except AttributeError:
@@ -127,6 +128,7 @@ class Model:
         buffers: Callable[[], State],
         uses: int,
     ) -> Part:
+        """`sparse` has the parameters whose gradients may be sparse."""
         named = [(full_name, p) for full_name, p in parameters.items() if p.requires_grad]
         optimizer = self.make_optimizer(name, list(named)) if named else None
         if isinstance(optimizer, SparseAdam):  # The layer may look rows up without an nn.Embedding.

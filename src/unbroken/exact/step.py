@@ -24,11 +24,13 @@ from unbroken.exact.outputs import checked_loss, checked_outputs
 from unbroken.exact.split import Postponed, backward, first_half
 from unbroken.exact.summation import Bucket, Slot
 from unbroken.exact.tensors import Tensors, dense
-from unbroken.exact.verdict import Tally, Trouble, Verdict
+from unbroken.exact.verdict import Losses, Tally, Trouble, Verdict
 
 
 @dataclass(frozen=True)
 class _Graph:
+    """What a layer's forward pass leaves for its backward pass."""
+
     inputs: Tensors
     outputs: Tensors
 
@@ -46,14 +48,16 @@ class Step:
             index: [(p, slot) for p in module.parameters() if (slot := self._slots.get(p))]
             for index, module in model.layers.items()
         }
+        """Those of each layer that are trained, with their sums."""
         self._names = {index: model.name(index) for index in model.layers}
         self._graphs: dict[tuple[int, int], _Graph] = {}
         self._postponed: dict[tuple[int, int], list[Postponed]] = {}
+        """Both by layer and micro-batch."""
         self.summing = 0.0
         """Seconds spent on adding gradients to their sums."""
         self._times: dict[tuple[int, bool], list[float]] = defaultdict(list)
         """Seconds of each pass, by layer and by whether it was backward. Split passes are left out."""
-        self.losses: dict[int, tuple[float, float]] = {}
+        self.losses: Losses = {}
         self.examples: dict[int, tuple[int, ...]] = {}
         self._output_sums: dict[tuple[int, int], Tensor] = {}
         """By layer and micro-batch. They serve only to name the first layer whose output was not finite."""
@@ -142,6 +146,7 @@ class Step:
 
     def _forward(self, index: int, micro_batch: int, inputs: Tensors, batch: Batch | None) -> Tensors:
         model, where, key = self._model, self._where(micro_batch), (self.number, micro_batch)
+        # The leaves cut the graph, and collect the inputs' gradients. The layer gets copies, which it may overwrite.
         leaves = tuple(None if t is None else dense(t).requires_grad_(t.requires_grad) for t in inputs)
         arguments = tuple(None if leaf is None else leaf.clone() for leaf in leaves)
         if index == 0 and batch is not None:
@@ -165,6 +170,7 @@ class Step:
         graph = self._graphs.pop((index, micro_batch))
         if index == self._last:
             gradients = tuple(torch.ones_like(loss) for loss in graph.outputs if loss is not None)
+        # Copies here too: a hook may change a gradient in place, and a repair may need the original again.
         roots = [
             (output, gradient.clone())
             for output, gradient in zip(graph.outputs, gradients, strict=True)
@@ -197,23 +203,17 @@ class Step:
 
     def _trouble(self, finite: bool) -> Trouble | None:
         """The first number that was not finite, in the order of computation: outputs, the loss, then gradients."""
-        found = []
+        found: list[tuple[int, str, int]] = []
         if self._output_sums and not torch.stack(list(self._output_sums.values())).isfinite().all():
-            found += [
-                (index, f"the output of {self._model.name(index)}", micro_batch)
-                for (index, micro_batch), total in self._output_sums.items()
-                if not total.isfinite()
-            ]
-        found += [(self._last + 1, "the loss", m) for m, (x, _) in self.losses.items() if not math.isfinite(x)]
-        found += [
-            (
-                2 * self._last + 2 - index,
-                f"the gradient of {slot.trainable.name} in {self._model.name(index)}",
-                m,
-            )
-            for slot in (() if finite else self._slots.values())
-            for index, m in slot.not_finite_at()
-        ]
+            for (index, micro_batch), total in self._output_sums.items():
+                if not total.isfinite():
+                    found.append((index, f"the output of {self._names[index]}", micro_batch))
+        turning = self._last + 1  # The rank of the loss. Ranks go on rising as the gradients go back down the layers.
+        found += [(turning, "the loss", m) for m, (loss, _) in self.losses.items() if not math.isfinite(loss)]
+        for slot in () if finite else self._slots.values():
+            for index, micro_batch in slot.not_finite_at():
+                what = f"the gradient of {slot.trainable.name} in {self._names[index]}"
+                found.append((2 * turning - index, what, micro_batch))
         if not found:
             return None
         rank, what, micro_batch = min(found)

@@ -36,6 +36,7 @@ class Slot:
         """The largest exponent that any holder saw, once the bucket has been exchanged."""
         self.norm = 0.0
         self._contributions = contributions
+        """How many gradients the sum over all holders may have, which decides how many bits each can use."""
         self._size = cells.numel() - trainable.rows
         self._values, self._rows = cells.split([self._size, trainable.rows])
         self._all_totals = totals
@@ -47,12 +48,14 @@ class Slot:
         self._floats = ctypes.c_float * self._size
         """Makes a buffer of a gradient at a fraction of the cost of `Tensor.numpy`."""
         self._plain = fusable and trainable.parameter.dtype == torch.float32 and not trainable.rows
+        """Whether it is an ordinary float32 parameter, for which `add` and `gradient` have quicker ways."""
         self._scale = 0.0
         """Set for each step in which gradients can go straight to the fused kernel."""
         self._magnitudes: list[tuple[Tensor | float, int, int]] = []
         """The largest magnitude of each gradient that was added, with its layer and micro-batch."""
 
     def clear(self, regrid: bool) -> None:
+        """Picks the grid for a step. On a second try, only a grid that did not fit is moved, to the peak it missed."""
         if not regrid:
             self.grid = self.trainable.grid
         elif not grid.fits(self.grid, self.peak):
@@ -100,9 +103,8 @@ class Slot:
 
     def settle(self, peak: int) -> None:
         self.peak = peak
-        squares = (
-            math.fsum(block.square_().sum().item() for block in self._totals()) if grid.fits(self.grid, peak) else 0
-        )
+        blocks = self._totals() if grid.fits(self.grid, peak) else ()  # Sums that did not fit mean nothing.
+        squares = math.fsum(block.square_().sum().item() for block in blocks)
         self.norm = math.ldexp(math.sqrt(squares), -grid.shift(self.grid, self._contributions))
 
     def copy_of_totals(self) -> Tensor:
@@ -129,7 +131,7 @@ class Slot:
         for out, block in zip(values.split(_BLOCK), self._totals(), strict=True):
             out.copy_(block.mul_(scale))
         gradient = values.view(parameter.dtype).view(parameter.shape)
-        if self.trainable.rows and not self._total_rows[-1]:
+        if self.trainable.rows and not self._total_rows[-1]:  # Every contribution was sparse.
             rows = self._total_rows.nonzero().T
             return torch.sparse_coo_tensor(rows, gradient[rows[0]], parameter.shape, check_invariants=False)
         return gradient if gradient.stride() == parameter.stride() else torch.empty_like(parameter).copy_(gradient)

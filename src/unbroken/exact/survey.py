@@ -19,6 +19,7 @@ from unbroken.exact.facts import Facts, LayerFacts, Tie, layer_name
 from unbroken.exact.identity import FORMAT, BitsIdentity, JobIdentity, Survey
 from unbroken.exact.kernels import library, processor
 from unbroken.exact.model import Model, tie_names
+from unbroken.exact.order import DataOrder
 from unbroken.exact.probe import Probe, recipe
 from unbroken.exact.tensors import tensor_digest
 from unbroken.job import Job
@@ -37,7 +38,7 @@ def empty_model(job: Job) -> Model:
 def sample_examples(model: Model) -> Iterator[tuple[int, str]]:
     """Hashes of examples all over the data set, for a moment. One that raises is left for its step to report."""
     order, end = data_order(model.job), time.monotonic() + SAMPLING_SECONDS
-    anywhere = type(order)(order.size, 1, 1, 0, shuffle=True)
+    anywhere = DataOrder(order.size, global_batch=1, micro_batch=1, seed=0, shuffle=True)
     for position in range(min(_SAMPLES, order.size)):
         index = anywhere.example(position)
         with suppress(JobFailed), model.calls("the data set", "", "sample", index):
@@ -68,8 +69,8 @@ def assemble(
     settings = {
         "the number of layers": str(len(probes)),
         "clip_norm": str(job.clip_norm and float(job.clip_norm)),
+        "tied": str(sorted(tie_names(job).items())),
     }
-    settings["tied"] = str(sorted(tie_names(job).items()))
     for index, probe in enumerate(probes):
         settings[f"layer {index}"] = probe.facts.kind
         settings |= {f"the weight {name}": form for name, form in probe.weights.items()}
@@ -89,6 +90,7 @@ def source_digest(path: str) -> str:
 
 
 def _sources(file: JobFile) -> dict[str, str]:
+    """Hashes of the job file, and of the modules that were imported from its folder."""
     folder = f"{Path(file.path).resolve().parent}/"
     paths = {
         file.path,
@@ -100,7 +102,7 @@ def _sources(file: JobFile) -> dict[str, str]:
 
 def _ties(job: Job, probes: Sequence[Probe]) -> tuple[Tie, ...]:
     ties = []
-    for group in filter(None, job.tied or ()):
+    for group in filter(None, job.tied):
         name, layers = f"{group[0][0]}.{group[0][1]}", tuple(index for index, _ in group)
         ties.append(Tie(name, layers, probes[layers[0]].ties[name]))
     return tuple(ties)
@@ -136,6 +138,7 @@ def _typical(layers: Sequence[LayerFacts], keys: Sequence[object]) -> list[Layer
 
 
 def _rates(model: Model) -> dict[int, float]:
+    """Every early step, and then ever fewer, so that a resume with another schedule is found."""
     rate, steps = model.job.learning_rate, model.job.steps
     if rate is None:
         return {}

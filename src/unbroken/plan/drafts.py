@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import pairwise
+from itertools import chain, pairwise
 
 from unbroken.exact.facts import Facts
 from unbroken.plan.costs import Costs
@@ -79,6 +79,10 @@ class Draft:
     @cached_property
     def stages(self) -> list[int]:
         return [stage_of_span(span, len(self.pools)) for span in range(len(self.cuts) - 1)]
+
+    def layers_of(self, stage: int) -> tuple[int, ...]:
+        spans = (range(*ends) for ends, own in zip(pairwise(self.cuts), self.stages, strict=True) if own == stage)
+        return tuple(chain.from_iterable(spans))
 
 
 def stage_of_span(span: int, stages: int) -> int:

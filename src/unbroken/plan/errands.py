@@ -68,6 +68,7 @@ class Pace:
 
     @property
     def factor(self) -> float | None:
+        """Our seconds for each second of the survey's. None before the first pass."""
         return self._seconds / self._done if self._done else None
 
     def of_errand(self, span: int) -> float:
@@ -93,6 +94,7 @@ class _Mate:
     capacity: int = 0
     given: int = 0
     untold: tuple[tuple[int, int], ...] = ()
+    """How many errands we gave it, and those of which it has yet to hear."""
 
 
 class Errands:
@@ -113,6 +115,10 @@ class Errands:
         """The seconds that our own quota took, or would have taken."""
         return self._seconds * self._planned / self._work if self._work else self._seconds
 
+    def giver_of(self, one: Pass) -> str | None:
+        """The mate for whom we run this pass, if it is part of an errand."""
+        return self.givers.get((one.span, one.micro_batch))
+
     def ran(self, one: Pass, split: bool, seconds: float) -> None:
         self._work += self._pace.ran(one, split, seconds)
         self._seconds += seconds
@@ -127,6 +133,7 @@ class Errands:
                 self._agenda.adopt(span, micro_batch)
 
     def has_finished(self, span: int) -> bool:
+        """Whether our sums for it are final: we have no pass left, and no mate can still hand us one."""
         return self._agenda.has_finished(span) and not any(span in mate.open for mate in self._mates.values())
 
     def choose(self, arrived: Container[Pass]) -> tuple[str, Pass] | None:

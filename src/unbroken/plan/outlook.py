@@ -66,7 +66,8 @@ class Outlook(msgspec.Struct, frozen=True):
 def outlook(facts: Facts, wishes: Wishes, ahead: Prospects) -> Outlook:
     hardware = ahead.hardware
     layout, step, short_step = _plan(facts, wishes, ahead)
-    stages = tuple(_stage(Costs(facts), layout, stage, ahead.memory) for stage in range(len(layout.pools)))
+    costs = Costs(facts)
+    stages = tuple(_stage(costs, layout, stage, ahead.memory) for stage in range(len(layout.pools)))
     through = sum(layer.seconds for layer in facts.layers) / hardware.speed
     save = max(stage.state * (1 / stage.workers + 1 / _HASH) for stage in stages) / hardware.copy
     writing = max(stage.state / stage.workers for stage in stages) / hardware.store
@@ -78,9 +79,19 @@ def outlook(facts: Facts, wishes: Wishes, ahead: Prospects) -> Outlook:
     fault = crash + ahead.deadline + join + hardware.replacement_seconds * max(1 - step / short_step, 0)
     pace = (1 + save / save_gap) * (1 + fault / ahead.fault_gap) * step
     ideal = through * facts.order.micro_batches / ahead.workers
-    losses = crash, crash + ahead.deadline, join, save
-    rates = ideal / pace, facts.order.global_batch / pace
-    return Outlook(layout.schedule, stages, step, ideal, *losses, *rates, facts.steps * pace)
+    return Outlook(
+        schedule=layout.schedule,
+        stages=stages,
+        step=step,
+        ideal_step=ideal,
+        crash=crash,
+        stall=crash + ahead.deadline,
+        join=join,
+        save=save,
+        goodput=ideal / pace,
+        examples_per_second=facts.order.global_batch / pace,
+        run=facts.steps * pace,
+    )
 
 
 def _plan(facts: Facts, wishes: Wishes, ahead: Prospects) -> tuple[Layout, float, float]:

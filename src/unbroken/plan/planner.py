@@ -1,37 +1,28 @@
 """Chooses the stages, the cuts and the pools for the workers at hand: a few first guesses, improved step by step."""
 
 import math
-from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cache
-from itertools import pairwise
 
 import numpy
 
 from unbroken.errors import Refused
 from unbroken.exact.facts import Facts, layer_name
-from unbroken.plan.costs import Costs, halt_seconds
+from unbroken.plan.costs import Costs
 from unbroken.plan.cuts import balanced_cuts, pool_sizes, proportional_cuts, smallest_pool
 from unbroken.plan.drafts import Candidate, Draft, Forecast, Pool
 from unbroken.plan.layout import Layout
+from unbroken.plan.price import LONE_HOLDER, Price, move_size
 from unbroken.plan.wishes import Wishes
 
 __all__ = ["VERY_SLOW", "Candidate", "Plan", "Planner"]
 
-_MOVED_BYTES_PER_SECOND = 80e6
-_HORIZON = 20
-"""Steps within which moving state has to pay for itself."""
-_MOVE = 0.02
-"""The least that any move of state has to gain, as a share of the step. It grows as a halt does with those who move."""
-_EXTRA_STAGE = 0.02
-_LONE_HOLDER = 0.25
-"""The price of a pool of one, whose loss sends the run back to its last save."""
-_LAST_COPY = 1.0
-"""The price of a move in which a part's last holder has to free it. Any halt then sends the run back to its save."""
 VERY_SLOW = 0.3
+"""A worker at this share of the usual speed, or less, may be left out."""
 _FINALISTS = 3
 _ROUNDS = 8
+"""So many of the cheapest guesses are improved, by so many moves at most."""
 
 
 @dataclass(frozen=True)
@@ -91,38 +82,12 @@ class Planner:
         rest = [worker for worker in workers if worker.speed > VERY_SLOW]
         if len(rest) < len(workers) and len(self.usable(rest)) == len(rest) > 0:
             options = best, self._best(rest, previous, hurry)
-            return min(options, key=lambda p: p.seconds * (1 + _LONE_HOLDER * (min(map(len, p.layout.pools)) == 1)))
+            return min(options, key=lambda p: p.seconds * (1 + LONE_HOLDER * (min(map(len, p.layout.pools)) == 1)))
         return best
 
     def _best(self, workers: Sequence[Candidate], previous: Layout | None, hurry: bool) -> Plan:
         forecast = self._forecast(workers)
-
-        @cache
-        def moved(parts: frozenset[str], spans: tuple[tuple[int, int], ...]) -> int:
-            return sum(self._size(i) for ends in spans for i in range(*ends) if str(i) not in parts)
-
-        @cache
-        def stays(parts: frozenset[str], memory: int, spans: tuple[tuple[int, int], ...]) -> frozenset[str]:
-            needed = frozenset(self._facts.parts(tuple(i for ends in spans for i in range(*ends))))
-            roomy = needed <= parts or self._costs.loading_memory(parts, needed - parts) <= memory
-            return parts if roomy else parts & needed
-
-        held, least = frozenset[str]().union(*(w.parts for w in workers)), min(w.memory for w in workers)
-        tight = bool(held) and self._costs.loading_memory(held, self._facts.parts()) > least
-
-        def price(draft: Draft) -> float:
-            seconds = forecast.seconds(draft) * (1 + _EXTRA_STAGE * len(draft.pools))
-            seconds *= 1 + _LONE_HOLDER * any(len(pool.workers) == 1 for pool in draft.pools)
-            holdings = Counter((w.parts, s) for s, pool in enumerate(draft.pools) for w in pool.workers if w.parts)
-            spans = [_spans_of(draft, stage) for stage in range(len(draft.pools))]
-            if tight:
-                safe = (stays(w.parts, w.memory, spans[s]) for s, pool in enumerate(draft.pools) for w in pool.workers)
-                seconds *= 1 + _LAST_COPY * bool(held.difference(*safe))
-            most = max((moved(parts, spans[stage]) for parts, stage in holdings), default=0)
-            movers = sum(count for (parts, stage), count in holdings.items() if moved(parts, spans[stage]))
-            seconds *= 1 + _MOVE * (most > 0) * halt_seconds(movers) / halt_seconds(1)
-            return seconds + most / _MOVED_BYTES_PER_SECOND / _HORIZON
-
+        price = Price(self._facts, self._costs, forecast, workers)
         kept = self._adapted(previous, workers) if previous else None
         finalists = [kept] if kept and price(kept) < math.inf else []
         if not (finalists and hurry):
@@ -147,6 +112,7 @@ class Planner:
         return balanced_cuts(self._costs, windows, workers, memory, self._batches)
 
     def _guesses(self, workers: Sequence[Candidate], previous: Layout | None) -> Iterator[Draft]:
+        """For a few numbers of stages from the least that fits: even and balanced pools, with one to four laps."""
         count, memory, layers = len(workers), min(worker.memory for worker in workers), self._facts.layers
         least, seconds = self.least_stages(memory) or 1, [layer.seconds for layer in layers]
         for stages in range(least, min(self._most, count, least + 2 + least // 2) + 1):
@@ -185,9 +151,9 @@ class Planner:
     ) -> Draft:
         """Fills the pools so that workers keep as much as they can of what they hold."""
         outline, stages = Draft(cuts, (Pool((), 0),) * len(sizes)), range(len(sizes))
-        layers = [[i for ends in _spans_of(outline, stage) for i in range(*ends)] for stage in stages]
+        layers = [outline.layers_of(stage) for stage in stages]
         held = {
-            parts: [sum(self._size(i) for i in layers[stage] if str(i) in parts) for stage in stages]
+            parts: [sum(move_size(self._facts, i) for i in layers[stage] if str(i) in parts) for stage in stages]
             for parts in {worker.parts for worker in workers}
         }
         pools: list[list[Candidate]] = [[] for _ in sizes]
@@ -206,7 +172,7 @@ class Planner:
         rest = [w for w in workers if seats.get(w.id, count) >= count or taken.setdefault(seats[w.id], w) is not w]
         return Pool(tuple(taken.get(seat) or rest.pop(0) for seat in range(count)), self._batches)
 
-    def _improved(self, draft: Draft, forecast: Forecast, price: Callable[[Draft], float]) -> Draft:
+    def _improved(self, draft: Draft, forecast: Forecast, price: Price) -> Draft:
         """Descends on the step time alone, since one move may pay only after another, and then weighs the moves."""
         path, seconds = [draft], forecast.seconds(draft)
         for _ in range(_ROUNDS):
@@ -232,10 +198,8 @@ class Planner:
         slow = min(needy, key=lambda worker: worker.speed)
         for stage in idlest:
             others = draft.pools[stage].workers
-            fast, spare = (
-                max(others, key=lambda w: w.speed),
-                min(reversed(others), key=lambda w: (bool(w.parts), w.speed)),
-            )
+            fast = max(others, key=lambda w: w.speed)
+            spare = min(reversed(others), key=lambda w: (bool(w.parts), w.speed))
             if fast.speed > slow.speed:
                 traded = {slow.id: fast, fast.id: slow}
                 yield self._with(
@@ -253,13 +217,6 @@ class Planner:
     def _recut(self, draft: Draft) -> Draft:
         seconds, capacities = [layer.seconds for layer in self._facts.layers], [pool.capacity for pool in draft.pools]
         return Draft(proportional_cuts(seconds, capacities, len(draft.stages) // len(draft.pools)), draft.pools)
-
-    def _size(self, layer: int) -> int:
-        return 1 + self._facts.layers[layer].cost.state
-
-
-def _spans_of(draft: Draft, stage: int) -> tuple[tuple[int, int], ...]:
-    return tuple(ends for ends, own in zip(pairwise(draft.cuts), draft.stages, strict=True) if own == stage)
 
 
 def _mebibytes(size: float) -> str:

@@ -39,7 +39,7 @@ class Attempt:
             self.halves.remove(one)
             return None
         if one.kind == Kind.FORWARD:
-            balance = -self._hash(one, inputs) if one.span else 0
+            balance = -self._hash(one, inputs) if one.span else 0  # Nobody made the first span's inputs.
             outputs = self.step.forward(layers, one.micro_batch, inputs)
         else:
             del self._forwards[one._replace(kind=Kind.FORWARD)]

@@ -24,7 +24,7 @@ class Exchange:
     def __init__(self, mail: Mail, generation: int, name: str, members: Sequence[str], bucket: Bucket) -> None:
         self.bucket = bucket
         self._mail, self._generation, self._name = mail, generation, name
-        self._members = members if bucket.slots else [mail.me]
+        self._members = members if bucket.slots else [mail.me]  # With nothing to train, there is nothing to send.
         self._peaks: list[int] = []
         size = bucket.cells.numel()
         segments = [range(start, min(start + _SEGMENT, size)) for start in range(0, max(size, 1), _SEGMENT)]
@@ -52,7 +52,7 @@ class Exchange:
     def _butterfly(self, key: Key, cells: range, way: Sequence[Hop]) -> Iterator[Key]:
         """On the way in each member sums one slice, and on the way out all get every slice. Letters carry the peaks."""
         bucket = self.bucket
-        sums, offset = bucket.cells[cells.start : cells.stop], cells.start
+        sums, offset = bucket.cells[cells.start : cells.stop], cells.start  # What we answer for, and where it starts.
         for depth, hop in enumerate(way):
             self._give((*key, "in", depth), hop.gives, sums, offset, torch.int64)
             sums, offset = sums[hop.kept.start - offset :][: len(hop.kept)], hop.kept.start

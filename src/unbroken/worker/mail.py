@@ -28,10 +28,12 @@ T = TypeVar("T")
 Key = tuple[int | str, ...]
 
 _POLLIN = int(zmq.POLLIN)
-# As shares of the deadline.
+# In deadlines.
 _UNHEARD = 0.6
+"""A peer that has been silent for this long is reported."""
 _PINGS = 0.1
 _IDLE = 4
+"""A connection that has been unused for this long is closed."""
 _FIRST_CONTACT = 0.1
 """More, in a crowd, for a peer that we dial. It is all that the deadline leaves, after the coordinator's hearing."""
 
@@ -75,6 +77,7 @@ class Mail:
         self.lost_from = ""
         """A peer from which a letter of this generation went missing."""
         self.slack = 1.0
+        """More than 1 in a crowd: see wire/timings.py."""
         self._outbox = Outbox(network, deadline)
         self._deadline = deadline
         self._codec = Codec[_Ping | _Piece](_Ping | _Piece)
@@ -109,6 +112,7 @@ class Mail:
                 grace = self._grace(peer)
                 if peer in self._outbox and not self._sent[peer] and not self._lately(peer, _UNHEARD / 2):
                     self._hang_up(peer)  # After a cut, TCP's back-off would keep it dead for a while yet.
+                # A new peer's silence counts from now. An old one's goes on, but it gets half the time at least.
                 heard = self._heard.get(peer, self._now)
                 heard = heard if peer in self._watched else max(heard, self._now + grace)
                 self._heard[peer] = max(heard, self._now - _UNHEARD / 2 * self._deadline)
@@ -195,6 +199,7 @@ class Mail:
             self._collect()
 
     def probe(self, peers: Mapping[str, str]) -> None:
+        """Pings these too, for `reached` to say which of them answer."""
         self._probed = peers
 
     def ping(self) -> None:
@@ -216,6 +221,7 @@ class Mail:
             return tuple(sorted(peer for peer in self._watched if not self._lately(peer, _UNHEARD)))
 
     def hears(self) -> tuple[str, ...]:
+        """The watched peers that have really spoken of late."""
         with self._lock:
             return tuple(sorted(peer for peer in self._watched - self._presumed if self._lately(peer, _UNHEARD)))
 

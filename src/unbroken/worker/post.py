@@ -41,6 +41,8 @@ class Mates:
 
 
 class Post:
+    """Takes each pass's inputs from the mail, and sends its outputs on. A pass is `in` it once its inputs are here."""
+
     def __init__(
         self,
         mail: Mail,
@@ -62,7 +64,8 @@ class Post:
         return isinstance(one, Pass) and self._key(one) in self._mail
 
     def take(self, one: Pass) -> Tensors:
-        if one[:2] in self.errands.givers and one.span < len(self._routes) - 1:
+        """The inputs of a pass. An errand takes those of both its passes at once, so that a halt cannot part them."""
+        if self.errands.giver_of(one) and one.span < len(self._routes) - 1:
             if one.kind == Kind.BACKWARD:
                 gradients, self._gradients = self._gradients, ()
                 return gradients
@@ -78,12 +81,13 @@ class Post:
         return None
 
     def send(self, one: Pass, inputs: Tensors, made_by: Pass | None = None) -> None:
+        """To the worker that runs `one`. What an errand has made goes back to its giver instead, who passes it on."""
         taker = self._routes[one.span][one.micro_batch]
-        if made_by and (giver := self.errands.givers.get(made_by[:2])):
+        if made_by and (giver := self.errands.giver_of(made_by)):
             if one.kind == Kind.FORWARD:
                 return  # The giver sent the same long ago.
             taker = self._mail.me if one.span == made_by.span else giver
-        if not self._stands(one):
+        if not self._survived(one):
             self._send(taker, one, inputs)
 
     def needs_attention(self) -> bool:
@@ -91,7 +95,7 @@ class Post:
         return news or self.errands.choose(self) is not None
 
     def attend(self, attempt: Attempt) -> None:
-        """Call it between passes, for as long as it is needed."""
+        """Hears the mates, passes on results, and hands over an errand. Call it whenever `needs_attention` says so."""
         while (name := self._mates.speaker()) is not None:
             self.errands.hear(name, self._mates.listen(name, self._device))
         for one in [one for one in self.awaited if one in self]:
@@ -106,18 +110,20 @@ class Post:
             self._mates.tell(name, standing)
 
     def _hand_over(self, mate: str, one: Pass, attempt: Attempt) -> None:
+        """`one` is the micro-batch's next pass. If that is backward, the mate needs the forward pass's inputs too."""
         self.errands.hand_over(mate, one)
         forward, letters = one._replace(kind=Kind.FORWARD), {one: self._take(one)}
         if one != forward:
             letters[forward] = attempt.forget(forward)
         for which, tensors in letters.items():
-            if which.span or which != forward:
+            if which.span or which != forward:  # The first span loads its own.
                 self._send(mate, which, tensors)
         result = Pass(one.span - 1, one.micro_batch, Kind.BACKWARD)
-        if one.span and not self._stands(result) and self._routes[result.span][result.micro_batch] != self._mail.me:
+        if one.span and not self._survived(result) and self._routes[result.span][result.micro_batch] != self._mail.me:
             self.awaited.add(result)
 
-    def _stands(self, one: Pass) -> bool:
+    def _survived(self, one: Pass) -> bool:
+        """Whether the pass was run before the fault that this turn repairs, and so needs no inputs."""
         return self._repair is not None and self._repair.is_done(one)
 
     def _take(self, one: Pass) -> Tensors:

@@ -51,7 +51,8 @@ class Seat:
         self.shares = _shares(facts, layout, self.stage)
         self.attempt = earlier
         self._costs, self._memory = Costs(facts), settings.memory
-        self._apart = self._costs.allowance(layout, self.stage, settings.memory, settings.repair).repairs
+        self._repairs = self._costs.allowance(layout, self.stage, settings.memory, settings.repair).repairs
+        """Whether there is room to keep what a repair needs. Our own sums then stay apart from the totals."""
         self._model, self._mail, self._generation, self._repair = model, mail, order.turn.generation, order.repair
         self._splittable = {index for index, layer in enumerate(facts.layers) if layer.deferrable}
         self._spans = [index for index, span in enumerate(layout.spans) if span.stage == self.stage]
@@ -59,28 +60,30 @@ class Seat:
         self._mates = Mates(mail, self._generation, mates_of(layout, mail.me))
         self._pace = Pace(facts, layout, self.stage)
         batches, parts = facts.order.micro_batches, [[model.parts[p] for p in share.parts] for share in self.shares]
-        buckets = earlier.step.buckets if earlier else [Bucket(p, batches, model.device, self._apart) for p in parts]
-        letters = msgspec.structs.replace(settings, exchange="zeromq")
-        made: list[Exchange] = []
+        buckets = earlier.step.buckets if earlier else [Bucket(p, batches, model.device, self._repairs) for p in parts]
+        by_letters = msgspec.structs.replace(settings, exchange="zeromq")
+        self._exchanges: list[Exchange] = []
+        """One for each share."""
         for share, bucket in zip(self.shares, buckets, strict=True):
             name, holders = share.parts[0], share.holders
             # Only a pool forms groups, which cost threads and descriptors. A weight tied across stages goes by letters.
-            way = settings if holders == layout.pools[self.stage] and not order.without_groups else letters
-            made.append(make_exchange(way, mail, shelf, self._generation, name, holders, bucket, made))
-        self._exchanges = made
+            way = settings if holders == layout.pools[self.stage] and not order.without_groups else by_letters
+            exchange = make_exchange(way, mail, shelf, self._generation, name, holders, bucket, self._exchanges)
+            self._exchanges.append(exchange)
 
     def peers(self) -> set[str]:
+        """All the workers that a step depends on."""
         peers = set(self._mates.names).union(*(exchange.peers() for exchange in self._exchanges))
         if self._repair:
             peers |= self.layout.neighbours(self._mail.me, self._repair.routes(self.layout), beside=0)
         return peers | self.layout.neighbours(self._mail.me, self._routes)
 
     def deal(self, quotas: Quotas) -> None:
-        """Between two steps."""
+        """Sets how many micro-batches each worker takes. Call it between two steps."""
         layout = self.layout = msgspec.structs.replace(self.layout, quotas=quotas)
         self._routes = layout.routes()
         self._lanes = lanes(layout, self._routes, self._spans)[self._mail.me]
-        self.allowance = self._costs.allowance(layout, self.stage, self._memory, self._apart)
+        self.allowance = self._costs.allowance(layout, self.stage, self._memory, self._repairs)
 
     def open(self) -> None:
         for exchange in self._exchanges:
@@ -103,7 +106,7 @@ class Seat:
         agenda = Agenda(self.layout, own, self.attempt.done, self.attempt.halves)
         errands = Errands(turn.number, agenda, self._pace, self._mates.names, self.allowance.errands)
         post = Post(self._mail, turn, routes, repair, self._mates, errands, self._model.device)
-        for following, tensors in self.attempt.sent.items():
+        for following, tensors in self.attempt.sent.items():  # In a repair, for the passes that were lost.
             post.send(following, tensors)
         post.tell()
         try:
@@ -117,9 +120,10 @@ class Seat:
     def _work_off(self, agenda: Agenda, attempt: Attempt, post: Post, trace: Trace) -> None:
         """Each share's exchange starts when its passes are done, and goes on between the others."""
         unstarted = dict(zip(self._exchanges, self.shares, strict=True))
-        waiting: dict[Key, Iterator[Key]] = {}
+        waiting: dict[Key, Iterator[Key]] = {}  # Exchanges under way, by the letter that each waits for.
 
         def ready() -> Post | Pass | Iterator[Key] | None:
+            """The most urgent: errands, a pass, an exchange that can go on or start, and last a second half."""
             if post.needs_attention():
                 return post
             if chosen := agenda.take(post, idle=False):
@@ -151,7 +155,7 @@ class Seat:
             post.send(*made, made_by=one)
         seconds, summing = time.perf_counter() - start, attempt.step.summing - summed
         post.errands.ran(one, split, seconds)
-        whose = " for a mate" if one[:2] in post.errands.givers else ""
+        whose = " for a mate" if post.errands.giver_of(one) else ""
         trace.add("compute", f"{one.kind.name.lower()} {one.span}.{one.micro_batch}{whose}", began, seconds)
         if summing:
             trace.add("sum", "", began + seconds - summing, summing)

@@ -75,7 +75,9 @@ class TorchExchange(Exchange):
         self._patience, self._shelf = patience, shelf
         alike = [one for one in earlier if isinstance(one, TorchExchange) and one._members == self._members]
         self._first = alike[0] if alike else None
-        self._before, self._followed = alike[-1]._name if alike else "", False
+        self._before = alike[-1]._name if alike else ""
+        self._followed = False
+        """Whether another exchange waits for this one."""
         if alike:
             alike[-1]._followed = True
         self._groups = _Groups()

@@ -69,17 +69,19 @@ class Trainer:
         """The step that we have just applied. Until the next is begun, its totals can be passed to pupils."""
         self._trace = Trace()
         self._voted_at, self._stage = 0.0, 0
+        """Only for the trace."""
         self._taught = -1
         """The last generation in which our spare memory went to pupils. A save's copy cannot have it too."""
 
     def perform(self, task: Task) -> Outcome:
+        """What goes wrong is reported as a problem, for the coordinator to act on."""
         self._task, generation = task, task.turn.generation
         self._board.write(generation, "")
         vote = problem = None
         try:
             vote = self._dispatch(task)
         except Abandoned:
-            pass
+            pass  # A newer order has come.
         except Corrupt as error:
             self._forget()
             problem = m.Problem("corrupt", str(error), generation)
@@ -111,7 +113,7 @@ class Trainer:
             case Snapshot() if self._seat:
                 with self._trace("save"):
                     self._snapshot(self._seat, task)
-            case Compute(train=False) if self._seat:
+            case Compute(train=False) if self._seat:  # An evaluation with no step to ride on.
                 held_out = self._evaluate(self._seat, task)
                 self._replica.check()
                 return m.Vote(Tally({}, {}, {}, fits=True, finite=True, trouble=None), 0.0, 0, held_out)
@@ -148,6 +150,7 @@ class Trainer:
             return evaluating.run(self._facts.held_out.micro_batches)
 
     def _commit(self, step: Step, decision: m.Decision) -> None:
+        """Applies the update, and records the evidence that `verify` reads."""
         self._trace.add("commit", "wait", self._voted_at, time.time() - self._voted_at)
         before, generation = self._replica.holding.digests, decision.attempt.generation
         with self._trace("update"):

@@ -1,6 +1,6 @@
 """State on its way between workers: whole parts, and the updates with which a newcomer or an absentee keeps up."""
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable
 
 import msgspec
 import torch
@@ -71,13 +71,12 @@ class Courier:
     def take_update(self, parts: Iterable[str], verdict: Verdict, micro_batches: int) -> Step:
         """The step as if we had computed it, ready to be applied."""
         model = self._model
-        buckets: Mapping[str, Bucket] = {p: Bucket([model.parts[p]], micro_batches, model.device) for p in parts}
+        buckets = {part: Bucket([model.parts[part]], micro_batches, model.device) for part in parts}
         step = Step(model, list(buckets.values()), verdict.step)
         for part, bucket in buckets.items():
             letter = self._mail.take(self._generation, ("update", verdict.step, part), model.device)
-            for slot, totals, (grid, peak) in zip(
-                bucket.slots, letter.tensors, _GRIDS.decode(letter.note), strict=True
-            ):
+            grids = _GRIDS.decode(letter.note)
+            for slot, totals, (grid, peak) in zip(bucket.slots, letter.tensors, grids, strict=True):
                 assert totals is not None
                 slot.adopt(totals, grid, peak)
         return step
