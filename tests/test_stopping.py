@@ -142,7 +142,7 @@ def test_run_saves_first_although_a_host_that_joined_it_could_take_over(tmp_path
 
 def test_a_signal_that_strikes_in_a_finaliser_is_remembered_and_prints_nothing() -> None:
     script = (
-        "import signal, weakref; from unbroken.host.supervisor import _Signals; signals = _Signals(); "
+        "import signal, weakref; from unbroken.host.signals import Signals; signals = Signals(); "
         "weakref.finalize(set(), signal.raise_signal, signal.SIGTERM); print(signals.received)"
     )
     done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)

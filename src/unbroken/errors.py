@@ -21,16 +21,6 @@ class Refused(UnbrokenError):
     status = 2
 
 
-class OtherData(Refused):
-    """A host's first workers found other examples than its survey did, a moment before."""
-
-    def __init__(self) -> None:
-        super().__init__(
-            "The data set cannot be made exact: when the job was loaded again, it had other examples. Give its random "
-            "generator a seed, or use the global ones of torch, numpy or random. Then start in a new --dir."
-        )
-
-
 class JobFailed(UnbrokenError):
     """The user's code raised, or its numbers stopped being finite."""
 

@@ -99,7 +99,7 @@ def main() -> None:
     warm_up()
     while (request := socket.recv_fds(requests, _LARGEST_REQUEST, 1))[1]:
         (output,) = request[1]
-        if fork_for(chaos) is None:
+        if fork_for(chaos):
             os.setsid()
             requests.send(str(os.getpid()).encode())
             requests.close()

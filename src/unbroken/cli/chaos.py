@@ -108,9 +108,13 @@ def _describe(item: msgspec.Struct) -> str:
 
 def _strike(strike: "Strike") -> str:
     text = f"FAULT {strike.kind}: host{'s' * (len(strike.hosts) > 1)} {', '.join(map(str, strike.hosts))}"
-    text += f" from host {', '.join(map(str, strike.peers))}" * bool(strike.peers)
-    text += f", {strike.direction}bound only" * (strike.direction != "both")
-    return text + ", with the coordinator" * (strike.coordinator and strike.kind != "coordinator")
+    if strike.peers:
+        text += f" from host {', '.join(map(str, strike.peers))}"
+    if strike.direction != "both":
+        text += f", {strike.direction}bound only"
+    if strike.coordinator and strike.kind != "coordinator":
+        text += ", with the coordinator"
+    return text
 
 
 def _findings(report: "Report") -> list[str]:

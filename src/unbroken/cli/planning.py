@@ -56,7 +56,7 @@ def _plan(flags: Namespace) -> int:
     description = read_description(flags.job) if described else Description()
     hardware = (read_description(flags.hardware) if flags.hardware else description).hardware
     hosts = flags.hosts or (flags.workers if described or flags.hardware else 1)
-    memory = flags.memory or int(hardware.memory or memory_share(-(-flags.workers // hosts)))
+    memory = flags.memory or int(hardware.memory or memory_share(math.ceil(flags.workers / hosts)))
     wishes, cadence = Wishes(flags.stages, flags.max_stages, flags.schedule), flags.save_every
     if not described:
         facts = _survey(Settings(shared.job_file(flags), "", 1, wishes, memory, flags.deadline, cadence, "zeromq"))
@@ -64,8 +64,10 @@ def _plan(flags: Namespace) -> int:
         facts = description.model.facts(hardware.flops)
     else:
         raise Refused(f"{flags.job} describes no model. Give a job file, and name this one with --hardware.")
-    pool = flags.workers, hosts, memory, hardware
-    found = outlook(facts, wishes, Prospects(*pool, flags.deadline, cadence.steps, cadence.seconds, flags.fault_every))
+    prospects = Prospects(
+        flags.workers, hosts, memory, hardware, flags.deadline, cadence.steps, cadence.seconds, flags.fault_every
+    )
+    found = outlook(facts, wishes, prospects)
     print(msgspec.json.encode(found).decode() if flags.json else "\n".join(_lines(found)))
     return 0
 

@@ -18,11 +18,10 @@ def register(add: shared.AddCommand) -> None:
         parser.set_defaults(command=command)
         shared.add_job_flags(parser)
         shared.add_output_flags(parser)
-    shared.add_host_flags(run)
-    shared.add_host_flags(join)
+    for parser in (run, join):
+        shared.add_host_flags(parser)
+        watching.add_flags(parser)
     shared.add_cluster_flags(join)
-    watching.add_flags(run)
-    watching.add_flags(join)
 
 
 def _run(flags: Namespace) -> int:

@@ -20,7 +20,7 @@ from unbroken.wire.messages import Turn
 _FLUSH_SECONDS = 1.0
 _RETRY_SECONDS = 0.5
 _MOST_SPOILED = 3
-"""Saves in a row, at which the run fails."""
+"""The run fails once so many saves in a row have had shards that we could not find."""
 
 
 class Clerk:
@@ -95,7 +95,7 @@ class Clerk:
             self._finish(chore, partial(self._machine.found, self._find(chore)))
         self._flush()
         for seal in (chore for chore in chores if isinstance(chore, Seal)):
-            newest = tries.seal(self._store, seal.manifest, seal.turn) if self._has_arrived(seal) else 0
+            newest = tries.seal(self._store, seal.manifest, seal.turn) if self._has_arrived(seal) else tries.GIVEN_UP
             self._untidy.set()
             self._finish(seal, partial(self._machine.sealed, seal.manifest, newest))
         if status := self.status:
@@ -103,7 +103,7 @@ class Clerk:
             write_status(self._store, status)
 
     def _has_arrived(self, seal: Seal) -> bool:
-        """Shards that are lost once cost only that save."""
+        """Whether we can see all its shards. A mount may have been away for a moment, so one miss is only a warning."""
         try:
             tries.check_arrival(self._store, seal.manifest, seal.turn)
         except Damaged as error:
@@ -144,6 +144,7 @@ class Clerk:
         self._post(partial(self._machine.recorded, self._logged))
 
     def _sweep(self) -> None:
+        """On a thread of its own, so that slow deletes hold up neither the history nor a restore."""
         while True:
             self._untidy.wait()
             self._tidy()

@@ -24,6 +24,8 @@ _REFUSING = 2
 
 @dataclass
 class Save:
+    """Its writers get ready, the store is tidied, it opens, they upload, and it is sealed."""
+
     turn: Turn
     step: int
     started: float
@@ -31,18 +33,19 @@ class Save:
     """Those that have not finished."""
     unready: set[str]
     """Those that may still be uploading to an earlier save."""
+    heard: float
+    """When a writer last got ready, or finished."""
+    moved: float
+    """That, or when we last opened the save, or looked for other writers. A save that stands still may be given up."""
     tidying: bool = False
     tidy_at: float = 0.0
+    """The soonest that the store is tidied again."""
     opened: float | None = None
     """Since when permits are granted."""
     shards: list[Shard] = field(default_factory=list)
     digests: dict[str, Digests] | None = None
     """Set once the replicas agree on the step."""
     sealing: bool = False
-    heard: float = 0.0
-    """When a writer last got ready, or finished."""
-    moved: float = 0.0
-    """That, or when we last opened the save, or looked for other writers."""
 
     @property
     def waits_for_us(self) -> bool:
@@ -65,37 +68,58 @@ def spare(layout: Layout | None, reports: Mapping[str, Report]) -> set[str]:
     return found.difference(*(pool for pool in (layout.pools if layout else ()) if found.issuperset(pool)))
 
 
+class _Timetable:
+    """`--save-every`. A save that has fallen due stays owed until one starts."""
+
+    def __init__(self, cadence: Cadence) -> None:
+        self.owed = False
+        self._every, self._last_start = cadence, 0.0
+
+    def reach(self, step: int, now: float) -> None:
+        every = self._every
+        self.owed |= step % every.steps == 0 if every.steps else now - self._last_start >= (every.seconds or 0)
+
+    def inherit(self, saved: int, step: int) -> None:
+        every = self._every.steps
+        self.owed |= not every or step // every > saved // every
+
+    def start(self, now: float) -> None:
+        self.owed, self._last_start = False, now
+
+
 class Saving:
     def __init__(self, cadence: Cadence, generation: int, deadline: float) -> None:
         self.save: Save | None = None
         self.finished: dict[str, float] = {}
         """When each worker was last seen to write, since the last save was sealed."""
-        self._cadence, self._deadline = cadence, deadline
-        self._owed = False
-        self._last_start = 0.0
+        self._timetable, self._deadline = _Timetable(cadence), deadline
         self._latest = Turn(generation, 0)
-        self._lost_upload = self._refused = math.inf
-        """Since when a lost writer may have been uploading, and since when the store has refused to be tidied."""
+        """Of the last save that began."""
+        self._lost_upload_since = math.inf
+        """Since when a writer that is now lost may have been uploading. The next save waits for that to land."""
+        self._refusing_since = math.inf
+        """Since when the store has refused to be tidied."""
         self._wary_until = _WARY * deadline
+        """Until then the store is tidied during a save too, for uploads that land later still."""
 
     def start_if_due(self, step: int, forced: bool, turn: Turn, writers: Collection[str], now: float) -> bool:
         """A save that falls due while another is under way starts at the first step after that one."""
-        every = self._cadence
-        self._owed |= step % every.steps == 0 if every.steps else now - self._last_start >= (every.seconds or 0)
+        timetable = self._timetable
+        timetable.reach(step, now)
         if self.save is not None:
-            self._owed &= self.save.step != step
+            timetable.owed &= self.save.step != step
             return False
-        if self._owed or forced:
+        if timetable.owed or forced:
             if self._latest.number == 0:  # Our first. Writers may have been lost with the last coordinator.
-                self._lost_upload = now
+                self._lost_upload_since = now
             self.save = Save(turn, step, now, set(writers), set(writers), moved=now, heard=now)
-            self._latest, self._owed, self._last_start = turn, False, now
+            self._latest = turn
+            timetable.start(now)
         return self.save is not None
 
     def inherit(self, saved: int, step: int) -> None:
         """Of unsaved steps, whose age we cannot know. If we waited anew, frequent failovers would stop all saves."""
-        every = self._cadence.steps
-        self._owed |= not every or step // every > saved // every
+        self._timetable.inherit(saved, step)
 
     def hear(self, worker: str, writing: Writing | None, now: float) -> None:
         save = self.save
@@ -125,28 +149,28 @@ class Saving:
         if save is None or save.unready or save.tidying or save.sealing or now < save.tidy_at:
             return None
         # The kernel goes on sending for a dead process, so we give that as long again as the living have needed.
-        if now < save.heard + min(save.heard - self._lost_upload, self._deadline):
+        if now < save.heard + min(save.heard - self._lost_upload_since, self._deadline):
             return None
         save.tidying = True
         return save.turn
 
     def tidied(self, turn: Turn, failed: bool, now: float) -> bool:
         """True if that opens the save."""
-        self._refused = min(self._refused, now) if failed else math.inf
+        self._refusing_since = min(self._refusing_since, now) if failed else math.inf
         save = self.save
         if save is None or save.turn != turn:
             return False
         save.tidying, save.tidy_at = False, now + _RETRY * self._deadline
-        if failed and save.opened is None and now - self._refused < _REFUSING * self._deadline:
+        if failed and save.opened is None and now - self._refusing_since < _REFUSING * self._deadline:
             return False
         save.tidy_at = now + _RECHECK * self._deadline if now < self._wary_until else math.inf
         if opens := save.opened is None:
-            save.opened, save.moved, self._lost_upload = now, now, math.inf
+            save.opened, save.moved, self._lost_upload_since = now, now, math.inf
         return opens
 
     def store_failed(self) -> None:
         """It takes no writes either, so a save would gain nothing by going ahead."""
-        self._refused = math.inf
+        self._refusing_since = math.inf
 
     def agreed(self, state: Holding) -> None:
         if self.save is not None and self.save.step == state.step:
@@ -166,10 +190,10 @@ class Saving:
     def lose(self, worker: str) -> None:
         if self.save and self.waits_for(worker):
             if self.save.opened is not None:
-                self._lost_upload = self.save.opened
+                self._lost_upload_since = self.save.opened
             self.abandon()
 
     def abandon(self) -> None:
         if self.save:
             self._wary_until = self.save.moved + _WARY * self._deadline
-        self.save, self._owed = None, True
+        self.save, self._timetable.owed = None, True

@@ -143,7 +143,8 @@ def check_ports(settings: Settings) -> None:
     """A worker that finds no port would be restarted for ever."""
     if settings.ports is None:
         return
-    (low, high), need, free = settings.ports, settings.workers + 1, 0
+    low, high = settings.ports
+    need, free = settings.workers + 1, 0  # One is for a coordinator.
     for port in range(low, high + 1):
         with socket.socket() as probe:
             probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)  # So the probe keeps nobody else out.
@@ -173,15 +174,13 @@ def find_address(endpoints: str) -> str:
     for endpoint in endpoints.split(","):
         with suppress(EtcdAway, UnbrokenError):
             found.append(Etcd(endpoint).local_address())
-    named_loopback = all(
-        e.strip().removeprefix("https://").startswith(("127.", "localhost")) for e in endpoints.split(",")
-    )
-    if found and not named_loopback:  # Debian resolves a machine's own name to loopback.
-        found += [
-            a.address for addresses in psutil.net_if_addrs().values() for a in addresses if a.family == socket.AF_INET
-        ]
     if not found:
         raise EtcdAway(f"There is no route to etcd at {endpoints}. Check --etcd.")
+    names = (endpoint.strip().removeprefix("https://") for endpoint in endpoints.split(","))
+    if not all(name.startswith(("127.", "localhost")) for name in names):
+        # Debian resolves a machine's own name to loopback, so the route may be loopback's all the same.
+        for interface in psutil.net_if_addrs().values():
+            found += [entry.address for entry in interface if entry.family == socket.AF_INET]
     return next((address for address in found if not ipaddress.ip_address(address).is_loopback), found[0])
 
 

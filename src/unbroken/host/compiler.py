@@ -21,14 +21,14 @@ Method = Callable[..., Any]
 
 def do_without() -> None:
     if not _MARKS_KNOWN:
-        return load()
+        load()
+        return
     for name in _MARKED:
         marked = getattr(Optimizer, name)
         setattr(Optimizer, name, _until_loaded(marked.__wrapped__, marked))
     for kind in Optimizer.__subclasses__():
         if kind.step.__code__.co_name == "_use_grad":
             kind.step = _until_loaded(_bare_step(kind.step.__wrapped__), kind.step)  # type: ignore[method-assign, attr-defined]
-    return None
 
 
 def is_needed() -> bool:

@@ -7,8 +7,7 @@ import socket
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from unbroken.errors import OtherData
-from unbroken.host.forker import Child, Forker, Worker
+from unbroken.host.forker import Child, Forker, OtherData, Worker
 from unbroken.host.rota import Rota
 from unbroken.wire.messages import Incident, Way
 from unbroken.wire.settings import Settings
@@ -21,6 +20,7 @@ _SHORT_LIFE = 10.0
 _HUNG = 2
 """Deadlines after which a worker in one call is killed, if it may be restarted."""
 _FROM_OUTSIDE = (0, -signal.SIGKILL)
+"""Exit statuses of a worker that was dismissed or killed. They say nothing against the call that it was in."""
 _OUR_CODE = "an error in Unbroken's own code, whose traceback is on standard error,"
 
 
@@ -34,6 +34,11 @@ class _Slot:
     due: float = 0.0
     wait: float = _FIRST_WAIT
     overrun: int = 0
+    """Whole deadlines that the worker's present call has taken, when we last looked."""
+
+    def vacate(self, now: float) -> None:
+        self.wait = min(2 * self.wait, _LONGEST_WAIT) if now - self.started < _SHORT_LIFE else _FIRST_WAIT
+        self.child, self.board, self.due = None, None, now + self.wait
 
 
 class Crew:
@@ -95,15 +100,14 @@ class Crew:
 
     def _watch(self, slot: _Slot, child: Child, board: Board, now: float) -> list[Incident]:
         status, call = child.poll(), board.read()
-        if status == os.EX_DATAERR and slot.starts == 1 and not call.name:
+        if status == OtherData.worker_status and slot.starts == 1 and not call.name:
             raise OtherData
         if status is not None:
             board.close()
-            slot.wait = min(2 * slot.wait, _LONGEST_WAIT) if now - slot.started < _SHORT_LIFE else _FIRST_WAIT
-            slot.child, slot.board, slot.due = None, None, now + slot.wait
-            name = _OUR_CODE if status == os.EX_SOFTWARE else call.name
-            crashed = name and status not in _FROM_OUTSIDE
-            return [Incident(slot.name, name, call.generation, 0, not self._may_restart(slot))] if crashed else []
+            slot.vacate(now)
+            culprit = _OUR_CODE if status == os.EX_SOFTWARE else call.name
+            crashed = culprit and status not in _FROM_OUTSIDE
+            return [Incident(slot.name, culprit, call.generation, 0, not self._may_restart(slot))] if crashed else []
         overrun = board.overrun(now, self._settings.deadline)
         was, slot.overrun = slot.overrun, overrun
         if overrun <= was:

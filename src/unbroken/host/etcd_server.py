@@ -16,7 +16,7 @@ from pathlib import Path
 from unbroken.errors import UnbrokenError
 from unbroken.host.linux import die_with_parent
 
-FOLDER_PREFIX = "unbroken-etcd-"
+_FOLDER_PREFIX = "unbroken-etcd-"
 _SHORT_LIFE, _TRIES = 5.0, 10
 """An etcd that dies within so many seconds, so many times in a row, is not going to start."""
 
@@ -129,7 +129,7 @@ class EtcdServer:
 
 def _scratch_folder(held: ExitStack) -> Path:
     """A folder that is removed when `held` closes, or when we are killed: etcd's empty log takes 128 MB."""
-    folder = tempfile.mkdtemp(prefix=FOLDER_PREFIX)
+    folder = tempfile.mkdtemp(prefix=_FOLDER_PREFIX)
     lock = os.open(folder, os.O_RDONLY)
     held.callback(os.close, lock)
     held.callback(shutil.rmtree, folder, ignore_errors=True)
@@ -148,7 +148,7 @@ def _scratch_folder(held: ExitStack) -> Path:
 
 def _remove_abandoned_folders() -> None:
     """Clear up after runs whose cleaner was killed with them. A live run locks its folder before using it."""
-    for folder in Path(tempfile.gettempdir()).glob(f"{FOLDER_PREFIX}*"):
+    for folder in Path(tempfile.gettempdir()).glob(f"{_FOLDER_PREFIX}*"):
         with suppress(OSError), ExitStack() as held:
             lock = os.open(folder, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
             held.callback(os.close, lock)

@@ -47,7 +47,8 @@ class Feed:
                 self._saved = event
             if isinstance(event, Stepped | Evaluated | Restored | Finished):
                 if self._step is not None:
-                    self._fill(range(self._step + 1, event.step + (not isinstance(event, Stepped))))
+                    last_missed = event.step - 1 if isinstance(event, Stepped) else event.step
+                    self._fill(range(self._step + 1, last_missed + 1))
                 self._step = max(self._step or 0, event.step)
             if isinstance(event, Finished) and 0 <= self._evaluated < event.step:
                 self._fill_last_evaluation(event.step)

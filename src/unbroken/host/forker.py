@@ -15,7 +15,7 @@ import msgspec
 import psutil
 
 from unbroken.coordinator.election import Candidacy
-from unbroken.errors import UnbrokenError
+from unbroken.errors import Refused, UnbrokenError
 from unbroken.exact.arithmetic import Arithmetic, environment
 from unbroken.exact.identity import Survey
 from unbroken.host.linux import die_with_parent
@@ -58,9 +58,24 @@ Role = Surveyor | Worker | Candidate | Relayer
 
 
 class Surveyed(msgspec.Struct, frozen=True):
+    """A surveyor's answer: the survey, or else the error that stopped it."""
+
     survey: Survey | None
     message: str = ""
     status: int = 0
+
+
+class OtherData(Refused):
+    """A host's first workers found other examples than its survey did, a moment before. No restart would mend that."""
+
+    worker_status = os.EX_DATAERR
+    """A worker exits with this, and its host then raises the same error."""
+
+    def __init__(self) -> None:
+        super().__init__(
+            "The data set cannot be made exact: when the job was loaded again, it had other examples. Give its random "
+            "generator a seed, or use the global ones of torch, numpy or random. Then start in a new --dir."
+        )
 
 
 class Child:
@@ -147,6 +162,7 @@ class Forker:
         self._socket.close()
 
     def _ask(self, descriptors: list[int]) -> int:
+        """The pid of the new process, or 0 if the warm one gave none."""
         try:
             socket.send_fds(self._socket, [b"?"], descriptors)
             self._socket.settimeout(_PATIENCE if self._warm else None)

@@ -26,6 +26,7 @@ from unbroken.wire.inbox import Inbox
 _LAST_DOUBT = 0.7
 """Silence after which a weak claim is left alone. It will be challenged, which needs the entry to stay as it is."""
 _OWN_FROZEN = 0.6
+"""Silence after which we replace a coordinator that runs on this very host."""
 _CALM = 12
 """When we have challenged no living coordinator for so long, the back-off starts anew."""
 
@@ -48,9 +49,12 @@ class Liaison:
         self._candidacy = candidacy
         self._deadline = candidacy.settings.deadline
         self._open_to = ""
-        self._now = self._heard = self._lost_at = self._stand_at = self._challenge_at = self._back_off = 0.0
-        self._doubt = 0, 0.0
-        """The revision of a doubted claim, and when we first saw it."""
+        """The address that last answered us, until its connection closes."""
+        self._now = self._heard = self._lost_at = 0.0
+        self._stand_at = self._challenge_at = 0.0
+        """The soonest that we may stand again: at all, and against a coordinator that lives but is weak."""
+        self._back_off = 0.0
+        self._doubted_revision, self._doubted_since = 0, 0.0
         self._lost = threading.Event()
         self._lost.set()
         self._inbox = self._start_seeker()
@@ -91,6 +95,7 @@ class Liaison:
         self._candidacy = msgspec.structs.replace(self._candidacy, started=None)
 
     def _take(self, address: str, message: m.Bulletin | m.Refusal) -> tuple[Event, ...]:
+        """The events that are new to us. A bulletin that does not follow on from what we have seen is left out."""
         if isinstance(message, m.Refusal):
             raise Refused(message.message)
         if not self.uplink.answered(address, message, self._now):
@@ -106,6 +111,7 @@ class Liaison:
         return message.events[known:]
 
     def _tend_candidates(self) -> None:
+        """A candidate sends its claim when it wins, and one with no address when it resigns."""
         for child in list(self.candidates):
             while data := child.listen():
                 claim = msgspec.msgpack.decode(data, type=Claim)
@@ -168,9 +174,11 @@ class Liaison:
         return claim is not None and claim.address != self._open_to and self._refuses(claim.address)
 
     def _refuses(self, address: str) -> bool:
+        """A method, so that the simulation can answer it without a network."""
         return refuses_connections(address)
 
     def _stays_in_doubt(self, office: Office) -> bool:
+        """Marks a silent coordinator's claim as doubted. True once it has had the time to clear that, and has not."""
         claim = office.claim
         if claim is None or claim.address != self.uplink.coordinator or self.silence < self._patience:
             return False
@@ -179,11 +187,13 @@ class Liaison:
         if not claim.doubted:
             self._election.doubt(claim, office.revision)
         # An etcd that was emptied counts its revisions anew, so the doubt that we saw may be an old one.
-        if not claim.doubted or office.revision != self._doubt[0] or self._doubt[1] < self._heard:
-            self._doubt = office.revision if claim.doubted else 0, self._now
-        return self._now - self._doubt[1] > self._patience
+        if not claim.doubted or office.revision != self._doubted_revision or self._doubted_since < self._heard:
+            self._doubted_revision = office.revision if claim.doubted else 0
+            self._doubted_since = self._now
+        return self._now - self._doubted_since > self._patience
 
     def _consider(self, office: Office, dead: bool) -> None:
+        """Follows the coordinator that etcd names, or stands against it."""
         if not self._lost.is_set():
             return None
         claim = office.claim
@@ -208,8 +218,9 @@ class Liaison:
         if not (self.may_stand and self._has_turn) or self._now < self._stand_at:
             return
         self._stand_at = self._now + _STAND_SECONDS
-        present = {"revision": revision, "vacancy": self.silence, "relays": self.uplink.relays}
-        candidacy = msgspec.structs.replace(self._candidacy, **present, made=time.monotonic())
+        candidacy = msgspec.structs.replace(
+            self._candidacy, revision=revision, vacancy=self.silence, relays=self.uplink.relays, made=time.monotonic()
+        )
         self.candidates.append(self._forker.start(Candidate(candidacy)))
 
     def _note(self, claim: Claim) -> None:

@@ -6,8 +6,8 @@ import resource
 import signal
 import time
 
-PR_SET_PDEATHSIG = 1
-PR_SET_CHILD_SUBREAPER = 36
+_PR_SET_PDEATHSIG = 1
+_PR_SET_CHILD_SUBREAPER = 36
 
 
 def die_with_parent(parent: int | None = None) -> None:
@@ -16,30 +16,29 @@ def die_with_parent(parent: int | None = None) -> None:
     Pass the parent's pid, read before the fork, to cover a parent that has died already.
     """
     expected = os.getppid() if parent is None else parent
-    _prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() != expected:
         os.kill(os.getpid(), signal.SIGKILL)
 
 
-def fork_for(adopter: int) -> int | None:
-    """Forks twice, so that the child becomes the `adopter`'s and outlives us.
-
-    Returns None in the child. Here it returns an exit status, which is 0 if there is a child.
-    """
+def fork_for(adopter: int) -> bool:
+    """Forks twice, so that the child becomes the `adopter`'s and outlives us. True in the child, and False here."""
     if middle := os.fork():
-        return os.waitpid(middle, 0)[1]
+        if os.waitpid(middle, 0)[1] != 0:
+            raise ChildProcessError("the second fork failed")
+        return False
     middle = os.getpid()
     if os.fork():
         os._exit(0)
     while os.getppid() == middle:
         time.sleep(0.0005)
     die_with_parent(adopter)
-    return None
+    return True
 
 
 def adopt_orphans() -> None:
     """Become the parent of any descendant whose own parent dies, so that we can wait for it."""
-    _prctl(PR_SET_CHILD_SUBREAPER, 1)
+    _prctl(_PR_SET_CHILD_SUBREAPER, 1)
 
 
 def allow_many_descriptors() -> None:

@@ -48,8 +48,8 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
             show(event.brief() if isinstance(event, events.Stepped) else event)
 
         def evaluate_if_due(step: int) -> None:
-            if (held := survey.facts.held_out) and held.is_due(step, job.steps):
-                loss, count = evaluate(model, step, held.micro_batches)
+            if (held_out := survey.facts.held_out) and held_out.is_due(step, job.steps):
+                loss, count = evaluate(model, step, held_out.micro_batches)
                 report(events.Evaluated(time.time(), step, loss, count))
 
         report(events.Started(time.time(), None, 0, None, job.steps))

@@ -22,12 +22,12 @@ class Rota:
         if now < self._due or len(workers) < 2 or len(allowed := os.sched_getaffinity(0)) != len(workers):
             return
         self._turn, self._due, cores = self._turn + 1, now + _SECONDS, sorted(allowed)
-        seats = {pid: {cores[(place - self._turn) % len(cores)]} for place, pid in enumerate(workers)}
+        pinned = {pid: {cores[(place - self._turn) % len(cores)]} for place, pid in enumerate(workers)}
         if all(_cores_of(pid) == allowed for pid in workers):  # Or else somebody has pinned them.
-            for pid, seat in seats.items():
-                _swap(pid, allowed, seat)
-            for pid, seat in seats.items():  # It stays where it is, until the kernel has a reason to move it.
-                _swap(pid, seat, allowed)
+            for pid, core in pinned.items():
+                _swap(pid, allowed, core)
+            for pid, core in pinned.items():  # It stays where it is, until the kernel has a reason to move it.
+                _swap(pid, core, allowed)
 
 
 def _cores_of(pid: int) -> set[int]:

@@ -2,14 +2,11 @@
 
 import math
 import random
-import signal
-import sys
 import tempfile
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
-from types import FrameType
 
 import msgspec
 import zmq
@@ -17,6 +14,7 @@ import zmq
 from unbroken import events
 from unbroken.coordinator.election import Candidacy, Election
 from unbroken.errors import Refused, UnbrokenError, error_for
+from unbroken.exact.facts import Facts
 from unbroken.host import admission
 from unbroken.host.crew import Crew
 from unbroken.host.etcd_server import EtcdServer
@@ -26,6 +24,7 @@ from unbroken.host.liaison import Liaison
 from unbroken.host.linux import adopt_orphans, allow_many_descriptors
 from unbroken.host.missed_end import MissedEnd
 from unbroken.host.relay import RelayProcess
+from unbroken.host.signals import Signals
 from unbroken.host.uplink import Uplink
 from unbroken.plan.planner import Planner
 from unbroken.saves.catalogue import check_save_exists, saved_steps
@@ -47,27 +46,6 @@ _LAST_RELAYING = 0.3
 """The share of the deadline for which a host that ends stays for those that it relays for."""
 
 
-class _Signals:
-    """Until a host has workers, a signal ends it at once. Later, only a second Ctrl-C does."""
-
-    def __init__(self) -> None:
-        self.received = 0
-        self.patient = False
-        self._first = 0.0
-        for number in (signal.SIGINT, signal.SIGTERM):
-            signal.signal(number, self._handle)
-        # Python drops an exit that is raised in a finaliser or a hook of `fork`. We then stop once we have workers.
-        sys.unraisablehook = lambda lost: None if lost.exc_type is SystemExit else sys.__unraisablehook__(lost)
-
-    def _handle(self, number: int, _: FrameType | None) -> None:
-        if not self.received:
-            self.received, self._first = number, time.monotonic()
-            if not self.patient:
-                raise SystemExit(128 + number)
-        elif number == signal.SIGINT and time.monotonic() - self._first > 0.5:
-            raise SystemExit(128 + number)
-
-
 def host(
     settings: Settings,
     token: str,
@@ -76,7 +54,7 @@ def host(
     dashboard: str | None = None,
 ) -> int:
     """With no `settings.etcd`, this is `run`: it starts an etcd of its own, and stays on loopback."""
-    signals, local = _Signals(), not settings.etcd
+    signals, local = Signals(), not settings.etcd
     with ExitStack() as held:
         adopt_orphans()
         allow_many_descriptors()
@@ -111,9 +89,8 @@ def host(
         network.listen(zmq.PULL)[0].close()  # Refuses a bad --bind here, and not in each worker.
         feed.put(started)
         _warn_of_risks(settings, etcd, feed, local)
-        agreed = f"{settings.deadline} {settings.exchange}"
-        term, settle = patiently(lambda: highest_term(store)), 0 if local else _SETTLE
-        candidacy = Candidacy(settings, membership, survey.facts, agreed, 0, term, started, settle, owns_etcd=local)
+        term = patiently(lambda: highest_term(store))
+        candidacy = _candidacy(settings, membership, survey.facts, term, started, local)
         crew = Crew(settings, forker, partial(Worker, settings, membership, survey))
         start_relay = partial(RelayProcess, forker, Relayer(settings, membership))
         uplink = Uplink(crew.name, random.random(), network, settings, feed.warn, start_relay)
@@ -143,7 +120,18 @@ def _started(settings: Settings, steps: int, saves: list[int], dashboard: str | 
     return events.Started(time.time(), settings.etcd, from_step, dashboard, steps, settings.from_save is not None)
 
 
+def _candidacy(
+    settings: Settings, membership: Membership, facts: Facts, term: int, started: events.Started, local: bool
+) -> Candidacy:
+    common = f"{settings.deadline} {settings.exchange}"  # The coordinator refuses a host that differs in these.
+    settle = 0 if local else _SETTLE
+    return Candidacy(
+        settings, membership, facts, common, revision=0, term=term, started=started, settle=settle, owns_etcd=local
+    )
+
+
 def _addressed(settings: Settings) -> Settings:
+    """Fills in whichever of --bind and --advertise was left out."""
     if settings.advertise:
         return msgspec.structs.replace(settings, bind=settings.bind or "0.0.0.0")
     address = settings.bind if settings.bind not in ("", "0.0.0.0") else admission.find_address(settings.etcd)
@@ -162,13 +150,15 @@ def _warn_of_risks(settings: Settings, etcd: Etcd, feed: Feed, local: bool) -> N
 
 
 class _Host:
+    """The loop of a host that has been admitted: it tends its workers and its tie to the coordinator, until the end."""
+
     def __init__(
         self,
         candidacy: Candidacy,
         crew: Crew,
         liaison: Liaison,
         feed: Feed,
-        signals: _Signals,
+        signals: Signals,
         server: EtcdServer | None,
         missed_end: MissedEnd,
     ) -> None:
@@ -178,7 +168,7 @@ class _Host:
         self._deadline = candidacy.settings.deadline
         self._clock = Stopwatch(self._deadline)
         self._ended: events.Finished | events.Failed | None = None
-        self._beat = 0.0
+        self._watch_due = 0.0
 
     def run(self) -> int:
         self._until(lambda: bool(self._ended or self._signals.received))
@@ -216,7 +206,8 @@ class _Host:
         patience = 2 * self._deadline if self._ended else self._candidacy.settings.stop_timeout
         self._until(lambda: all(child.frozen for child in candidates), patience)
 
-    def _until(self, done: Callable[[], bool], seconds: float = float("inf")) -> bool:
+    def _until(self, done: Callable[[], bool], seconds: float = math.inf) -> bool:
+        """Goes on with all the host's duties meanwhile. False if the time ran out."""
         end = self._clock.now + seconds
         while not done():
             if self._clock.now > end:
@@ -239,7 +230,7 @@ class _Host:
         if self._missed_end.event:
             self._take(self._missed_end.event)
         self._crew.follow(liaison.uplink.way)
-        if incidents or now >= self._beat or liaison.uplink.impatient:
+        if incidents or now >= self._watch_due or liaison.uplink.impatient:
             self._send_watch(now, incidents)
 
     def _take(self, event: events.Event) -> None:
@@ -249,10 +240,10 @@ class _Host:
         if isinstance(event, events.LaidOut):
             self._liaison.under_way()
         if isinstance(event, events.Finished | events.Failed):
-            self._ended, self._beat, self._liaison.may_stand = event, 0.0, False
+            self._ended, self._watch_due, self._liaison.may_stand = event, 0.0, False
 
     def _send_watch(self, now: float, incidents: list[Incident]) -> None:
-        self._beat = now + self._deadline / _BEATS
+        self._watch_due = now + self._deadline / _BEATS
         crew, candidacy = self._crew, self._candidacy
         steps, seen = candidacy.facts.steps, self._liaison.seen
         watch = Watch(crew.name, candidacy.job, steps, len(crew.children), seen, tuple(incidents))

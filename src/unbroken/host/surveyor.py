@@ -4,6 +4,7 @@ Small layers from one builder take turns in one process. Faulting its pages in a
 """
 
 import gc
+import math
 import os
 import resource
 import signal
@@ -19,7 +20,7 @@ import msgspec
 import psutil
 import torch
 
-from unbroken.errors import JobFailed, OtherData, Refused, UnbrokenError, error_for
+from unbroken.errors import JobFailed, Refused, UnbrokenError, error_for
 from unbroken.exact.arithmetic import JobFile
 from unbroken.exact.batches import data_order, held_out
 from unbroken.exact.calls import open_job
@@ -30,6 +31,7 @@ from unbroken.exact.probe import Probe, probe_layer, recipe
 from unbroken.exact.survey import SAMPLING_SECONDS, assemble, empty_model, sample_examples, source_digest
 from unbroken.host import compiler
 from unbroken.host.code import BLOCK, Block, map_code, resident_code
+from unbroken.host.forker import OtherData
 from unbroken.host.linux import die_with_parent
 from unbroken.job import Job
 from unbroken.wire import frames
@@ -44,6 +46,8 @@ _SMALL = 0.125
 """Of a worker's memory. A process that has grown by more takes no further layer."""
 _RESAMPLED = 8
 """A restarted worker loads one in so many of the survey's examples again."""
+_ITEM, _FAILURE = b"=", b"!"
+"""The first byte of each message from a child. An empty message is the end."""
 
 
 class _Probed(msgspec.Struct, frozen=True):
@@ -130,7 +134,7 @@ def open_surveyed(file: JobFile, surveyed: Survey, patience: float, memory: int,
     if (data_order(job), held_out(job)) != (surveyed.facts.order, surveyed.facts.held_out):
         raise Refused("A worker cannot start, because the data set is no longer as long as it was.")
     known = surveyed.bits.examples
-    count = -(-len(known) // _RESAMPLED) if restarted else min(len(known), 1)
+    count = math.ceil(len(known) / _RESAMPLED) if restarted else min(len(known), 1)
     for index, hashed in islice(sample_examples(empty_model(job)), count):
         if known.get(index, hashed) != hashed:
             if not restarted:
@@ -172,7 +176,7 @@ def _apart(
         while ours.poll(patience):
             if not (answer := ours.recv_bytes()):
                 return
-            if answer[:1] == b"!":
+            if answer[:1] == _FAILURE:
                 failure = msgspec.msgpack.decode(answer[1:], type=_Failure)
                 raise error_for(failure.status, failure.message)
             yield answer[1:]
@@ -191,7 +195,7 @@ def _produce(what: Callable[[], str], produce: Callable[[], Iterator[object]], p
     try:
         try:
             for item in produce():
-                pipe.send_bytes(b"=" + msgspec.msgpack.encode(item))
+                pipe.send_bytes(_ITEM + msgspec.msgpack.encode(item))
             ending = b""
         except Exception as error:
             if isinstance(error, MemoryError) or any(text in str(error) for text in _ALLOCATION_FAILED):
@@ -210,4 +214,4 @@ def _produce(what: Callable[[], str], produce: Callable[[], Iterator[object]], p
 
 
 def _failure(error: UnbrokenError) -> bytes:
-    return b"!" + msgspec.msgpack.encode(_Failure(str(error), error.status))
+    return _FAILURE + msgspec.msgpack.encode(_Failure(str(error), error.status))

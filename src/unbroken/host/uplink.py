@@ -70,8 +70,7 @@ class Uplink:
 
     def send(self, watch: m.Watch, now: float) -> None:
         ways, self.impatient = self._ways, False
-        offer = None if self.coordinating or not self.may_relay else self._relay.address if self._relay else ""
-        watch = msgspec.structs.replace(watch, relay=offer, ways=ways.known.edition)
+        watch = msgspec.structs.replace(watch, relay=self._offer(), ways=ways.known.edition)
         targets = {self.coordinator, *ways.to_try(now, now - self._answered), ways.taken.address if ways.taken else ""}
         for address in sorted(targets & self._lines.keys()):
             self._lines[address].send(watch)
@@ -126,6 +125,12 @@ class Uplink:
         if ways.stranded(silence) and not self.coordinator:
             self.connect(ways.known.coordinator)
         return ways.stranded(silence)
+
+    def _offer(self) -> str | None:
+        """Our relay's address. Empty if we have none but could start one, and None if we will not."""
+        if self.coordinating or not self.may_relay:
+            return None
+        return self._relay.address if self._relay else ""
 
     def _goes_straight(self, ways: m.Directions) -> bool:
         """Those that are to elect the next coordinator must be the first to miss this one."""

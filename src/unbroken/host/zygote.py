@@ -13,10 +13,10 @@ import msgspec
 import torch
 
 from unbroken.coordinator.shell import stand
-from unbroken.errors import OtherData, UnbrokenError
+from unbroken.errors import UnbrokenError
 from unbroken.exact.split import backward
 from unbroken.host import compiler
-from unbroken.host.forker import Candidate, Relayer, Role, Surveyed, Surveyor, Worker
+from unbroken.host.forker import Candidate, OtherData, Relayer, Role, Surveyed, Surveyor, Worker
 from unbroken.host.linux import fork_for
 from unbroken.host.relay import relay_for_others
 from unbroken.host.surveyor import open_surveyed, survey
@@ -41,12 +41,13 @@ def serve(host: int, requests: socket.socket) -> None:
         if isinstance(role, Worker) and role.survey.compiler:
             compiler.load()  # Once for all workers, and not within a layer's deadline.
             gc.freeze()
-        if (failed := fork_for(host)) is None:
-            requests.send(str(os.getpid()).encode())
-            requests.close()
-            _become(role, rest)
-        if failed:
-            requests.send(b"0")
+        try:
+            if fork_for(host):
+                requests.send(str(os.getpid()).encode())
+                requests.close()
+                _become(role, rest)
+        except ChildProcessError:
+            requests.send(b"0")  # In place of a pid.
         for descriptor in rest:
             os.close(descriptor)
         set_urgent(True)
@@ -70,7 +71,7 @@ def _become(role: Role, descriptors: list[int]) -> NoReturn:
         _play(role, socket.socket(fileno=descriptors[0]), descriptors[1:])
         status = 0
     except OtherData:
-        status = os.EX_DATAERR
+        status = OtherData.worker_status
     except UnbrokenError as error:
         print(error, file=sys.stderr)
     except BaseException:
@@ -91,7 +92,7 @@ def _play(role: Role, host: socket.socket, descriptors: list[int]) -> None:
         case Worker():
             settings = role.settings
             job = open_surveyed(settings.job, role.survey, _patience(settings), settings.memory, role.restarted)
-            work(job, role.survey.facts, role.settings, role.membership, role.name, host, descriptors[0])
+            work(job, role.survey.facts, settings, role.membership, role.name, host, descriptors[0])
         case Candidate():
             stand(role.candidacy, host)
         case Relayer():

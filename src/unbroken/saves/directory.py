@@ -15,10 +15,10 @@ from unbroken.saves import drafts
 from unbroken.saves.contract import StoreError, check_size, folder_parts, path_parts
 
 # A write starts again when another process's clean-up takes away a folder that it was about to use.
-ATTEMPTS = 100
-FOLDER = os.O_RDONLY | os.O_DIRECTORY
+_ATTEMPTS = 100
+_AS_FOLDER = os.O_RDONLY | os.O_DIRECTORY
 # Without O_NONBLOCK, opening a named pipe would wait for ever.
-FILE = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
+_AS_FILE = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
 
 
 class DirectoryStore:
@@ -32,7 +32,7 @@ class DirectoryStore:
             missing = [folder for folder in (root, *root.parents) if not folder.exists()]
             root.mkdir(parents=True, exist_ok=True)
             with ExitStack() as held:
-                _sync([_open(held, str(folder.parent), FOLDER) for folder in missing])
+                _sync([_open(held, str(folder.parent), _AS_FOLDER) for folder in missing])
                 self._open_root(held)
         except OSError as error:
             raise StoreError(f"Cannot make {root}: {error.strerror}; choose another directory.") from error
@@ -74,7 +74,7 @@ class DirectoryStore:
 
     def _write(self, path: str, data: bytes, *, replace: bool) -> bool:
         *folders, name = path_parts(path, self._root)
-        for _ in range(ATTEMPTS):
+        for _ in range(_ATTEMPTS):
             with self._in_root("write", path) as (held, root), suppress(FileNotFoundError):
                 source = _descend(held, root, [drafts.FOLDER], make=True)[-1]
                 draft = held.enter_context(drafts.draft(source, data))
@@ -92,13 +92,9 @@ class DirectoryStore:
     @contextmanager
     def _in_root(self, verb: str, path: str) -> Iterator[tuple[ExitStack, int]]:
         """The open root, and a stack that closes what the call opens. Turns the system's errors into ours."""
-        with self._our_errors(verb, path), ExitStack() as held:
-            yield held, self._open_root(held)
-
-    @contextmanager
-    def _our_errors(self, verb: str, path: str) -> Iterator[None]:
         try:
-            yield
+            with ExitStack() as held:
+                yield held, self._open_root(held)
         except OSError as error:
             if error.errno in (errno.ELOOP, errno.ENOTDIR, errno.EISDIR, errno.ENAMETOOLONG):
                 raise self._not_a_file(path) from error
@@ -107,7 +103,7 @@ class DirectoryStore:
     def _open_root(self, held: ExitStack) -> int:
         advice = "check that it exists, is mounted and may be read."
         try:
-            root = _open(held, self._root, FOLDER)
+            root = _open(held, self._root, _AS_FOLDER)
         except OSError as error:
             raise StoreError(f"Cannot open {self._root}: {error.strerror}; {advice}") from error
         status = os.fstat(root)
@@ -121,7 +117,7 @@ class DirectoryStore:
         return root
 
     def _open_file(self, held: ExitStack, folder: int, name: str, path: str) -> int:
-        descriptor = _open(held, name, FILE, folder)
+        descriptor = _open(held, name, _AS_FILE, folder)
         if not stat.S_ISREG(os.fstat(descriptor).st_mode):
             raise self._not_a_file(path)
         return descriptor
@@ -143,7 +139,7 @@ def _descend(held: ExitStack, top: int, names: Sequence[str], *, make: bool = Fa
         if make:
             with suppress(FileExistsError):
                 os.mkdir(name, dir_fd=chain[-1])
-        chain.append(_open(held, name, FOLDER | os.O_NOFOLLOW, chain[-1]))
+        chain.append(_open(held, name, _AS_FOLDER | os.O_NOFOLLOW, chain[-1]))
     return chain
 
 

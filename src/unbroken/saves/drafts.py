@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 
 FOLDER = ".drafts"
 # Some shared file systems keep locks to one machine, so another host's draft must also be this old.
-FOREIGN_SECONDS = 600
+_FOREIGN_SECONDS = 600
 
 
 @contextmanager
@@ -45,7 +45,7 @@ def _remove_if_abandoned(folder: int, name: str) -> None:
         status = os.fstat(descriptor)
         # An empty draft may be one that its writer is about to lock.
         lock_tells = name.endswith(f"@{socket.gethostname()}") and status.st_size > 0
-        if lock_tells or time.time() - status.st_mtime > FOREIGN_SECONDS:
+        if lock_tells or time.time() - status.st_mtime > _FOREIGN_SECONDS:
             fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
             os.unlink(name, dir_fd=folder)
     finally:

@@ -100,8 +100,7 @@ def read_backwards(store: Store) -> Iterator[Event]:
 
 def read_news(store: Store, bookmarks: Bookmarks) -> Iterator[tuple[list[Event], int]]:
     """What the history has gained, by segment, each with the number of segments left. Moves the `bookmarks` on."""
-    listed = [(path, *path.removesuffix(".jsonl").rpartition("-")[::2]) for path in store.list("history")]
-    segments = [(path, log, int(number)) for path, log, number in listed if number.isdecimal()]
+    segments = list(_segments(store))
     # A successor leaves out only what it knows to be in the store, so the older logs are read again before its own.
     # Otherwise only a few rivals can still be writing, or one that has begun a new segment.
     unseen = {log for _, log, number in segments if number > bookmarks.get(log, (-1,))[0]}
@@ -127,6 +126,14 @@ def read_steps(store: Store, steps: range) -> list[Stepped]:
         if len(found) == len(steps):
             break
     return [found[step] for step in sorted(found)]
+
+
+def _segments(store: Store) -> Iterator[tuple[str, str, int]]:
+    """The path, log and number of each segment of the history."""
+    for path in store.list("history"):
+        log, _, number = path.removesuffix(".jsonl").rpartition("-")
+        if number.isdecimal():
+            yield path, log, int(number)
 
 
 def _read(store: Store, path: str, kind: Any) -> list[Any]:

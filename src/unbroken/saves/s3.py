@@ -13,15 +13,15 @@ from unbroken.saves.contract import StoreError, check_size, folder_parts, path_p
 if TYPE_CHECKING:
     import obstore.store
 
-SILENCE_SECONDS = 10
-# A server says nothing until an upload ends, so the timeout grows by SILENCE_SECONDS for every this many bytes.
-BYTES_PER_SILENCE = 8 << 20
+_SILENCE_SECONDS = 10
+# A server says nothing until an upload ends, so the timeout grows by _SILENCE_SECONDS for every this many bytes.
+_BYTES_PER_SILENCE = 8 << 20
 # S3 takes 5 GiB in one request. Smaller objects go whole, since a killed upload in parts leaves litter.
-IN_PARTS_ABOVE = 4 << 30
+_IN_PARTS_ABOVE = 4 << 30
 
 
 class S3Store:
-    def __init__(self, location: str, silence_seconds: float = SILENCE_SECONDS) -> None:
+    def __init__(self, location: str, silence_seconds: float = _SILENCE_SECONDS) -> None:
         self._location = location.rstrip("/")
         self._bucket, _, self._prefix = self._location.removeprefix("s3://").partition("/")
         odd_prefix = self._prefix and {"", ".", ".."} & set(self._prefix.split("/"))
@@ -46,7 +46,7 @@ class S3Store:
     def put(self, path: str, data: bytes) -> None:
         path_parts(path, self._location)
         with self._our_errors("write", path):
-            self._client(len(data)).put(path, data, use_multipart=len(data) > IN_PARTS_ABOVE)
+            self._client(len(data)).put(path, data, use_multipart=len(data) > _IN_PARTS_ABOVE)
 
     def create(self, path: str, data: bytes) -> bool:
         from obstore.exceptions import AlreadyExistsError
@@ -79,7 +79,7 @@ class S3Store:
         """Made on first use, because obstore's threads do not survive a fork."""
         import obstore.store
 
-        silences = 1 << (upload // BYTES_PER_SILENCE).bit_length()
+        silences = 1 << (upload // _BYTES_PER_SILENCE).bit_length()  # A power of two, so that we keep few clients.
         if silences not in self._clients:
             endpoints = [value for name, value in os.environ.items() if name.startswith("AWS_ENDPOINT")]
             self._clients[silences] = obstore.store.S3Store(

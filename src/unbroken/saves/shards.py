@@ -26,11 +26,11 @@ Contents = dict[str, str]
 def share_of(states: Mapping[str, State], place: int, writers: int) -> dict[str, State]:
     """The tensors that one of several equal replicas writes. The shares are about equal in size."""
     share: dict[str, State] = {}
-    sizes = [(-tensor.nbytes, part, name) for part, state in states.items() for name, tensor in state.items()]
-    loads = [0] * min(writers, max(_ENOUGH_WRITERS, -sum(size for size, _, _ in sizes) // _SMALL_SHARE))
-    for size, part, name in sorted(sizes):
+    sizes = {(part, name): tensor.nbytes for part, state in states.items() for name, tensor in state.items()}
+    loads = [0] * min(writers, max(_ENOUGH_WRITERS, sum(sizes.values()) // _SMALL_SHARE))
+    for part, name in sorted(sizes, key=lambda key: (-sizes[key], key)):  # Every replica must get the same order.
         lightest = loads.index(min(loads))
-        loads[lightest] += 1 - size
+        loads[lightest] += sizes[part, name] + 1  # So that empty tensors are spread too.
         if lightest == place:
             share.setdefault(part, {})[name] = states[part][name]
     return share
@@ -61,6 +61,7 @@ def serialise(states: Mapping[str, State]) -> Iterator[tuple[bytes, Contents]]:
 def write_shard(store: Store, path: str, data: bytes, contents: Contents) -> Shard:
     """The hashes are taken from the very bytes that are stored, for the coordinator to check."""
     store.put(path, data)
+    # A safetensors file is the header's length in 8 bytes, the header, and then the tensors.
     body = 8 + int.from_bytes(data[:8], "little")
     header, view = json.loads(data[8:body]), memoryview(data)[body:]
     tensors: dict[str, dict[str, str]] = {}

@@ -11,6 +11,9 @@ from unbroken.saves.manifest import LARGEST_MANIFEST, Manifest, claim_path, deco
 from unbroken.saves.store import Store
 from unbroken.wire.messages import Turn, reign_of
 
+GIVEN_UP = 0
+"""What sealing a try gives in place of the newest saved step, if the try does not count. No save has this step."""
+
 
 def check_arrival(store: Store, manifest: Manifest, turn: Turn) -> None:
     """Before `seal`. A host with its own copy of the directory would have every save count, and none be whole."""
@@ -27,13 +30,13 @@ def check_arrival(store: Store, manifest: Manifest, turn: Turn) -> None:
 
 
 def seal(store: Store, manifest: Manifest, turn: Turn) -> int:
-    """As `catalogue.seal`, for the save that was ordered in `turn`. 0 if a successor has given it up."""
-    return catalogue.seal(store, manifest) if _claim(store, manifest.step, turn, manifest.encode()) else 0
+    """As `catalogue.seal`, for the save that was ordered in `turn`. `GIVEN_UP` if a successor has given it up."""
+    return catalogue.seal(store, manifest) if _claim(store, manifest.step, turn, manifest.encode()) else GIVEN_UP
 
 
 def tidy(store: Store, keep: int, current: Turn) -> None:
     """Leaves the newest few saves, the try of the `current` turn, and those of later coordinators."""
-    earlier = {found for found in map(try_of, store.list("saves")) if found and found[1] < current}
+    earlier = {(step, turn) for step, turn in filter(None, map(try_of, store.list("saves"))) if turn < current}
     ours = {(step, turn) for step, turn in earlier if reign_of(turn.generation) == reign_of(current.generation)}
     # Ours go first. They need no claim, for which a full store may have no room.
     newest = catalogue.clean(store, keep, dead=ours)

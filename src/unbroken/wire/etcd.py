@@ -15,9 +15,9 @@ import msgspec
 
 from unbroken.wire.etcd_member import Denied, Member
 
-NOT_FOUND = 5  # gRPC's code
+_NOT_FOUND = 5  # gRPC's code
 _MOMENT = 0.1
-"""Seconds."""
+"""Seconds for which the other members are left alone, and between two tries at one that fails."""
 _TROUBLE = (OSError, http.client.HTTPException, ValueError, RuntimeError)
 """The last is for a thread that cannot be started."""
 
@@ -73,7 +73,7 @@ class _Revocation(msgspec.Struct):
     code: int = 0
 
     def __post_init__(self) -> None:
-        if self.header is None and self.code != NOT_FOUND:
+        if self.header is None and self.code != _NOT_FOUND:
             raise ValueError("the lease was not revoked")
 
 

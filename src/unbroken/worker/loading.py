@@ -64,6 +64,7 @@ class Loading:
                 self._make_room(fetched)
             for index in (index for index in self.layers if index not in self._model.layers):
                 self._model.build(index, at_start=not order.digests)
+            # What we fetch for others too, as a reader of the save does, we pass on part by part as it comes.
             onward = [move for move in self._giving if order.digests and move.part in fetched and not move.updates]
             self._give([move for move in self._giving if move.part not in held and move not in onward])
             for part in self._fetch(fetched):

@@ -36,6 +36,7 @@ class _Copy:
     written: list[Shard] = field(default_factory=list)
     asked: int = 0
     granted: int = 0
+    """The numbers of the last permit that we asked for, and of the last that came."""
     given_up: bool = False
     trouble: str = ""
     """It stands until a shard is written, since small writes may get through where large ones do not."""
@@ -51,6 +52,7 @@ class Writer:
         self._evidence: list[Evidence] = []
         self._traces: deque[StepTrace] = deque()
         self._next: _Copy | None = None
+        """The latest copy, until the thread takes it up."""
         self._latest: _Copy | None = None
         self._closing = False
         self._scratch = Scratch(deadline / 2)
@@ -119,16 +121,18 @@ class Writer:
         """Tries until it succeeds, or the save is given up. Told of our trouble, others write our share."""
         while not (copy.given_up or self._closing):
             try:
-                self._flush_evidence(always=True)
+                self._flush_evidence(always=True)  # Asking for a permit says that we have just written.
                 while copy.unwritten and self._may_upload(copy):
                     self._upload_first(copy)
                 if not copy.unwritten:
-                    return self._tell(Writing(copy.turn, tuple(copy.written)))
+                    self._tell(Writing(copy.turn, tuple(copy.written)))
+                    return
             except (UnbrokenError, OSError) as error:
                 copy.trouble = str(error)
                 self._tell(Writing(copy.turn, trouble=copy.trouble))
                 time.sleep(_RETRY_SECONDS)
-        return self._tell(Writing(copy.turn, ())) if copy.given_up else None  # Any trouble is over.
+        if copy.given_up:  # So that our trouble with it, if any, keeps us out of no more saves.
+            self._tell(Writing(copy.turn, ()))
 
     def _may_upload(self, copy: _Copy) -> bool:
         """False, too, if the wait is so long that more evidence is due."""
