@@ -48,7 +48,7 @@ A process also gives all its memory back, and can be given a limit: it may grow 
 | Two updates, a save and a third find state that a save loses. | Lookahead with its count in an attribute, and a `StepLR` behind a hook, passed, and had other bits after a resume. | Any optimizer but PyTorch's own, unhooked, also gets 53 updates on each side of a save. |
 | Every key of `state` is a parameter. | An optimizer with a count in `state["k"]` was refused, and told to keep it in `state`. | Other keys are saved too. |
 | A dictionary in an optimizer's state can be saved with its keys sorted. | An optimizer that takes the oldest entry first goes on differently if they come back sorted. | They keep their order (`27e7ea0`). Only a group's settings are sorted. |
-| The order of `state` itself does not matter. | It is that of the parameters' first gradients. An optimizer that drew noise in that order, with one parameter that began late, had other bits after a resume. | For any optimizer but PyTorch's own, the order is saved if a load would change it. |
+| The order of `state` itself does not matter. | It is that of the parameters' first gradients. An optimizer that drew noise in that order, with one parameter that began late, had other bits after a resume. | For any optimizer but PyTorch's own, the order is saved if it is not that of the groups. We first compared it with the layer's order. A review found that groups made from sets then gave replicas different hashes. They still do if a parameter also begins late. |
 | A layer's state is its parameters and buffers. | An export lacked what `get_extra_state` returns, and did not load strictly. | It is hashed and saved like a buffer (`exact/extra_state.py`). |
 | Layers of one form can share all that was measured of them. | A block with noise on its gradients, among blocks without, was found to give other bits when its backward pass is split. It then took over their times, was split all the same, and the run differed from its reference. | That finding stays with the layer. A weight with a hook is never put off. |
 | A layer changes nothing outside itself. | By reading: a builder that sets the default type or a precision would affect only the layers that share its process. | Nine such settings are compared before and after. |

@@ -12,6 +12,7 @@ import torch
 from tests import plain
 from tests.harness import sets, unbroken
 from tests.inprocess import load, path, probe, train
+from unbroken.exact.digests import Digests
 from unbroken.exact.model import Model
 from unbroken.exact.verdict import Tally, judge
 from unbroken.job import Job
@@ -118,3 +119,22 @@ def test_a_scripted_layer_is_the_same_on_its_first_call_as_later(tmp_path: Path)
     job = (path("edges"), *sets(edge="scripted"), "--json")
     run = unbroken("run", *job, "--dir", tmp_path / "run", "--workers", 2, "--max-stages", 1)
     assert run.bits() == unbroken("reference", *job, "--dir", tmp_path / "reference").bits()
+
+
+def test_a_layer_may_change_a_setting_if_it_puts_it_back(tmp_path: Path) -> None:
+    """In a process of its own, where the setting has never been touched."""
+    unbroken("reference", path("edges"), *sets(edge="a setting that is put back", steps=1), "--dir", tmp_path)
+
+
+def test_the_order_of_an_optimizer_s_parameters_changes_no_hash() -> None:
+    """Groups that are made from sets have another order in each process."""
+
+    class Own(torch.optim.SGD):
+        pass
+
+    def digests(order: Any) -> dict[str, Digests]:
+        job = load("edges", edge="a batch of several epochs", steps=2)
+        job = dataclasses.replace(job, optimizer=lambda named: Own([p for _, p in order(named)], momentum=0.5))
+        return train(job)[1].digests()
+
+    assert digests(list) == digests(reversed)

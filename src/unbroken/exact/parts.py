@@ -90,7 +90,7 @@ class Part:
         if not is_stock(self.optimizer):
             places = {key: place for place, key in enumerate(self._keys(common))}
             order = [places[key] for key in optimizer.state if key in places]
-            if order != [place for place, value in enumerate([*common, *record["state"]]) if value is not None]:
+            if order != self._usual_order(optimizer, common):
                 record["order"] = order
         return record
 
@@ -103,7 +103,7 @@ class Part:
             if value is not None:
                 optimizer.state[trainable.parameter] = unflatten(value, tensors, device)
         keys = self._keys(common)
-        for place in record.get("order", ()):
+        for place in record.get("order", self._usual_order(optimizer, common)):
             optimizer.state[keys[place]] = optimizer.state.pop(keys[place], {})
         for group, values in zip(optimizer.param_groups, unflatten(record["groups"], tensors, device), strict=True):
             group.update(values)
@@ -111,6 +111,13 @@ class Part:
     def _keys(self, common: Mapping[Any, object]) -> list[Any]:
         """All that an optimizer's `state` may have, in the order in which they are recorded."""
         return [*common, *(trainable.parameter for trainable in self.trainables)]
+
+    def _usual_order(self, optimizer: Optimizer, common: Mapping[Any, object]) -> list[int]:
+        """That of the groups. It must not be recorded: groups that are made from sets differ between workers."""
+        places = {key: place for place, key in enumerate(self._keys(common))}
+        grouped = [parameter for group in optimizer.param_groups for parameter in group["params"]]
+        keys = dict.fromkeys([*common, *grouped, *places])
+        return [places[key] for key in keys if key in common or (key in places and optimizer.state.get(key))]
 
     def _weights(self) -> State:
         return {name: storable(tensor) for name, tensor in (*self.parameters.items(), *self.buffers().items())}

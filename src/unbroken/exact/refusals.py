@@ -37,10 +37,11 @@ def refuse_changes(model: Model, index: int, initial: dict[str, str]) -> None:
 
 def switches() -> dict[str, object]:
     """Settings of the whole process that change how a layer computes."""
+    precision = torch.backends.mkldnn.matmul.fp32_precision  # type: ignore[attr-defined]
     return {
         "the default dtype": torch.get_default_dtype(),
         "the number of threads": torch.get_num_threads(),
-        "the precision of products": torch.backends.mkldnn.matmul.fp32_precision,  # type: ignore[attr-defined]
+        "the precision of products": "ieee" if precision == "none" else precision,  # Set and put back, it is "ieee".
         "the use of oneDNN": torch.backends.mkldnn.enabled,
         "the use of deterministic algorithms": torch.are_deterministic_algorithms_enabled(),
         "the choice of attention kernels": torch.backends.cuda.flash_sdp_enabled(),

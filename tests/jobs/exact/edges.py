@@ -66,6 +66,15 @@ class Blank(nn.Linear):
         self.weight.data.normal_(generator=torch.Generator().manual_seed(secrets.randbits(32)))
 
 
+class Precise(nn.Linear):
+    def forward(self, x: Tensor) -> Tensor:
+        usual = torch.get_float32_matmul_precision()
+        torch.set_float32_matmul_precision("highest")
+        y = super().forward(x)
+        torch.set_float32_matmul_precision(usual)
+        return y
+
+
 class Shift(nn.Module):
     def forward(self, x: Tensor, by: Tensor) -> Tensor:
         return x + by.detach()
@@ -190,6 +199,7 @@ def job(edge: str, steps: int = 20) -> Job:
             "tied": [[(1, "weight"), (2, "weight")]],
             "optimizer": Lagging,
         },
+        "a setting that is put back": {"layers": [lambda: Precise(3, 3)]},
         "scripted": {"layers": [linear, scripted, scripted]},
         "eight bits between layers": {"layers": [linear, lambda: Cast(torch.float8_e5m2), lambda: Cast(torch.float32)]},
         "an optimizer that remembers": {"optimizer": Anchored, "tied": [[(2, "weight"), (0, "weight")]]},
