@@ -232,7 +232,7 @@ What is in bold is the checker's own, and only adds checks. The last six rows ar
 
 ## The wider checks are narrowed
 
-By someone who wrote none of the old forms. Each new one has a test with doctored evidence. **Nobody else has read them yet.**
+By someone who wrote none of the old forms. Each new one has a test with doctored evidence. They were [checked later](#all-changes-after-d335429).
 
 | was | excuses now | what is left |
 |---|---|---|
@@ -259,3 +259,21 @@ Each was run with its mend taken out.
 | A call that crashes all for good | Yes. | Right. |
 | `--from-save` empties claims (e2b9664) | It had no test. | **Added** to `test_room.py`. |
 | A warning's new words (75a3f5e) | Yes, one of the two cases in `test_saves.py`. | The test is unchanged, and the words are its promise: the other hosts must be told of the store. |
+
+## All changes after d335429
+
+Checked by someone who wrote none of them. What is not listed only adds checks, or renames.
+
+| change | was the old form wrong? | as strict? |
+|---|---|---|
+| The audit's trial (52d8064) | Yes, too wide. | Stricter. On five steps, the old job and the new note the same 18 real updates, and only the trial's 1,560 are left out. |
+| Its pool of two (3988cd4) | Yes, too wide. | Stricter, but the restore could come 5 s after the evictions, where it had 3 s. **Restored,** with a doctored record. |
+| Its split (df61c11) | Yes, too wide. | Stricter, but it excused loading the other side's save a second time. **Restored:** the old condition holds beside the new. |
+| `test_trace.py` (2c50d21) | Yes. An errand could lack a pass. | Stricter. It also asks who ran each. |
+| The leaving coordinator (5895ad3) | Yes. It missed a stall that began at the signal. | Stricter, with the same limit. |
+| The successor's transcripts, and `--from-save` (c8bc417) | Yes. They passed without a mend. | Stricter. Every old case is kept. They fail if `Work` names no suspects, if a successor forgets them, if it evicts one that is back first, or if claims are deleted and not emptied. |
+| "Keepers of two generations mixed" is planted with a second bug (9f9b454) | It could no longer show. | Yes, together with the transcript, which fails with only that guard taken out. Seeds 158, 179 and 424 catch the pair, and pass with the second bug alone. |
+| `test_outbox.py` shares its frozen peer (f228940) | No, only long. | Yes. Without the linger, the first test still aborted in 3 of 3 runs. The second was only read. |
+| `test_split.py` expects no split of a weight with a hook (adab356) | It followed the code. | Yes. The bits must still be equal. |
+
+What is in bold is the checker's own, and only takes excuses away.

@@ -52,7 +52,7 @@ def tie(run: Run, flip: Note) -> list[Note]:
     updates = [u for u in run.between("run update", flip["t"] - 0.1, flip["t"] + 0.1) if same_copy(flip, u)]
     step = next((update["step"] for update in updates if not run.is_right(update)), flip["step"])
     for restore in run.between("restored", flip["t"] - SLACK, flip["t"] + DEADLINE)[:1]:
-        evicted = run.between("evicted", flip["t"] - SLACK, restore["t"])
+        evicted = run.between("evicted", max(flip["t"] - SLACK, restore["t"] - RECOVERY), restore["t"])
         both = [event for event in evicted if event["worker"] in pool and "corrupt" in event["reason"]]
         reported = any(event["step"] >= step for event in run.between("step", 0, restore["t"])[-1:])
         if len(pool) == len({event["worker"] for event in both}) == 2 and not reported:
@@ -372,7 +372,9 @@ def catches_up(run: Run, event: Note) -> bool:
     ours = [step for step in run.between("step", 0, event["t"]) if not theirs(step)]
     trained = any(step["seen"].get(process, 1e9) < began for step in ours for process in event["seen"])
     saved = [save["step"] for save in run.between("saved", began, event["t"] + SLACK) if theirs(save)]
-    return trained and event["step"] in saved and event["step"] > max(step["step"] for step in ours)
+    # Nor may it have got that far by an earlier restore.
+    printed = [e for e in run["step"] if any(e["seen"].get(p, 1e9) < event["t"] - SLACK for p in event["seen"])]
+    return trained and event["step"] in saved and event["step"] > max(step["step"] for step in ours + printed)
 
 
 @check

@@ -161,6 +161,9 @@ def test_a_flip_may_cost_a_pool_of_two_only_within_its_update(record: dict[str, 
     long_before = change("step", {"t": moment - 0.6}, step=step - 1)(long_before)
     found = [failures(name, Run(notes)) for notes in (spoilt, before_its_hash, after_its_hash, long_before)]
     assert [count - found[0] for count in found] == [0, 0, 1, 1]
+    (restore,) = Run(spoilt).between("restored", moment, moment + 1)
+    slow = change("restored", {"t": moment + 4.5}, t=restore["t"])(drop("step", moment, moment + 5)(spoilt))
+    assert failures(name, Run(slow)) > found[0]
 
 
 def printed(event: str, step: int, **hosts: float) -> Note:
@@ -176,8 +179,9 @@ def printed(event: str, step: int, **hosts: float) -> Note:
         (change("saved", {"seen": {"far": 12}}), False),
         (change("step", {"seen": {"near": 9}}, step=7), False),
         (lambda notes: [*notes, printed("step", 9, far=13.9)], False),
+        (change("step", {"seen": {"near": 11, "far": 13}}, step=8), False),
     ],
-    ids=["behind", "no split", "no such save", "its own save", "it had not trained", "just ahead"],
+    ids=["behind", "no split", "no such save", "its own save", "it had not trained", "just ahead", "a second time"],
 )
 def test_a_side_of_a_split_may_load_only_the_others_newer_save(doctor: Doctor, excused: bool) -> None:
     cut = {"kind": "fault", "t": 10, "what": "cut", "seconds": 18, "host": "near", "peers": "others"}
