@@ -86,7 +86,8 @@ class Timeline:
 
     def losses(self, returns: Iterable[float] = ()) -> list[Loss]:
         """`returns` are the times at which the trainer took hosts in, if it says so."""
-        upsets = sorted([*((s.time, str(s.kind)) for s in self._strikes if s.kind != "join"), *map(_return, returns)])
+        struck = [(strike.time, str(strike.kind)) for strike in self._strikes if strike.kind != "join"]
+        upsets = sorted(struck + [(time, "return") for time in returns])
         upsets = [(time, kind) for time, kind in upsets if self._times and self._times[0] < time < self._times[-1]]
         unit, found = self._unit_seconds(), []
         while upsets:
@@ -147,10 +148,6 @@ def returns_in(heard: Iterable[events.Event]) -> list[float]:
     """When a layout took in a worker that the one before did not have."""
     layouts = sorted((event for event in heard if isinstance(event, events.LaidOut)), key=lambda event: event.time)
     return [b.time for a, b in pairwise(layouts) if {w.id for w in b.workers} - {w.id for w in a.workers}]
-
-
-def _return(time: float) -> tuple[float, str]:
-    return time, "return"
 
 
 def _name(kinds: list[str]) -> str:

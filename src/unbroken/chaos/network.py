@@ -41,7 +41,7 @@ class Network:
             _ip(self._hub, ["link set lo up", f"address add {_HUB}/32 dev lo"])
             self._hosts: list[int] = []
             for _ in range(hosts):
-                self.add()
+                self._add()
         except BaseException:
             self.close()
             raise
@@ -51,17 +51,6 @@ class Network:
 
     def __exit__(self, *_: object) -> None:
         self.close()
-
-    def add(self) -> int:
-        """One more host."""
-        host = len(self._hosts)
-        self._hosts.append(pid := self._hold(self.name(host), "true"))
-        port, address = f"port{host}", self.address(host)
-        wire = f"link add {port} mtu 9000 type veth peer name eth0 mtu 9000 netns {pid}"
-        _ip(self._hub, [wire, f"link set {port} up", f"route add {address} dev {port}"])
-        route = f"route add {_SUBNET} via {_HUB} dev eth0 onlink"
-        _ip(pid, ["link set lo up", f"address add {address}/32 dev eth0", "link set eth0 up", route])
-        return host
 
     @staticmethod
     def address(host: int) -> str:
@@ -101,6 +90,15 @@ class Network:
         while self._holders:
             with self._holders.pop() as holder:
                 holder.kill()
+
+    def _add(self) -> None:
+        host = len(self._hosts)
+        self._hosts.append(pid := self._hold(self.name(host), "true"))
+        port, address = f"port{host}", self.address(host)
+        wire = f"link add {port} mtu 9000 type veth peer name eth0 mtu 9000 netns {pid}"
+        _ip(self._hub, [wire, f"link set {port} up", f"route add {address} dev {port}"])
+        route = f"route add {_SUBNET} via {_HUB} dev eth0 onlink"
+        _ip(pid, ["link set lo up", f"address add {address}/32 dev eth0", "link set eth0 up", route])
 
     def _change(self, dropped: list[tuple[int, int]]) -> None:
         before, after = set(self._dropped), set(dropped)

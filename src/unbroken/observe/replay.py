@@ -14,6 +14,7 @@ from unbroken.exact.model import Model, describe_part
 from unbroken.exact.reference import build_whole, train
 from unbroken.exact.step import Step
 from unbroken.exact.survey import empty_model
+from unbroken.exact.verdict import Verdict
 from unbroken.host.reference import survey_here
 from unbroken.observe import history_checks
 from unbroken.observe.history import open_run
@@ -39,20 +40,26 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sa
     evidence, sound = defaultdict(list), True
     for record in (record for record in read_evidence(store) if start < record.step <= number):
         evidence[record.step].append(record)
-    for step, _, after, v in train(model, start):
-        ours = Stepped(0, v.step, v.loss, v.grad_norm, v.count, model_hash(after), 0, v.examples)
-        found = list(_contradictions(step, after, evidence[v.step]))
-        if differing := history_checks.differences(ours, reports.get(v.step, ours)):
+    for step, _, after, verdict in train(model, start):
+        ours = _as_reported(verdict, after)
+        found = list(_contradictions(step, after, evidence[ours.step]))
+        if differing := history_checks.differences(ours, reports.get(ours.step, ours)):
             found.insert(0, f"here and in the history: {differing}")
-        finding = "DIFFERS" if found else "as recorded" if v.step in reports else "not in the history"
-        say(f"step {v.step}  loss {v.loss:.4f}  grad_norm {v.grad_norm:.4f}  hash {ours.hash}  {finding}")
+        finding = "DIFFERS" if found else "as recorded" if ours.step in reports else "not in the history"
+        say(f"step {ours.step}  loss {ours.loss:.4f}  grad_norm {ours.grad_norm:.4f}  hash {ours.hash}  {finding}")
+        sound = sound and not found
         for line in found:
-            sound = False
             say(f"  {line}")
-        if differing or v.step == number:
+        if differing or ours.step == number:
             say("\n".join(["", *_micro_batches(step)]))
             break
     return sound
+
+
+def _as_reported(verdict: Verdict, after: Mapping[str, Digests]) -> Stepped:
+    """With no times, since those are not compared."""
+    figures = verdict.loss, verdict.grad_norm, verdict.count
+    return Stepped(0, verdict.step, *figures, model_hash(after), 0, verdict.examples)
 
 
 def _start(saves: list[int], number: int, from_save: int | None, once_saved: bool) -> int:

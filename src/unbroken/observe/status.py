@@ -50,12 +50,22 @@ def status(directory: str) -> Report:
     silence = f" for {timedelta(seconds=round(max(time.time() - now.time, _WAIT_SECONDS)))}" if now.time else ""
     why = f"It has written nothing{silence}: it was killed, or cannot reach its store. The same command resumes it."
     step, loss = _progress(store, now, dead)
-    state: State = "dead" if dead else now.state
-    detail = why if dead else now.detail
-    saved, live = max(saved_steps(store), default=0), now.live and not dead
-    evaluated = next((e for e in read_backwards(store) if isinstance(e, Evaluated)), None) if run.job.held_out else None
-    workers = now.layout, now.slow, now.missing
-    return Report(state, live, detail, step, now.steps, loss, saved, *workers, now.etcd, evaluated, now.relays)
+    evaluations = (event for event in read_backwards(store) if isinstance(event, Evaluated))
+    return Report(
+        state="dead" if dead else now.state,
+        live=now.live and not dead,
+        detail=why if dead else now.detail,
+        step=step,
+        steps=now.steps,
+        loss=loss,
+        saved=max(saved_steps(store), default=0),
+        layout=now.layout,
+        slow=now.slow,
+        missing=now.missing,
+        etcd=now.etcd,
+        evaluated=next(evaluations, None) if run.job.held_out else None,
+        relays=now.relays,
+    )
 
 
 def describe(report: Report) -> str:

@@ -51,10 +51,7 @@ def _judge(directory: str, against: str | None) -> Verification:
         if differing := history_checks.differences(steps[step], others[step]):
             found.append((Promise.EXACT, f"step {step} differs from {against}: {differing}"))
     saves = catalogue.saved_steps(store)
-    if (reported := history_checks.last_reported_save(reigns)) > max(saves, default=0):
-        found.append(
-            (Promise.SAVES, f"step {reported} was reported as saved, but {manifest_path(reported)} is missing")
-        )
+    found += _check_none_lost(history_checks.last_reported_save(reigns), saves)
     for step in saves:
         found += _check_save(store, run, step, evidence.after[step])
     checked = {
@@ -68,6 +65,11 @@ def _judge(directory: str, against: str | None) -> Verification:
         checked[Promise.EXACT] += f"; {len(ours)} evaluations{compared}"
     findings = {promise: [text for broken, text in found if broken is promise] for promise in Promise}
     return Verification(findings, checked, len(steps), evidence.witnessed(), len(common))
+
+
+def _check_none_lost(reported: int, saves: list[int]) -> Iterator[Finding]:
+    if reported > max(saves, default=0):
+        yield Promise.SAVES, f"step {reported} was reported as saved, but {manifest_path(reported)} is missing"
 
 
 def _check_save(store: Store, run: RunRecord, step: int, witnessed: Mapping[str, Digests]) -> list[Finding]:
