@@ -6,7 +6,7 @@ BENCH ?= desk
 # Three tests for every eight cores. Each starts up to a dozen processes, but mostly waits, and must pass on two cores.
 JOBS ?= $(shell echo $$(( ($$(nproc) * 3 + 5) / 8 )))
 
-.PHONY: bench bench-setup report setup demo storm crowd simulate slurm test lint format
+.PHONY: setup demo bench report bench-setup storm crowd simulate slurm test lint format
 
 setup: $(READY)
 
@@ -39,6 +39,7 @@ storm: $(READY)
 crowd: $(READY)
 	$(BIN)/python benchmarks/crowd.py
 
+# The high seeds aim at relays and at rare faults: see tests/simulation/scenario.py.
 simulate: $(READY)
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 100000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 6000000000

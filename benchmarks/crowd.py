@@ -24,7 +24,7 @@ from statistics import median
 from typing import Any, NamedTuple
 
 import psutil
-from machine import commit, environment, family, open_sockets, pin, processor
+from machine import UNBROKEN, commit, environment, family, open_sockets, pin, processor
 from settings import ROOT
 
 Line = dict[str, Any]
@@ -82,7 +82,7 @@ class Onlooker:
 
 
 def train(flags: Namespace, scratch: Path) -> Line:
-    words = [sys.executable, "-m", "unbroken", "chaos", str(_JOB), f"--set=steps={flags.steps}", "--json", "--stages=8"]
+    words = [*UNBROKEN, "chaos", str(_JOB), f"--set=steps={flags.steps}", "--json", "--stages=8"]
     words += [f"--workers={flags.workers}", f"--per-host={flags.per_host}", f"--deadline={flags.deadline}"]
     words += [f"--dir={scratch / 'run'}", f"--faults={_write_faults(flags, scratch)}", "--memory=1GiB", *flags.flag]
     heard, (*shared, spare) = [], sorted(os.sched_getaffinity(0))

@@ -13,12 +13,10 @@ from pathlib import Path
 
 from contenders import Contender, Variant, describe, time_once, variant
 from goodput import Trial, add_trial_flags, chosen_trial
-from ideal import measure_ideal
+from ideal import OUR_PRODUCTS, measure_ideal
 from peers.brief import SCHEDULES
 from peers.commands import PEERS, Peer, time_layers
 from results import add_run, publish
-
-_OURS = {"IDEAL_PRODUCTS": "ours"}
 
 
 def race_schedules(names: Sequence[str], trial: Trial, layer_seconds: Sequence[float]) -> dict[str, float]:
@@ -39,7 +37,7 @@ def alternate(contenders: Sequence[Contender], trial: Trial, seconds: Sequence[f
         ideals, size = [*ideals, ideal.total], ideal.micro_batch
         print(f"round {turn + 1}: the ideal is {ideal.total:,.0f} tokens/s at micro-batch {size}", flush=True)
         if flags.both_ideals:
-            ours.append(measure_ideal(trial.setting, trial.cores, flags.ideal_seconds, size, variables=_OURS).total)
+            ours.append(measure_ideal(trial.setting, trial.cores, flags.ideal_seconds, size, OUR_PRODUCTS).total)
         first = turn % len(contenders)  # So that nobody always runs just after the same other.
         for contender in [*contenders[first:], *contenders[:first]]:
             if timed := time_once(contender, trial, seconds, ideal.total):
@@ -54,6 +52,7 @@ def add_contender_flags(parser: ArgumentParser) -> None:
     add("--unbroken", action="append", type=variant, metavar='"NAME=[TREE] FLAGS"', help="(default: this tree)")
     add("--peers", type=_names, default=PEERS, help=f"(default: {','.join(PEERS)})")
     add("--no-unbroken", action="store_true", help="run only the peers")
+    add("--ideal-micro-batch", type=int, metavar="N", help="if its best size is known (default: search)")
     add("--title", help="of the results (default: from the setting)")
 
 
@@ -73,7 +72,6 @@ def main() -> None:
     add = parser.add_argument
     add("--rounds", type=int, default=3, help="runs of each (default: 3)")
     add("--schedules", type=_names, default=list(SCHEDULES), help=f"to race for the peers: {','.join(SCHEDULES)}")
-    add("--ideal-micro-batch", type=int, metavar="N", help="if its best size is known (default: search)")
     add("--both-ideals", action="store_true", help="also measure an ideal that has our matrix product")
     flags = parser.parse_args()
     trial = chosen_trial(flags)

@@ -14,7 +14,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from ideal import measure_ideal
-from machine import commit, processor, started
+from machine import UNBROKEN, commit, processor, started
 from settings import ROOT, Setting, add_setting_flags, chosen_cores, chosen_setting
 from timing import Slowdown, Watched, timing, watch
 
@@ -53,12 +53,12 @@ def source_tree(name: str) -> Path:
 
 def run_unbroken(trial: Trial, tree: Path, flags: Sequence[str], variables: Mapping[str, str]) -> tuple[Watched, bool]:
     """Also says whether the run passed `unbroken verify`. One that did not does not count."""
-    command, environment = [sys.executable, "-m", "unbroken"], {"PYTHONPATH": str(tree / "src"), **variables}
+    environment = {"PYTHONPATH": str(tree / "src"), **variables}
     with tempfile.TemporaryDirectory(prefix="unbroken-bench-") as directory:
-        words = [*command, "run", *trial.job_words(), "--dir", directory, "--workers", str(trial.setting.workers)]
+        words = [*UNBROKEN, "run", *trial.job_words(), "--dir", directory, "--workers", str(trial.setting.workers)]
         words += [*trial.setting.flags(), "--json", *flags]
         watched = watch(words, trial.cores, environment, trial.slowdown, trial.pinned)
-        with started([*command, "verify", directory], trial.cores, environment) as verify:
+        with started([*UNBROKEN, "verify", directory], trial.cores, environment) as verify:
             verdict, _ = verify.communicate()
     if verify.returncode:
         print(verdict, file=sys.stderr)

@@ -17,6 +17,9 @@ import psutil
 from machine import TUNING, peak_memory, processor, started
 from settings import ROOT, Setting, add_setting_flags, chosen_cores, chosen_setting
 
+OUR_PRODUCTS = {"IDEAL_PRODUCTS": "ours"}
+"""The variables that give the ideal our matrix product."""
+
 
 @dataclass(frozen=True)
 class Ideal:
@@ -33,10 +36,9 @@ def measure_ideal(
     cores: Sequence[int],
     seconds: float,
     micro_batch: int | None = None,
-    memory: int | None = None,
     variables: Mapping[str, str] | None = None,
 ) -> Ideal:
-    memory = memory or psutil.virtual_memory().available // len(cores)
+    memory = psutil.virtual_memory().available // len(cores)
     variables = {**TUNING, "PLAIN_MEMORY": str(memory), **(variables or {})}
     words = [sys.executable, str(ROOT / "benchmarks" / "plain.py"), *setting.job_words()]
     with ExitStack() as stack:
@@ -79,11 +81,8 @@ def main() -> None:
     add_setting_flags(parser)
     parser.add_argument("--seconds", type=float, default=10.0, help="to measure the best size (default: 10)")
     parser.add_argument("--micro-batch", type=int, help="skip the search, and take this size")
-    parser.add_argument(
-        "--mib", type=int, default=0, help="the memory of each core (default: its share of what is free)"
-    )
     flags = parser.parse_args()
-    ideal = measure_ideal(chosen_setting(flags), chosen_cores(flags), flags.seconds, flags.micro_batch, flags.mib << 20)
+    ideal = measure_ideal(chosen_setting(flags), chosen_cores(flags), flags.seconds, flags.micro_batch)
     print(json.dumps({"host": socket.gethostname(), "processor": processor()} | asdict(ideal)))
 
 

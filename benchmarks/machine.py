@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import sys
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -10,6 +11,8 @@ from typing import IO
 
 import psutil
 from settings import ROOT
+
+UNBROKEN = (sys.executable, "-m", "unbroken")
 
 # Plain PyTorch and the peers get one thread each, and a malloc that keeps what is freed. By default it gives the
 # memory back after each backward pass, and the next forward pass faults it all in again. It uses huge pages, as ours.

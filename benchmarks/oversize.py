@@ -22,7 +22,7 @@ from pathlib import Path
 from typing import Any
 
 import psutil
-from machine import commit, family, peak_memory, processor
+from machine import UNBROKEN, commit, family, peak_memory, processor
 from oversize_report import OVERLAP, figures
 from rack_host import Join
 from settings import add_setting_flags, chosen_setting
@@ -109,7 +109,7 @@ class Host:
     def _resume(self, saved: int) -> None:
         time.sleep(2)  # Until all have been killed.
         self._note("resumed", time.time())
-        join = self._join(saved + OVERLAP, self._flags.resume_stages or self._setting.stages + 1)
+        join = self._join(saved + OVERLAP, self._setting.stages + 1)
         try:
             join.start()
             self._wait(lambda: not join.running)
@@ -136,7 +136,7 @@ class Host:
 
     def _ask(self, *words: str) -> dict[str, Any]:
         start = time.monotonic()
-        command = subprocess.Popen([sys.executable, "-m", "unbroken", *words], stdout=subprocess.PIPE, text=True)
+        command = subprocess.Popen([*UNBROKEN, *words], stdout=subprocess.PIPE, text=True)
         output = command.stdout.read()
         _, status, used = os.wait4(command.pid, 0)
         seconds = round(time.monotonic() - start, 1)
@@ -145,7 +145,7 @@ class Host:
     def _join(self, steps: int, stages: int) -> Join:
         place = ["--dir", self._flags.dir, "--etcd", self._flags.etcd, "--json", "--trace", _TRACED]
         words = [*self._setting.having(f"steps={steps}").job_words(), *place, *self._shape(stages)]
-        return Join([sys.executable, "-m", "unbroken", "join", *words], os.environ, self._errors)
+        return Join([*UNBROKEN, "join", *words], os.environ, self._errors)
 
     def _shape(self, stages: int) -> list[str]:
         return [*self._setting.flags(), "--stages", str(stages), "--max-stages", str(stages), *self._flags.flag]
@@ -180,7 +180,6 @@ def main() -> None:
     add("--dir", required=True, help="a new one for each run")
     add("--out", type=Path, required=True, help="a folder for this host's logs")
     add("--export", type=Path, help="a folder with room for the weights, which are removed again (default: --out)")
-    add("--resume-stages", type=int, help="of the second layout (default: one more)")
     add("--flag", action="append", default=[], metavar="=--NAME=VALUE", help="of `unbroken join` and `unbroken plan`")
     flags = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))

@@ -16,7 +16,8 @@ import tempfile
 from dataclasses import replace
 from typing import Any, NamedTuple
 
-from ideal import measure_ideal
+from ideal import OUR_PRODUCTS, measure_ideal
+from machine import UNBROKEN
 from settings import SETTINGS
 
 _WARM_UP, _ROUNDS = 2, 3
@@ -56,7 +57,7 @@ _RECORDED = (
 
 
 def ask(*words: str) -> list[dict[str, Any]]:
-    output = subprocess.run([sys.executable, "-m", "unbroken", *words], stdout=subprocess.PIPE, check=True).stdout
+    output = subprocess.run([*UNBROKEN, *words], stdout=subprocess.PIPE, check=True).stdout
     return [json.loads(line) for line in output.splitlines()]
 
 
@@ -71,8 +72,7 @@ def calm_steps(events: list[dict[str, Any]], workers: int) -> list[float]:
 
 def predict(run: Recorded) -> float:
     setting = replace(SETTINGS[run.setting], workers=run.workers).having(*run.arguments)
-    core, variables = max(os.sched_getaffinity(0)), {"IDEAL_PRODUCTS": "ours"}
-    here = measure_ideal(setting, [core], 3, run.ideal_micro_batch, variables=variables).total
+    here = measure_ideal(setting, [max(os.sched_getaffinity(0))], 3, run.ideal_micro_batch, OUR_PRODUCTS).total
     with tempfile.NamedTemporaryFile("w", suffix=".toml") as hardware:
         print(f"[hardware]\nmemory = 3.6e9\nspeed = {run.ideal / run.workers / here}", file=hardware, flush=True)
         pool = f"--workers={run.workers}", f"--hosts={run.hosts}", f"--hardware={hardware.name}"

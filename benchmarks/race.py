@@ -20,7 +20,7 @@ from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from machine import TUNING, commit, family, peak_memory, processor, signal_family, started
+from machine import TUNING, UNBROKEN, commit, family, peak_memory, processor, signal_family, started
 from settings import ROOT, Setting, add_setting_flags, chosen_cores, chosen_setting
 from timing import Event
 
@@ -56,7 +56,7 @@ class Runner:
         self._traced = range(_WARM_UP + _TURN, last + 1, _TURN)  # These are never stopped half way.
         command = ["chaos", "--max-faults", "0", "--cold"] if "hosts" in variant.split() else ["run"]
         flags = [word for word in variant.split() if "=" not in word and word != "hosts"]
-        words = [sys.executable, "-m", "unbroken", *command, *setting.having(f"steps={last + 1}").job_words(), "--json"]
+        words = [*UNBROKEN, *command, *setting.having(f"steps={last + 1}").job_words(), "--json"]
         words += ["--dir", self._directory, "--workers", str(setting.workers), *setting.flags(), "--deadline", "300"]
         words += ["--trace", ",".join(map(str, self._traced)), *flags]
         variables = dict(word.split("=", 1) for word in variant.split() if "=" in word)

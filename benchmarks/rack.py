@@ -22,7 +22,7 @@ from pathlib import Path
 
 import msgspec
 from ideal import measure_ideal
-from machine import commit, processor
+from machine import UNBROKEN, commit, processor
 from rack_host import Join, strike
 from rack_plan import Run, end_of, faults_of, read_plan
 from settings import ROOT, add_setting_flags, chosen_setting
@@ -138,7 +138,7 @@ class Host:
 
     def _record(self, label: str, run: Run) -> None:
         def ask(command: str, *words: str) -> subprocess.CompletedProcess[str]:
-            line = [sys.executable, "-m", "unbroken", command, f"{self._flags.dir}/{label}", *words]
+            line = [*UNBROKEN, command, f"{self._flags.dir}/{label}", *words]
             return subprocess.run(line, env=self._variables(run), capture_output=True, text=True, check=False)
 
         (self._folder / f"{label}.history").write_text(ask("history").stdout)
@@ -155,7 +155,7 @@ class Host:
         setting = replace(self._setting, job=str(_tree(run) / self._setting.job)).having(f"steps={run.steps}")
         place = ["--dir", f"{self._flags.dir}/{label}", "--etcd", self._flags.etcd, "--workers", str(int(self._works))]
         words = [*setting.job_words(), *place, *setting.flags(), "--json", *self._flags.flag, *run.flags]
-        return [sys.executable, "-m", "unbroken", "join", *words]
+        return [*UNBROKEN, "join", *words]
 
     def _variables(self, run: Run) -> dict[str, str]:
         return {**os.environ, **run.variables, "PYTHONPATH": f"{_tree(run) / 'src'}:{os.environ.get('PYTHONPATH', '')}"}

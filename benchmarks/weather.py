@@ -19,7 +19,7 @@ from typing import Any
 from contenders import Variant, describe
 from desk import add_contender_flags, chosen_contenders
 from ideal import measure_ideal
-from machine import log_file
+from machine import UNBROKEN, log_file
 from peers.brief import SCHEDULES
 from peers.commands import Peer, time_layers
 from peers.ordeal import Stuck, weather
@@ -39,7 +39,7 @@ _AFTERMATH = 20
 def unbroken(
     command: str, variant: Variant, setting: Setting, cores: Sequence[int], directory: Path, *flags: object
 ) -> Watched:
-    words = [sys.executable, "-m", "unbroken", command, *setting.job_words(), "--workers", setting.workers]
+    words = [*UNBROKEN, command, *setting.job_words(), "--workers", setting.workers]
     words += [*setting.flags(), "--dir", directory, "--json", *flags, *variant.flags]
     variables = {"PYTHONPATH": str(variant.tree / "src"), **variant.variables}
     return watch(list(map(str, words)), cores, variables)
@@ -155,7 +155,6 @@ def main() -> None:
     add("--seconds", type=float, help="of the peers' runs (default: as long as Unbroken's, or else ten gaps)")
     add("--schedule", choices=SCHEDULES, default="1f1b", help="the peers'; desk.py finds the best (default: 1f1b)")
     add("--ideal-seconds", type=float, default=10.0, help="to measure the ideal (default: 10)")
-    add("--ideal-micro-batch", type=int, metavar="N", help="if its best size is known (default: search)")
     flags = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="unbroken-bench-") as scratch:
         record = compare(flags, Path(scratch))
