@@ -55,7 +55,7 @@ def test_a_sharded_checkpoint_gives_the_logits_and_loss_of_transformers(family: 
 
 @pytest.mark.parametrize("family", _FAMILIES)
 def test_new_weights_are_drawn_as_transformers_draws_them(family: str) -> None:
-    config = small(family, hidden_size=128, vocab_size=500)
+    config = small(family, hidden_size=512, vocab_size=500)  # The smallest matrix is then 7 standard errors inside.
     model, theirs = CausalLM(config), AutoModelForCausalLM.from_config(copy.deepcopy(config)).state_dict()
     assert all(parameter.is_meta for parameter in model.skeleton.parameters())
     for name, ours in whole(model).state_dict().items():
