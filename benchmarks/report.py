@@ -5,6 +5,7 @@ It prints a table for each title, and puts it wherever a README has `<!-- result
 
 import json
 import re
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from statistics import median
 from typing import Any
@@ -18,7 +19,8 @@ from settings import ROOT
 Record = dict[str, Any]
 
 _READMES = (ROOT / "README.md", ROOT / "benchmarks" / "README.md")
-_PLOTTED = ("desk", "desk-intel", "desk-slowed", "convnet", "gru")
+_DESKS = ("desk", "desk-intel")
+_PLOTTED = (*_DESKS, "desk-slowed", "convnet", "gru")
 _COLUMNS = {
     "share": ("share of the ideal", "{:.1%}"),
     "slowed_share": ("once slowed", "{:.1%}"),
@@ -30,20 +32,20 @@ _COLUMNS = {
 }
 
 
-def newest_records() -> dict[str, Record]:
-    """For each title, the newest commit's results. Files of one commit and one processor add up."""
-    found = (json.loads(path.read_text()) for path in FOLDER.glob("*.json"))
-    comparisons = (record for record in found if isinstance(record, dict) and "ideal_micro_batch" in record)
-    newest: dict[str, Record] = {}
-    for record in sorted(comparisons, key=lambda record: record["date"], reverse=True):
-        kept = newest.setdefault(record["title"], record)
-        if kept is not record and all(kept[key] == record[key] for key in ("commit", "processor")):
+def all_series() -> list[Record]:
+    """The newest first. Files of one title, one commit and one processor add up."""
+    found = (json.loads(path.read_text()) | {"files": [path.name]} for path in FOLDER.glob("*.json"))
+    series: dict[tuple[str, ...], Record] = {}
+    for record in sorted(found, key=lambda record: record["date"], reverse=True):
+        kept = series.setdefault((record["title"], record["commit"], record["processor"]), record)
+        if kept is not record:
             _merge(kept, record)
-    return dict(sorted(newest.items()))
+    return list(series.values())
 
 
 def _merge(kept: Record, older: Record) -> None:
     kept["ideal"] += older["ideal"]
+    kept["files"] += older["files"]
     kept["failures"] += older["failures"]
     kept["runs"] = dict.fromkeys(name for name in older["runs"] if name in kept["runs"]) | kept["runs"]  # Its order.
     for name, columns in older["runs"].items():
@@ -60,9 +62,28 @@ def tables(record: Record) -> str:
         for name, columns in runs.items()
     ]
     note = f"Medians, with the range. The ideal was {_spread(record['ideal'], '{:,.0f}')} tokens/s. "
-    note += f"Commit {record['commit']}, on {record['processor']}."
+    note += f"Commit {record['commit']}, on {record['processor']}. Raw results: {_links(record)}."
     note += f" Runs that failed and are left out: {record['failures']}." * bool(record["failures"])
     return "\n\n".join([_table(["", "runs", *(_COLUMNS[key][0] for key in keys)], rows), *_losses(runs), note])
+
+
+def every_desk(series: Sequence[Record]) -> str:
+    """The lead over the peers is taken round by round, so a series in which a run failed has none."""
+    rows = []
+    for record in (record for record in series if record["title"] in _DESKS):
+        shares = defaultdict(list, {name: columns.get("share", []) for name, columns in record["runs"].items()})
+        peers = [shares[name] for name in PEERS if shares[name]]
+        rounds = zip(shares["unbroken"], *peers, strict=False) if peers and not record["failures"] else ()
+        leads = [ours / max(theirs) for ours, *theirs in rounds]
+        cells = [_spread(shares[name], "{:.0%}") for name in ("unbroken", "first-version", "torchrun", "torchft")]
+        where = f"`{record['commit']}`", re.match(r"\w+", record["processor"])[0]
+        rows.append([*where, len(record["ideal"]), *cells, _spread(leads, "{:.2f}"), _links(record)])
+    head = ["commit", "", "rounds", "Unbroken", "first version", "torchrun", "torchft", "times the better peer", "raw"]
+    return _table(head, rows)
+
+
+def _links(record: Record) -> str:
+    return ", ".join(f"[{number}](results/{name})" for number, name in enumerate(sorted(record["files"]), 1))
 
 
 def _losses(runs: Mapping[str, Record]) -> Iterator[str]:
@@ -109,12 +130,15 @@ def filled(page: str, title: str, text: str) -> str:
 
 
 def main() -> None:
-    if not (records := newest_records()):
+    if not (series := all_series()):
         raise SystemExit(f"There are no results in {FOLDER}. Run `make bench` first.")
-    for title, record in records.items():
-        print(f"## {title}\n\n{(text := tables(record))}\n")
+    records = {record["title"]: record for record in reversed(series)}  # The newest of each title.
+    texts = {title: tables(records[title]) for title in sorted(records)} | {"every desk": every_desk(series)}
+    for title, text in texts.items():
+        print(f"## {title}\n\n{text}\n")
         for readme in _READMES:
-            readme.write_text(filled(readme.read_text(), title, text))
+            linked = text.replace("](results/", f"]({FOLDER.relative_to(readme.parent)}/")
+            readme.write_text(filled(readme.read_text(), title, linked))
     with rc_context({"svg.hashsalt": "", "svg.fonttype": "none"}):  # The same results give the same file.
         shown = {title: records[title] for title in _PLOTTED if title in records}
         plot(shown or records).savefig(FOLDER / "goodput.svg", metadata={"Date": None})
