@@ -121,6 +121,11 @@ It is simpler never to leave: a host that is in touch with a later coordinator e
 To report none would hide a worker that froze in the last seconds. So `finished` now waits until each is back or evicted.
 The last save is whole by then. In that seed it costs 2.6 s, since another worker really was frozen.
 
+**Seed 78035 failed the new `unreported` check** at cbd48c0, alone among 109,000. A frozen worker's last report came 2 s late, and it was still
+in 5.7 s after the freeze. The real coordinator knows such a report by its stamp, but only the runs with relays had stamps. Now all have, with
+no further message or draw. That seed is the same run until the stamp evicts the worker, 4.85 s after the freeze. The check is unchanged, and
+a test shows that the seed fails again if the coordinator ignores stamps.
+
 ## Wrong guesses
 
 - We thought that `deadline` covered every eviction. It watches one coordinator at a time, so it missed a quiet worker that a

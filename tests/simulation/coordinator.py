@@ -67,13 +67,12 @@ class Leader(Process):
     def post(self, call: Callable[..., None], *arguments: Any) -> None:
         self.world.after(0, self, self._enter, call, *arguments)
 
-    def hear(self, report: m.Report) -> None:
+    def hear(self, report: m.Report, made_at: float) -> None:
         self.vigil.answered(report)
         self._enter(self.machine.hear, report)
-        self.vigil.heard(report)
+        self.vigil.heard(report, self.world.now - made_at)
         if report.deaf > _ECHO and self.alive and not self.clerk.closing:
-            worker = self.run.workers[report.peer.id]
-            self.run.network.send(self, worker, worker.take, self, m.Ping())
+            self._order(self.run.workers[report.peer.id], m.Ping())
 
     def hang_up(self, worker: Worker, farewell: m.Farewell | None = None) -> None:
         """A farewell comes over the same connection, and so before its end."""
@@ -182,7 +181,8 @@ class Leader(Process):
         run.faults.saw(self, effect)
 
     def _order(self, worker: Worker, message: m.ToWorker) -> None:
-        self.run.network.send(self, worker, worker.take, self, message)
+        stamp = m.Stamp(self.machine.charter.generation, self.machine.roster.now)
+        self.run.network.send(self, worker, worker.take_stamped, self, message, stamp)
 
     def _resign(self, term: int, why: str) -> None:
         self.world.note(self.name, why)

@@ -14,6 +14,7 @@ from tests.simulation.harm import ERRAND_MOMENTS
 from tests.simulation.planted import BUGS
 from tests.simulation.run import simulate
 from tests.simulation.scenario import AIMED, ERRANDS, EVALUATING, KINDS, RESTLESS, scenario_for, workers_for
+from unbroken.coordinator.roster import Roster
 from unbroken.plan.layout import Schedule
 
 _PATHS = (
@@ -90,6 +91,12 @@ def test_a_coordinator_without_a_store_stays_while_etcd_is_away(monkeypatch: pyt
     results = [simulate(seed) for seed in (78661, *range(7 * 10**9, 7 * 10**9 + 60))]
     assert [str(result) for result in results if result.check] == []
     assert any("stayed for want of etcd" in result.paths for result in results[1:])
+
+
+def test_a_report_that_comes_late_does_not_put_off_an_eviction(monkeypatch: pytest.MonkeyPatch) -> None:
+    assert not simulate(78035).check
+    monkeypatch.setattr(Roster, "_age", lambda *_: 0.0)
+    assert simulate(78035).check == "unreported"
 
 
 def test_evaluations_are_right_and_whole_through_faults() -> None:

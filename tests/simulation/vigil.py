@@ -37,7 +37,7 @@ class Vigil:
         self._evicted: set[str] = set()
         self._elected = leader.awake
 
-    def heard(self, report: m.Report, age: float = 0.0) -> None:
+    def heard(self, report: m.Report, age: float) -> None:
         known = self._heard.get(report.peer.id)
         if known is None or report.serial > known[0]:
             self._heard[report.peer.id] = (report.serial, self._leader.awake, self.lost_time)

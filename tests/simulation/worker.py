@@ -3,6 +3,8 @@
 from collections import deque
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from tests.simulation.mail import Mail
 from tests.simulation.scenario import WITNESSED
 from tests.simulation.trainer import Trainer
@@ -48,12 +50,13 @@ class Worker(Process):
         self._tasks: deque[Task] = deque()
         self._stuck = ""
         self._heard = self._ping_at = 0.0
+        self._stamp: m.Stamp | None = None
         self.world.after(self.world.about(_PING / 4), self, self._beat)
 
     def follow(self, leader: "Leader | None") -> None:
         if self.line is not None and self.line is not leader:
             self.line.hang_up(self, leader and m.Farewell(self.name, leader.machine.charter.generation))
-        self.line = leader
+        self.line, self._stamp = leader, self._stamp if leader is self.line else None
         self.report()
 
     def leave(self) -> None:
@@ -64,6 +67,12 @@ class Worker(Process):
         if self.alive and not quietly:
             self.follow(None)
         super().kill()
+
+    def take_stamped(self, sender: "Leader", message: m.ToWorker, stamp: m.Stamp) -> None:
+        """Really only a `Ping` has a stamp, and more of them are sent for that. The runs with relays have those."""
+        if sender is self.line:
+            self._stamp = max(stamp, self._stamp or stamp)
+        self.take(sender, message)
 
     def take(self, sender: "Leader", message: m.ToWorker) -> None:
         """An order gets through even from a coordinator that we have left, which a real socket would not allow."""
@@ -91,7 +100,8 @@ class Worker(Process):
 
     def report(self) -> None:
         if self.line is not None:
-            self.run.network.send(self, self.line, self.line.hear, self._report())
+            report = replace(self._report(), stamp=self._stamp)
+            self.run.network.send(self, self.line, self.line.hear, report, self.world.now)
 
     # For the trainer.
 
