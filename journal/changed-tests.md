@@ -275,5 +275,6 @@ Checked by someone who wrote none of them. What is not listed only adds checks, 
 | "Keepers of two generations mixed" is planted with a second bug (9f9b454) | It could no longer show. | Yes, together with the transcript, which fails with only that guard taken out. Seeds 158, 179 and 424 catch the pair, and pass with the second bug alone. |
 | `test_outbox.py` shares its frozen peer (f228940) | No, only long. | Yes. Without the linger, the first test still aborted in 3 of 3 runs. The second was only read. |
 | `test_split.py` expects no split of a weight with a hook (adab356) | It followed the code. | Yes. The bits must still be equal. |
+| The test of new weights draws wider matrices (cbd48c0) | Yes. It was unseeded, and could fail by chance. | Yes, by reading. The tolerance and the expected spreads are the same. |
 
 What is in bold is the checker's own, and only takes excuses away.
