@@ -126,6 +126,10 @@ in 5.7 s after the freeze. The real coordinator knows such a report by its stamp
 no further message or draw. That seed is the same run until the stamp evicts the worker, 4.85 s after the freeze. The check is unchanged, and
 a test shows that the seed fails again if the coordinator ignores stamps.
 
+That change (d461590) then set off `healthy`, first in seed 19, and we stopped the series. In the seven that we read, a bad network went with a cut.
+Only old messages reached the worker, so it took itself for in touch, and the check believed it. The evictions were right. The check now asks when
+the newest of those messages was really sent. Over TCP, and so with relays, messages do not overtake each other, and it is as before.
+
 ## Wrong guesses
 
 - We thought that `deadline` covered every eviction. It watches one coordinator at a time, so it missed a quiet worker that a

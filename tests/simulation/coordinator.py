@@ -67,10 +67,10 @@ class Leader(Process):
     def post(self, call: Callable[..., None], *arguments: Any) -> None:
         self.world.after(0, self, self._enter, call, *arguments)
 
-    def hear(self, report: m.Report, made_at: float) -> None:
+    def hear(self, report: m.Report, in_touch_at: float) -> None:
         self.vigil.answered(report)
         self._enter(self.machine.hear, report)
-        self.vigil.heard(report, self.world.now - made_at)
+        self.vigil.heard(report, self.world.now - in_touch_at)
         if report.deaf > _ECHO and self.alive and not self.clerk.closing:
             self._order(self.run.workers[report.peer.id], m.Ping())
 
@@ -182,7 +182,7 @@ class Leader(Process):
 
     def _order(self, worker: Worker, message: m.ToWorker) -> None:
         stamp = m.Stamp(self.machine.charter.generation, self.machine.roster.now)
-        self.run.network.send(self, worker, worker.take_stamped, self, message, stamp)
+        self.run.network.send(self, worker, worker.take_stamped, self, message, stamp, self.world.now)
 
     def _resign(self, term: int, why: str) -> None:
         self.world.note(self.name, why)

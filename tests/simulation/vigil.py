@@ -23,7 +23,7 @@ class Vigil:
         self._in_touch: dict[str, float] = {}
         """When a report last showed that the worker hears us too."""
         self._fresh: dict[str, float] = {}
-        """When that report was made, which is earlier if it lay behind a cut."""
+        """When that was really so, which is earlier if the report, or our word to the worker, lay behind a cut."""
         self._ordered: dict[str, float] = {}
         self._listened: set[tuple[str, m.Turn]] = set()
         """The turns in which a worker answered just after it had heard us."""

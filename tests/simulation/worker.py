@@ -51,6 +51,8 @@ class Worker(Process):
         self._stuck = ""
         self._heard = self._ping_at = 0.0
         self._stamp: m.Stamp | None = None
+        self._newest_word = 0.0
+        """When the latest message that has reached us was sent. Old ones may trickle in long after a cut."""
         self.world.after(self.world.about(_PING / 4), self, self._beat)
 
     def follow(self, leader: "Leader | None") -> None:
@@ -68,10 +70,10 @@ class Worker(Process):
             self.follow(None)
         super().kill()
 
-    def take_stamped(self, sender: "Leader", message: m.ToWorker, stamp: m.Stamp) -> None:
+    def take_stamped(self, sender: "Leader", message: m.ToWorker, stamp: m.Stamp, sent: float) -> None:
         """Really only a `Ping` has a stamp, and more of them are sent for that. The runs with relays have those."""
         if sender is self.line:
-            self._stamp = max(stamp, self._stamp or stamp)
+            self._stamp, self._newest_word = max(stamp, self._stamp or stamp), max(sent, self._newest_word)
         self.take(sender, message)
 
     def take(self, sender: "Leader", message: m.ToWorker) -> None:
@@ -101,7 +103,7 @@ class Worker(Process):
     def report(self) -> None:
         if self.line is not None:
             report = replace(self._report(), stamp=self._stamp)
-            self.run.network.send(self, self.line, self.line.hear, report, self.world.now)
+            self.run.network.send(self, self.line, self.line.hear, report, self._newest_word)
 
     # For the trainer.
 
