@@ -155,8 +155,21 @@ def restores(run: Run) -> Iterator[str]:
         blows = [blow for blow in run.blows if blow.end == end and blow.only == "stage"]
         workers = run.layout(blows[0].t).event["workers"]
         left = {worker[3] for worker in workers if worker[1] not in {blow.machine for blow in blows}}
-        if len(left) < 4 and not run.between("restored", blows[0].t, blows[0].t + START):
-            yield f"{blows[0].t}: a stage was lost, and nobody said `restored`"
+        t = blows[0].t
+        if len(left) < 4 and not run.between("restored", t, t + START) and not held_unlisted(run, t):
+            yield f"{t}: a stage was lost, and nobody said `restored`"
+
+
+def held_unlisted(run: Run, t: float) -> bool:
+    """Whether a newcomer or an unfinished change of layout can have had a copy, and no step was computed again."""
+    before, after = run.layout(t), run.between("layout", t, t + START)
+    listed = {worker[1] for worker in before.event["workers"]}
+    ready = {sight.machine for sight in run.between("started", t - START, t)} - hosts_out(run, t)
+    moving = bool(after) and after[0].event["generation"] > before.event["generation"] + 1
+    seen = [s for stream in run.sights.values() for s in stream if s.event["event"] == "step" and s.t < t + STALL]
+    last = max(sight.event["step"] for sight in seen if sight.t <= t)
+    later = [sight.event["step"] for sight in seen if after and sight.t > after[0].t]
+    return bool(moving or ready - listed) and min(later, default=0) > last
 
 
 def pauses(run: Run) -> Iterator[str]:
