@@ -101,7 +101,10 @@ A second reader went through each place where a fault had been taken out or a ch
 | 024e0e2 | 0 to 99,999, and 3,000 with relays | none, and one of `healthy` (seed 6000002501) once [an excuse was taken out](changed-tests.md#three-easings-are-undone) | `simulation-024e0e2.txt`, `simulation-relays-024e0e2.txt` |
 | 27e7ea0 | from 0, until we stopped it | five of `liveness` (4767, 8150, 13377, 17186, 26371): after an outage the last save never got its permits. [A review](saves.md) had just found the same, and 72b4adc mends it | |
 | c324267 (its `src/`) | 0 to 99,999; 3,000 with relays; 900 of each of the six aimed scenarios, and with a held-out set | none | |
-| **e2b9664** | `make simulate`: 0 to 99,999, and 3,000 with relays | none | `simulation.txt`, `simulation-relays.txt` |
+| e2b9664 | `make simulate`: 0 to 99,999, and 3,000 with relays | none | `simulation-e2b9664.txt`, `simulation-relays-e2b9664.txt` |
+| cbd48c0 | `make simulate`: 0 to 99,999, and 3,000 each on relays, saves and failovers | one of the new `unreported` (seed 78035): the model lacked stamps, see below | `simulation-cbd48c0.txt` |
+| d461590 | the same, until we stopped it | eight or more of `healthy`: the check's own, see below | |
+| **8971ddc**, whose `src/` is cbd48c0's | the same | none | `simulation.txt`, and `-relays`, `-saves`, `-failovers` |
 
 **The crashes were the model's** (seeds 52043, 61247, 68819 and 83958). Once a letter had been lost, its mail dropped all
 further ones, even a worker's to itself. An errand in the last span takes such a letter without waiting for it.
