@@ -49,6 +49,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [repair-bugs.md](repair-bugs.md) | What a review of repairs and joins found. |
 | [relay-bugs.md](relay-bugs.md) | What a review and a simulation of the relays found. |
 | [second-review.md](second-review.md) | What a review of the matrix product, the cheaper passes and `replay` found. |
+| [tidying.md](tidying.md) | A newcomer's reading of all the code, and the bugs that it found. |
 | [changed-tests.md](changed-tests.md) | Whether each fault test that was replaced is as strict as before. |
 
 ## Open questions
@@ -59,8 +60,8 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 - **512 and 1,000 hosts on today's code.** The relays and the new order of passes have not run on more than 67 machines. The [large runs](../benchmarks/README.md#results-on-larkspur) came before them.
 - **`unbroken plan`** is 22 to 37% too hopeful on separate AMD hosts, where passes take longer than the survey says ([planner.md](planner.md)).
 - **A starved coordinator** keeps its office, though another host is idle ([relays.md](relays.md#on-a-real-network)).
-- **Fixes came after the last audit and storm,** which have to be repeated. In that audit a new coordinator reported an old step again ([second-audit.md](second-audit.md#round-5)).
-- **False reports of an eviction.** A coordinator that is cut off may report workers that train on under another. A new one may miss a stalled newcomer ([failover.md](failover.md#a-quiet-worker-and-a-new-coordinator)).
+- **Odd jobs.** Each reading of `exact/` has found another kind of job that was neither exact nor refused. A fuzzer of jobs would be the next check ([tidying.md](tidying.md#wrong-guesses)).
+- **Reports of an eviction** can be late if the coordinator freezes too, or false if it is cut off. A new one may miss a stalled newcomer ([failover.md](failover.md#a-quiet-worker-and-a-new-coordinator)).
 - **Descriptors.** A worker in a larger pool holds more of them, and the storm's check cannot tell that from a leak ([chaos.md](chaos.md#still-open)).
 - **The simulation** has its own model of `worker/seat.py` and `worker/trainer.py`, since it has no tensors.
 - **On desk,** the planner sometimes picks cuts that are 7 to 9% slower ([step-overheads.md](step-overheads.md#what-is-left)), and about one join in four costs over half a step ([repair.md](repair.md#on-desk)).
