@@ -93,6 +93,11 @@ def test_a_coordinator_without_a_store_stays_while_etcd_is_away(monkeypatch: pyt
     assert any("stayed for want of etcd" in result.paths for result in results[1:])
 
 
+def test_a_coordinator_that_cannot_seal_steps_down_although_only_its_own_host_wrote() -> None:
+    result = simulate(2000001421)
+    assert not result.check and "resigned for want of the store" in result.paths
+
+
 def test_a_report_that_comes_late_does_not_put_off_an_eviction(monkeypatch: pytest.MonkeyPatch) -> None:
     assert not simulate(78035).check
     monkeypatch.setattr(Roster, "_age", lambda *_: 0.0)

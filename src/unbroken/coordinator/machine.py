@@ -12,7 +12,7 @@ from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.effects import Effect, Resign, Tidy
 from unbroken.coordinator.phases import Phases
 from unbroken.coordinator.roster import CLOSED, least_patience
-from unbroken.coordinator.saving import spare, unable, unanswered
+from unbroken.coordinator.saving import may_fare_better, spare, unable, unanswered
 from unbroken.errors import JobFailed, UnbrokenError
 from unbroken.plan.layout import Layout
 from unbroken.saves.manifest import Manifest, manifest_path
@@ -173,14 +173,12 @@ class Coordinator(Phases):
         """Our own request. If only that holds up a save, and other hosts can write, one of them should lead."""
         self.warn("store", f"Saves and restores are delayed. {error}")
         self.saving.store_failed()
-        save, here = self.saving.save, self.charter.process.host
-        if save and save.waits_for_us and self.roster.now - save.moved > self.charter.deadline and not self.closing:
-            others = [report.writing for report in self.roster.live.values() if report.peer.host != here]
-            if any(writing and writing.turn == save.turn and (writing.shards or writing.asks) for writing in others):
-                self.out.ask(Resign(m.term_of(self.charter.generation), unfit=True))
+        save, now, deadline = self.saving.save, self.roster.now, self.charter.deadline
+        others = {w: report for w, report in self.roster.live.items() if report.peer.host != self.charter.process.host}
+        save_held_up = save and save.waits_for_us and now - save.moved > deadline and may_fare_better(others, save)
         # Nobody writes before a restore, so only a successor can find out whether other hosts fare better.
-        held_up = self.restore.held_up(self.roster.now) > self.charter.deadline and not self.closing
-        if held_up and any(report.peer.host != here for report in self.roster.live.values()):
+        restore_held_up = self.restore.held_up(now) > deadline and others
+        if (save_held_up or restore_held_up) and not self.closing:
             self.out.ask(Resign(m.term_of(self.charter.generation), unfit=True))
 
     def store_silent(self, error: UnbrokenError, silence: float) -> None:

@@ -68,6 +68,14 @@ def spare(layout: Layout | None, reports: Mapping[str, Report]) -> set[str]:
     return found.difference(*(pool for pool in (layout.pools if layout else ()) if found.issuperset(pool)))
 
 
+def may_fare_better(others: Mapping[str, Report], save: Save) -> bool:
+    """Whether other hosts' workers have written for this save, or else have had no part in it and no trouble."""
+    writings = [report.writing for report in others.values() if report.writing]
+    if any(writing.turn == save.turn and (writing.shards or writing.asks) for writing in writings):
+        return True
+    return bool(others) and save.writers.isdisjoint(others) and not unable(others)
+
+
 class _Timetable:
     """`--save-every`. A save that has fallen due stays owed until one starts."""
 
