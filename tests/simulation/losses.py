@@ -43,7 +43,7 @@ class Losses:
         if placed.isdisjoint(self._placed):
             self._owed = {}  # Only workers can tell a successor.
         self._leader, self._placed, self._generation = leader, placed, event.generation
-        self._reported -= placed
+        self._reported -= {name for name in placed if not self._is_dead(name)}  # A rival that wakes lists the dead.
 
     def tick(self, leader: "Leader") -> None:
         if leader is not self._leader:

@@ -71,7 +71,8 @@ class Vigil:
             silence = now - heard - (self.lost_time - lost_time)
             if silence > DEADLINE or (report.stuck and silence > DEADLINE / 15):
                 raise Violation("deadline", f"{worker} is still in, stuck or silent for {silence:.2f} s")
-            if report.unheard and report.turn > (generation, 0) and isinstance(machine.order, m.Work):
+            takes_part = worker in machine.team.members or worker in machine.placement.school.courses
+            if report.unheard and takes_part and report.turn > (generation, 0) and isinstance(machine.order, m.Work):
                 complaints += [(worker, peer, generation) for peer in report.unheard]
         self._complaints = {key: self._complaints.get(key, now - self.lost_time) for key in complaints}
         for (worker, peer, _), since in self._complaints.items():
