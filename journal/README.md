@@ -61,7 +61,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 - **`unbroken plan`** is 22 to 37% too hopeful on separate AMD hosts, where passes take longer than the survey says ([planner.md](planner.md)).
 - **A starved coordinator** keeps its office, though another host is idle ([relays.md](relays.md#on-a-real-network)).
 - **Odd jobs.** Each reading of `exact/` has found another kind of job that was neither exact nor refused. A fuzzer of jobs would be the next check ([tidying.md](tidying.md#wrong-guesses)).
-- **Reports of an eviction** can be late if the coordinator freezes too, or false if it is cut off. A new one may miss a stalled newcomer ([failover.md](failover.md#a-quiet-worker-and-a-new-coordinator)).
+- **Reports of an eviction** can be late if the coordinator freezes too, or false if it is cut off. A new one may miss a stalled newcomer, or [a worker that nobody awake knows of](simulation.md#the-last-runs) ([failover.md](failover.md#a-quiet-worker-and-a-new-coordinator)).
 - **Descriptors.** A worker in a larger pool holds more of them, and the storm's check cannot tell that from a leak ([chaos.md](chaos.md#still-open)).
 - **The simulation** has its own model of `worker/seat.py` and `worker/trainer.py`, since it has no tensors.
 - **On desk,** the planner sometimes picks cuts that are 7 to 9% slower ([step-overheads.md](step-overheads.md#what-is-left)), and about one join in four costs over half a step ([repair.md](repair.md#on-desk)).

@@ -133,10 +133,21 @@ That change (d461590) then set off `healthy`, first in seed 19, and we stopped t
 Only old messages reached the worker, so it took itself for in touch, and the check believed it. The evictions were right. The check now asks when
 the newest of those messages was really sent. Over TCP, and so with relays, messages do not overtake each other, and it is as before.
 
+**Seeds that had never been run found more.** With `make simulate` clean at 8971ddc, we ran 100,000 to 199,999, 3,000 of each other series, and 20,000 more on failovers.
+Five of those 138,000 failed.
+
+| seed | | |
+|---|---|---|
+| 2000001421 | **Real.** All of a save's writers were on the coordinator's host, which then lost the store for good. It waited for another host's write before it would step down, so saves stopped. | Mended in 6b5f3e1: it also steps down if no other host had a part. |
+| 10000021989, 10000022022 | **Real, and not mended.** A worker died with its coordinator, and all that knew of it were frozen until a successor had assigned a layout from nothing. It got no `evicted`. Nobody waited for it. | docs/failures.md lists it. The check is unchanged, so these seeds still fail. |
+| 10000015776 | The check's. The worker had been evicted, and a rival that woke then listed it. | A dead worker now stays reported. |
+| 173836 | The check's. The worker that could not hear its peer was in no layout. | Only a member's or a pupil's complaint counts. |
+
 ## Wrong guesses
 
 - We thought that `deadline` covered every eviction. It watches one coordinator at a time, so it missed a quiet worker that a
   successor forgot. [The audit](second-audit.md) found that, and `unreported` now guards it.
+- We took 100,000 clean seeds for proof that no more were to be found. They are the seeds that we have mended the code for.
 - We expected bugs in the commit. There were none: they were in waiting, in restoring and in the store.
 - A cut that is always mended hides a hang. The deaf worker showed only once some cuts were left for good, and then
   in 48 of 8,000 runs.
