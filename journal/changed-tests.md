@@ -278,3 +278,25 @@ Checked by someone who wrote none of them. What is not listed only adds checks, 
 | The test of new weights draws wider matrices (cbd48c0) | Yes. It was unseeded, and could fail by chance. | Yes, by reading. The tolerance and the expected spreads are the same. |
 
 What is in bold is the checker's own, and only takes excuses away.
+
+## The last three changes
+
+Checked by someone who wrote none of them. What is in bold is the checker's own.
+
+| change | was the old form wrong? | as strict? |
+|---|---|---|
+| Stamps without relays (d461590) | Yes. The real coordinator has them. | Yes. No check changed. |
+| Freshness in `healthy` (8971ddc) | Yes. With it, seeds 19, 2693 and 3724 fail for workers whose newest message was 0.97 deadlines old, or more. | No. It also counted the usual gap between two messages. With `_STALE = 0.4`, the old form failed 23 of 201 seeds and the new one none. **Restored:** 19 fail, and a test plants that bug. |
+| `restores` (6ab6db0) | Yes. A holder need not be listed. | No. Just after a save, a silent restore computes nothing again either, and a record so doctored passed. **It now fails.** |
+| Two excuses out of the second audit (472aa37) | Yes, too wide. | Stricter. Its three doctored cases fail with the old checker. On both records of round 5, every verdict is the same before and after. |
+
+**The model's stamps.** It stamps every order, and the real coordinator only its pings. Either way a stamp is older than the freeze, so no late eviction is hidden.
+With the rule of `reception.py` put into the model, 1,191 seeds passed too. Neither form of `healthy` notices `_STALE = 0.6`. `test_crowds.py` holds it between 0.9 and 0.98.
+
+**The stage that needed no restore.** We found no path on which a run goes on without a holder. In the simulation, we killed a stage's listed holders just as a moved worker had its copy.
+All 155 such runs went on from the same step, with the right bits and no restore. In 153 the next layout was two generations on, as in the audit. `test_unlisted.py` keeps that, and shows a restore if the kill comes before the copy.
+The job's own notes agree: nobody began step 398 in the old layout, so a halt followed step 397. They cannot show who had the copy.
+With their `restored` erased, the record's other three lost stages fail the check.
+
+**Round 5's raw records** are from before 52d8064, and note 412 updates of the optimizer's trial in each run. Today's checker fails those. Each equals the reference's trial.
+Without them, only [findings 5 and 7](second-audit.md#round-5) fail.

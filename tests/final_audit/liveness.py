@@ -169,7 +169,8 @@ def held_unlisted(run: Run, t: float) -> bool:
     seen = [s for stream in run.sights.values() for s in stream if s.event["event"] == "step" and s.t < t + STALL]
     last = max(sight.event["step"] for sight in seen if sight.t <= t)
     later = [sight.event["step"] for sight in seen if after and sight.t > after[0].t]
-    return bool(moving or ready - listed) and min(later, default=0) > last
+    # Just after a save, a restore would compute nothing again either.
+    return bool(moving or ready - listed) and min(later, default=0) > last > run.saved(after[0].t)
 
 
 def pauses(run: Run) -> Iterator[str]:

@@ -70,7 +70,7 @@ class Leader(Process):
     def hear(self, report: m.Report, in_touch_at: float) -> None:
         self.vigil.answered(report)
         self._enter(self.machine.hear, report)
-        self.vigil.heard(report, self.world.now - in_touch_at)
+        self.vigil.heard(report, self.world.now - in_touch_at - report.deaf)  # An idle line is no sign of a cut.
         if report.deaf > _ECHO and self.alive and not self.clerk.closing:
             self._order(self.run.workers[report.peer.id], m.Ping())
 

@@ -104,6 +104,11 @@ def test_a_report_that_comes_late_does_not_put_off_an_eviction(monkeypatch: pyte
     assert simulate(78035).check == "unreported"
 
 
+def test_an_eviction_for_stamps_that_are_hardly_old_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("unbroken.coordinator.roster._STALE", 0.4)
+    assert any("had just made a new one" in simulate(seed).detail for seed in range(50))
+
+
 def test_evaluations_are_right_and_whole_through_faults() -> None:
     results = [simulate(seed) for seed in range(EVALUATING, EVALUATING + 300)]
     assert [str(result) for result in results if result.check] == []
