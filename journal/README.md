@@ -46,6 +46,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [chaos.md](chaos.md) | A thousand faults against real processes. |
 | [audit.md](audit.md) | The promises checked from outside, on 16 machines. |
 | [second-audit.md](second-audit.md) | A fresh audit on 32 machines, with relays and without. |
+| [final-audit.md](final-audit.md) | A third audit, of the last commits, on two clusters of 32 hosts. |
 | [repair-bugs.md](repair-bugs.md) | What a review of repairs and joins found. |
 | [relay-bugs.md](relay-bugs.md) | What a review and a simulation of the relays found. |
 | [second-review.md](second-review.md) | What a review of the matrix product, the cheaper passes and `replay` found. |
