@@ -300,3 +300,21 @@ With their `restored` erased, the record's other three lost stages fail the chec
 
 **Round 5's raw records** are from before 52d8064, and note 412 updates of the optimizer's trial in each run. Today's checker fails those. Each equals the reference's trial.
 Without them, only [findings 5 and 7](second-audit.md#round-5) fail.
+
+## Two checks of the simulation (098c823), and the last fix
+
+Checked by someone who wrote none of them.
+
+| change | was the old form wrong? | as strict? |
+|---|---|---|
+| `unreported`: the dead stay reported | Yes. In seed 10000015776 the worker was evicted at 3.7 s, and a waking rival listed it at 4.4 s. | Not quite. A worker that was evicted, came back, and died just before its next layout needed no second report. A made-up series of events showed it. **Restored:** only a death that another coordinator has reported is excused. |
+| `deadline`: only a member's or a pupil's complaint counts | Yes. In seed 173836 the worker had left the layout at 15 s, before the cut. | It trusted the coordinator's own list of members. **Restored:** a place in the layout counts too. |
+
+Before and after 098c823, the same seeds catch "cuts between workers ignored" (18 of 1,485) and "a successor forgets the suspects" (42 of 990).
+The restored forms lie between those two. They pass both seeds above, and 2,847 others.
+
+**The coordinator that cannot seal (6b5f3e1).** In 848 runs with general outages, some with a slow or flaky store, the new rule never applied. Transcripts showed two limits:
+
+- If all writers are on the coordinator's host and another host has a spare, a general outage costs one needless change of coordinator. The successor sees the writers' trouble, and stays.
+- **Not mended:** one troubled worker on any other host keeps it from stepping down. So if two hosts lose the store, the second while it seals a save that it wrote alone,
+  saves stop although a third host that joins could write. It had not resigned after 20 deadlines. Without the troubled host it did after one.

@@ -151,7 +151,7 @@ class Checks:
             case events.Evicted():
                 self._paths[f"evicted: {_gist(event.reason, _REASONS)}"] += 1
                 leader.vigil.evicted(event)
-                self.losses.evicted(event.worker)
+                self.losses.evicted(leader, event.worker)
                 if self._run.faults.spared_workers():
                     raise Violation("healthy", f"{event.worker} was evicted, but no fault has touched a worker")
             case events.LaidOut():

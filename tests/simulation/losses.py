@@ -21,12 +21,16 @@ class Losses:
         self._generation = 0
         self._reported: set[str] = set()
         """Since the last layout that they were in."""
+        self._buried: dict[str, Leader] = {}
+        """Those that were dead when they were reported, and who reported them."""
         self._owed: dict[str, tuple[float, float]] = {}
         """When each stopped, and how long `_leader` had run when its layout first lacked it."""
 
-    def evicted(self, worker: str) -> None:
+    def evicted(self, leader: "Leader", worker: str) -> None:
         self._run.world.paths["eviction reported again"] += worker in self._reported and self._is_dead(worker)
         self._reported.add(worker)
+        if self._is_dead(worker):
+            self._buried[worker] = leader
         self._owed.pop(worker, None)
 
     def laid_out(self, leader: "Leader", event: events.LaidOut) -> None:
@@ -43,7 +47,8 @@ class Losses:
         if placed.isdisjoint(self._placed):
             self._owed = {}  # Only workers can tell a successor.
         self._leader, self._placed, self._generation = leader, placed, event.generation
-        self._reported -= {name for name in placed if not self._is_dead(name)}  # A rival that wakes lists the dead.
+        # A rival that wakes may list one whose death another has reported.
+        self._reported -= {name for name in placed if self._buried.get(name, leader) is leader}
 
     def tick(self, leader: "Leader") -> None:
         if leader is not self._leader:

@@ -71,8 +71,7 @@ class Vigil:
             silence = now - heard - (self.lost_time - lost_time)
             if silence > DEADLINE or (report.stuck and silence > DEADLINE / 15):
                 raise Violation("deadline", f"{worker} is still in, stuck or silent for {silence:.2f} s")
-            takes_part = worker in machine.team.members or worker in machine.placement.school.courses
-            if report.unheard and takes_part and report.turn > (generation, 0) and isinstance(machine.order, m.Work):
+            if report.unheard and report.turn > (generation, 0) and self._is_at_work(worker):
                 complaints += [(worker, peer, generation) for peer in report.unheard]
         self._complaints = {key: self._complaints.get(key, now - self.lost_time) for key in complaints}
         for (worker, peer, _), since in self._complaints.items():
@@ -90,6 +89,12 @@ class Vigil:
         run.world.paths["back from a hiccup"] += len((self._aside - roster.aside) & roster.live.keys())
         run.world.paths["back within the halt"] += len((self._aside - roster.aside) & self._leader.machine.team.members)
         self._aside = set(roster.aside)
+
+    def _is_at_work(self, worker: str) -> bool:
+        """A spare is not. The layout counts too, in case the coordinator's own lists are wrong."""
+        leader, machine = self._leader, self._leader.machine
+        listed = worker in machine.team.members or worker in machine.placement.school.courses
+        return isinstance(machine.order, m.Work) and (listed or leader.run.checks.in_layout(leader, worker))
 
     def _check_witnesses(self, attempt: m.Turn) -> None:
         """After a decision the run cannot go round one of a pool of two, so it must not have been deaf before."""
