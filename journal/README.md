@@ -60,6 +60,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 - **On rack,** the cost of repair and the storm at a fault a minute meet their targets by less than the noise ([rack.md](rack.md#thirty-faults-of-each-kind)).
 - **512 and 1,000 hosts on today's code.** The relays and the new order of passes have not run on more than 67 machines. The [large runs](../benchmarks/README.md#results-on-larkspur) came before them.
 - **`unbroken plan`** is 22 to 37% too hopeful on separate AMD hosts, where passes take longer than the survey says ([planner.md](planner.md)).
+- **Saves can stop, with warnings,** if a coordinator's host writes one alone and then loses the store, while another host lacks it too ([simulation.md](simulation.md#the-last-runs)).
 - **A starved coordinator** keeps its office, though another host is idle ([relays.md](relays.md#on-a-real-network)).
 - **Odd jobs.** Each reading of `exact/` has found another kind of job that was neither exact nor refused. A fuzzer of jobs would be the next check ([tidying.md](tidying.md#wrong-guesses)).
 - **Reports of an eviction** can be late if the coordinator freezes too, or false if it is cut off. A new one may miss a stalled newcomer, or [a worker that nobody awake knows of](simulation.md#the-last-runs) ([failover.md](failover.md#a-quiet-worker-and-a-new-coordinator)).
