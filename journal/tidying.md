@@ -14,7 +14,7 @@ Four people each read a part of `src/` as a newcomer would, from d335429 to cbd4
 | The planner's price, a host's signals and the impatient store lay in other files | Each has its own |
 | Orders built from tuples by position; 0 for "given up"; a fork that returned `None`, 0 or a status | Named fields, a named constant, a bool |
 
-Losses and hashes were equal before and after for 27 jobs, and so were 208 random plans. On desk we did 1.24 times the better peer, both before and after.
+Losses and hashes were equal before and after for 27 jobs, and so were 208 random plans. On desk we did 1.24 times the better peer before (1.16 to 1.34), and 1.19 after (0.89 to 1.44).
 
 ## What we left
 
