@@ -30,7 +30,7 @@ were written before any run on real machines, and `test_final_audit.py` shows th
 | 2, with that check replaced | `cbd48c0` | 564 | 913 | 145 | 4.45 s | passed |
 
 No round had a wrong bit, a lost save, a missing step or a wrong exit status. Seeds, times and limits were the same in all
-full rounds. The committed record is the last round's. A few dozen evictions a round fall under the documents' exceptions, and have
+full rounds. The committed record is the last round's, with the machines' names, addresses and paths changed. A few dozen evictions a round fall under the documents' exceptions, and have
 longer limits. The slowest of those took 7.4 s, when the coordinator was killed while etcd was down for five more seconds.
 
 ## Findings
