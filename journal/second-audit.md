@@ -42,7 +42,7 @@ hosts die at once), a step within the deadline plus 3 s, and a return within 45 
 | 4 | A frozen worker is evicted within the deadline. | In both runs of round 3, one that was frozen for 8 s was never evicted. The run had gone round it, and then the coordinator stepped down. Training did not wait. Fixed at e2b9664. |
 | 5 | A host that leaves costs at most half a step. | One leave cost 0.68 s against 0.56 s in round 4, and 0.57 s against 0.46 s in round 5. Both fell on a step with an evaluation, which [explains most of it](#round-5). |
 | 6 | As 4, and SIGTERM to one host hands over its work. | At e2b9664, on one machine: if the coordinator's host was told to stop while a worker was frozen, training stood for over 5 s, and the eviction came as late as 7.6 s. Mended. The script still lacks that pair of faults. See [below](#a-trial-of-the-last-fix). |
-| 7 | Every host prints all steps from its start on. | **Open.** In round 5, a host whose first step was 55 printed step 51 after a failover, and never 52 to 54. |
+| 7 | Every host prints all steps from its start on. | In round 5, a host whose first step was 55 printed step 51 after a failover, and never 52 to 54. Mended in f906c81, and not seen in [round 6](#round-6). |
 
 ## Round 1
 
@@ -133,6 +133,27 @@ The lone machines passed, each through 8 losses of power. The three [stricter ch
 - **Finding 5 is mostly the check's.** In both rounds the leave fell on the step that carries an evaluation, and the check holds it against a step without one.
   Here it took 1.49 s. The last such step, with the same exchange and no leave, took 1.50 s. In round 4 it took 1.81 s, and the next two 1.50 and 1.55 s.
   The check is unchanged, and both rounds count as failing it.
+
+## Round 6
+
+At 098c823, with the seeds and script of round 5, and the three stricter checks. It was run once, and no check was changed.
+
+| relays | steps | checks that pass | evictions in time | the slowest | what failed |
+|---|---|---|---|---|---|
+| yes | 880 | 40 | 76 of 76 | 4.87 s | |
+| no | 880 | 40 | 73 of 73 | 4.87 s | |
+
+Every step, evaluation and save equalled the reference, no reported save was lost, and the store never had more than four folders.
+The lone machines passed, each through 8 losses of power. As before, a check with no case counts as passing: the one on damage has cases
+only on the lone machines, and the one on relays only with relays. `record.json.xz` is still round 4.
+
+- **Finding 7 did not come back.** No host's steps have a gap. That is weak evidence for f906c81, as round 5's chance did not recur:
+  there a failover came at 72 s, while a worker was idle, and here none came in the first two minutes. `tests/simulation/test_findings.py` has the case.
+- **Some steps are still reported again,** as docs/commands.md allows after a failover, and as in round 5. Hosts went back by 7 and 8 steps when a
+  coordinator that could not write the history stepped down, and one side did by 15 and 17 when the split healed. Once, 8 hosts went back by one when 24 left.
+- **Finding 5 did not come back, by chance.** The leave cost 0.20 s against 0.44 s, and 0.07 s against 0.47 s. Neither fell on a step with an
+  evaluation. One that does can fail the check again.
+- **Finding 4's fix was tested again.** In both runs the coordinator stepped down during the frozen worker's silence. It was evicted 3.1 and 2.7 s after the freeze.
 
 ## Seen, with no check failing
 
