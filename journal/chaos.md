@@ -229,7 +229,8 @@ With its limits, timing and seeds unchanged, on 12 cores of a busy machine. Thes
 | 9664dd3, only the runs with relays | 422, 8 | none | 6.2, 0, 2.5 | `storm-relays-9664dd3.txt` |
 | c324267, `make storm` on 16 cores | 1,379, 38 | none | 7.1, 0, 5 | `storm-c324267.txt` |
 | e2b9664, `make storm` on 14 cores | 1,387, 38 | none | 6.2, 0, 3 | `storm-e2b9664.txt` |
-| **cbd48c0**, `make storm` on 15 cores | 1,423, 33 | none | 7.0, 0, 4 | `storm.txt` |
+| cbd48c0, `make storm` on 15 cores | 1,423, 33 | none | 7.0, 0, 4 | `storm-cbd48c0.txt` |
+| **098c823**, `make storm` on 15 cores | 1,386, 39 | none | 6.3, 0, 3 | `storm.txt` |
 
 ## Still open
 

@@ -104,7 +104,9 @@ A second reader went through each place where a fault had been taken out or a ch
 | e2b9664 | `make simulate`: 0 to 99,999, and 3,000 with relays | none | `simulation-e2b9664.txt`, `simulation-relays-e2b9664.txt` |
 | cbd48c0 | `make simulate`: 0 to 99,999, and 3,000 each on relays, saves and failovers | one of the new `unreported` (seed 78035): the model lacked stamps, see below | `simulation-cbd48c0.txt` |
 | d461590 | the same, until we stopped it | eight or more of `healthy`: the check's own, see below | |
-| **8971ddc**, whose `src/` is cbd48c0's | the same | none | `simulation.txt`, and `-relays`, `-saves`, `-failovers` |
+| 8971ddc, whose `src/` is cbd48c0's | the same | none | |
+| 8971ddc | 138,000 new ones | five, see below | |
+| **ffcd8bf**, whose `src/` is 098c823's | `make simulate` | none | `simulation.txt`, and `-relays`, `-saves`, `-failovers` |
 
 **The crashes were the model's** (seeds 52043, 61247, 68819 and 83958). Once a letter had been lost, its mail dropped all
 further ones, even a worker's to itself. An errand in the last span takes such a letter without waiting for it.
