@@ -28,12 +28,19 @@ were written before any run on real machines, and `test_final_audit.py` shows th
 | rehearsal: 16 hosts and a lone one | `b94d904` | 187 | 455 | 52 | 4.35 s | passed |
 | 1 | `cbd48c0` | 557 | 923 | 114 | 4.54 s | **failed** one check, `restores` |
 | 2, with that check replaced | `cbd48c0` | 564 | 913 | 145 | 4.45 s | passed |
+| 3 | `098c823` | 558 | 917 | 145 | 4.47 s | **failed** one check, `saves_go_on` |
 
 No round had a wrong bit, a lost save, a missing step or a wrong exit status. Seeds, times and limits were the same in all
 full rounds. The committed record is the last round's, with the machines' names, addresses and paths changed. A few dozen evictions a round fall under the documents' exceptions, and have
 longer limits. The slowest of those took 7.4 s, when the coordinator was killed while etcd was down for five more seconds.
 
 ## Findings
+
+**A full store is warned of late, and for the wrong reason** (round 3, without relays; **not mended**). The store's disk was full for 20 s.
+No save was made, and the first warning came after 20.5 s. It said that the store "does not answer", though it answered listings throughout.
+Training went on, and saves came back 6 s after there was room. docs/saves.md promises a warning but names no time; the check asks for one
+while the disk is still full, and we have left it so. In rounds 1 and 2 the same fault was warned of after 16.2 s, so the delay is not new in `098c823`.
+In the other cluster it took 0.2 to 1.2 s, and we do not know why they differ. The test expects this one finding, and no other.
 
 **A stage was killed, and nobody said `restored`** (round 1, with relays). All five listed holders of the last layer were
 killed at once, and step 398 followed step 397 with the right bits, though the last save was of 395. docs/failures.md said that the
