@@ -55,6 +55,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 
 ## Open questions
 
+- **The final audit's last finding is not mended:** one warning about the store holds back the next for six deadlines, even if that is of a new trouble ([final-audit.md](final-audit.md#findings)).
 - **`make storm`** passes, but the worker that once gained three threads was never caught again, and most relays live too briefly to be judged ([chaos.md](chaos.md#holding-less)).
 - **A late upload** from a silent writer can put one shard into a store that has room for four saves only ([saves.md](saves.md#left-open)).
 - **On rack,** the cost of repair and the storm at a fault a minute meet their targets by less than the noise ([rack.md](rack.md#thirty-faults-of-each-kind)).

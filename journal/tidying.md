@@ -14,7 +14,8 @@ Four people each read a part of `src/` as a newcomer would, from d335429 to cbd4
 | The planner's price, a host's signals and the impatient store lay in other files | Each has its own |
 | Orders built from tuples by position; 0 for "given up"; a fork that returned `None`, 0 or a status | Named fields, a named constant, a bool |
 
-Losses and hashes were equal before and after for 27 jobs, and so were 208 random plans. On desk we did 1.24 times the better peer before (1.16 to 1.34), and 1.19 after (0.89 to 1.44).
+Losses and hashes were equal before and after for 27 jobs, and so were 208 random plans. In five alternating runs of desk each, on AMD EPYC, the median step took 1.24 s at d335429 (1.13 to 1.35)
+and 1.20 s at 098c823 (1.17 to 1.27). That is no difference, and all ten ended on one hash.
 
 ## What we left
 
