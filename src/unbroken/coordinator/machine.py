@@ -44,7 +44,7 @@ class Coordinator(Phases):
         self._spent: tuple[str, ...] = ()
         """Slots that will not be restarted. Their host may say so before we see their connections close."""
         self._inherited = m.Turn(0, 0)
-        """The order of an earlier coordinator that our first idea of the layout comes from."""
+        """The latest order of an earlier coordinator that a worker has told us of. We go by its layout."""
 
     @property
     def order(self) -> m.Order:

@@ -152,7 +152,7 @@ class Phases:
         layout, repair = self.placement.choose(workers, team.reports(), state, self._may_repair)
         self.restore.needed, self._may_repair, self._repairing = False, True, repair is not None
         whole = transfers(self.charter.facts, layout, state, team.holdings())
-        moves, verdicts = self.placement.kept_updates.cheapen(whole, team.reports(), state.step)
+        moves, verdicts = self.placement.returners.cheapen(whole, team.reports(), state.step)
         moves += tuple(passing_on(self.charter.facts, layout, state, team.holdings(), self.restore.readers))
         team.members = {*layout.workers, *(move.giver for move in moves)}
         order = m.Assign(
@@ -277,7 +277,7 @@ class Phases:
         keep = self.placement.parts_to_keep(self.team.members, step)
         seconds, evaluated = self.roster.now - self._step_began, self._evaluation() if order.evaluate else None
         decision = self.ledger.decide(m.Decision(order.turn, verdict, seconds, keep, evaluated))
-        self.placement.kept_updates.decided(decision)
+        self.placement.returners.decided(decision)
         self._step_began = self.roster.now
         if step < self.charter.facts.steps and not self._stopping():
             self._graduating = self.placement.school.worth_waiting_for(self.state.step)

@@ -11,10 +11,10 @@ import msgspec
 from unbroken import events
 from unbroken.coordinator.calibration import Calibration
 from unbroken.coordinator.charter import Charter
-from unbroken.coordinator.kept_updates import KeptUpdates
 from unbroken.coordinator.lobby import Lobby, pay_for_a_halt
 from unbroken.coordinator.recovery import current_parts
 from unbroken.coordinator.repair import Mended, mend
+from unbroken.coordinator.returners import Returners
 from unbroken.coordinator.roster import Roster
 from unbroken.coordinator.school import School
 from unbroken.coordinator.speeds import Speeds
@@ -48,7 +48,7 @@ class Placement:
         self.speeds = Speeds(charter.facts, charter.deadline, self._hunch)
         self.calibration = Calibration(charter.facts)
         self.school = School(charter.facts)
-        self.kept_updates = KeptUpdates()
+        self.returners = Returners()
         self.halt_wanted = False
         self.welcoming = False
         """Whether the newcomers that are ready are worth a halt, as of the last step's end."""
@@ -224,7 +224,7 @@ class Placement:
         self.school.forget_all_but(self._roster.live.keys() - team)
         held = {worker: frozenset(self._roster.live[worker].holding.digests) for worker in team}
         held |= {worker: frozenset(self._facts.parts(course.order.layers)) for worker, course in courses.items()}
-        back = {w: self.kept_updates.nearly_current(self._roster.live[w].holding, step) for w in workers - held.keys()}
+        back = {w: self.returners.nearly_current(self._roster.live[w].holding, step) for w in workers - held.keys()}
         everyone = [self._candidate(w, held.get(w) or back.get(w, frozenset())) for w in sorted(workers)]
         self._rebalanced = [then for then in self._rebalanced if 0 <= step - then < _RESTLESS_STEPS]
         future = self._propose(everyone, team)
@@ -257,7 +257,7 @@ class Placement:
         return max(min(share * seconds, halt_seconds(workers)), _GAIN * seconds, _GAIN_SECONDS)
 
     def parts_to_keep(self, team: Set[str], step: int) -> tuple[str, ...]:
-        return self.kept_updates.parts_to_keep(self._roster.away({*team, *self.school.courses}), step)
+        return self.returners.parts_to_keep(self._roster.away({*team, *self.school.courses}), step)
 
     def abandons_step(self, step: int, elapsed: float) -> bool:
         """Whether so many have come that it is quicker to start the step again with them. Each time it takes more."""

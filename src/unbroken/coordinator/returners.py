@@ -11,7 +11,7 @@ from unbroken.exact.verdict import Verdict
 from unbroken.wire import messages as m
 
 
-class KeptUpdates:
+class Returners:
     def __init__(self) -> None:
         self._decisions: dict[int, m.Decision] = {}
         """The last few of our own, by step."""
