@@ -94,6 +94,8 @@ class Warned(_Event, frozen=True, tag="warning"):
 class Failed(_Event, frozen=True, tag="failed"):
     message: str
     status: int
+    in_doubt: tuple[int, int] | None = None
+    """The first and last of the steps that may hold a wrong gradient, if a spot check stopped the run."""
 
 
 Event = Started | LaidOut | Stepped | Evaluated | Saved | Evicted | Paused | Restored | Finished | Warned | Failed

@@ -3,13 +3,14 @@
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from unbroken.coordinator.effects import FindSave, Seal, Tidy
 from unbroken.coordinator.machine import Coordinator
 from unbroken.errors import Damaged, UnbrokenError, vital
-from unbroken.events import Event, Stepped
-from unbroken.saves import catalogue, tries
+from unbroken.events import Event, Failed, Stepped
+from unbroken.saves import catalogue, doubt, tries
 from unbroken.saves.logs import history_log
 from unbroken.saves.manifest import Manifest
 from unbroken.saves.record import Status, write_status
@@ -36,7 +37,7 @@ class Clerk:
         self._events: list[Event] = []
         self._chores: list[FindSave | Seal] = []
         self._logged = self._spoiled = 0
-        self._urgent = self._closing = False
+        self._urgent = self._closing = self._in_doubt = False
         self._untidy = threading.Event()
         self._tidying = threading.Lock()
         self._current = Turn(0, 0)
@@ -63,6 +64,15 @@ class Clerk:
     def tidy(self, chore: Tidy) -> None:
         self._current = chore.turn
         self._untidy.set()
+
+    def mark_in_doubt(self, failure: Failed) -> Failed:
+        """Blocks. From then on nothing is tidied, so that the checkpoint that the result names stays."""
+        self._in_doubt = True
+        with self._tidying:
+            while True:
+                with suppress(StoreError):
+                    return doubt.mark(self._store, failure, catalogue.saved_steps(self._store))
+                time.sleep(_RETRY_SECONDS)
 
     def close(self, patience: float) -> None:
         """Writes what is left, unless that takes too long."""
@@ -123,7 +133,9 @@ class Clerk:
     def _find(self, chore: FindSave) -> Manifest | UnbrokenError | None:
         try:
             if chore.go_back_to is not None:
-                return catalogue.go_back(self._store, chore.go_back_to)
+                save = catalogue.go_back(self._store, chore.go_back_to)
+                doubt.unmark(self._store)
+                return save
             save = catalogue.newest_save(self._store)
             # No worker will read the save of a finished run, so we make sure that it deserves the name.
             for shard in save.shards if save and save.step >= self._machine.charter.facts.steps else ():
@@ -151,7 +163,9 @@ class Clerk:
 
     def _tidy(self) -> None:
         with self._tidying:
-            if self._untidy.is_set():
+            if self._in_doubt:
+                self._untidy.clear()
+            elif self._untidy.is_set():
                 self._untidy.clear()
                 turn = self._current
                 try:

@@ -106,6 +106,8 @@ class Coordinator(Phases):
             self.out.ask(Resign(m.term_of(report.turn.generation)))
         elif self.ended:
             self.out.send([worker], m.Dismiss())
+        elif report.problem and report.problem.kind == "mismatch":
+            self.stop_in_doubt(report.problem.message, report.holding.step)
         elif self.roster.hear(report, needed=self.paused is not None):
             if not known:
                 self.muster.arrived(report)

@@ -28,6 +28,7 @@ from unbroken.errors import JobFailed, UnbrokenError
 from unbroken.exact.verdict import Verdict, judge, score, unrepeatable
 from unbroken.saves.manifest import Manifest, is_whole
 from unbroken.wire import messages as m
+from unbroken.wire.settings import DOUBT_STEPS
 
 
 class Phases:
@@ -394,6 +395,13 @@ class Phases:
         """Computes the step again from its start."""
         self.note_corruption([], what, self.team.order.turn.generation)
         self.halt()
+
+    def stop_in_doubt(self, finding: str, step: int) -> None:
+        """A spot check has failed, on a worker that has reached `step`. Sampling may have missed earlier faults."""
+        last = min(max(step, self.state.step, self.ledger.progress) + 1, self.charter.facts.steps)
+        first = max(min(step + 1, last) - DOUBT_STEPS + 1, 1)
+        message = f"A spot check failed, so steps {first} to {last} are in doubt: {finding}"
+        self._end(events.Failed(self.out.wall, message, JobFailed.status, (first, last)))
 
     def leave_out(self, worker: str, writes_on: bool = False) -> None:
         if not writes_on:

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from unbroken import events
 from unbroken.coordinator.clerk import Clerk
-from unbroken.coordinator.effects import Emit, FindSave, Resign, Seal, Send, Tidy
+from unbroken.coordinator.effects import Effect, Emit, FindSave, Resign, Seal, Send, Tidy
 from unbroken.coordinator.election import Candidacy, Claim, Election, directory_tag
 from unbroken.coordinator.machine import Charter, Coordinator
 from unbroken.coordinator.reception import ROLL_SECONDS, Reception
@@ -195,7 +195,7 @@ class _Shell:
         return self._reception.take_messages(now, _BATCH)
 
     def _carry_out(self, now: float) -> None:
-        effects = self._machine.effects()
+        effects = [self._with_remedy(effect) for effect in self._machine.effects()]
         if any(isinstance(effect, Emit) and not isinstance(effect.event, events.Stepped) for effect in effects):
             self._clerk.status = self._status()  # Whoever hears of a pause may ask for the status at once.
         for effect in effects:
@@ -216,6 +216,15 @@ class _Shell:
                     self._resign(effect.term, effect.unfit)
                     break
         self._reception.flush(now, at_once=self._outranked or self._leave_at is not None)
+
+    def _with_remedy(self, effect: Effect) -> Effect:
+        """Before anyone hears that steps are in doubt, the store is marked, and says which checkpoint is safe."""
+        if not (isinstance(effect, Emit) and isinstance(event := effect.event, events.Failed) and event.in_doubt):
+            return effect
+        vague = replace(event, message=f"{event.message} Then resume with a --from-save before {event.in_doubt[0]}.")
+        failure = _or_else(vague, partial(self._clerk.mark_in_doubt, event), self._machine.charter.deadline / 2)
+        self._machine.out.ended = failure
+        return Emit(failure)
 
     def _resign(self, term: int, unfit: bool = False) -> None:
         self._outranked = True

@@ -57,7 +57,11 @@ class Part:
         tensors[self._notes] = write_json(notes)
         return self._weights() | tensors
 
-    def load(self, state: State) -> None:
+    def weights(self) -> State:
+        """All of the state that a forward pass can read."""
+        return self._weights() | (self.extra_state.state() if self.extra_state else {})
+
+    def load_weights(self, state: State) -> None:
         trained = {trainable.name for trainable in self.trainables}
         for name, tensor in self._weights().items():
             # A constant is right already as a rule, and may be expanded or read-only.
@@ -65,6 +69,9 @@ class Part:
                 tensor.copy_(state[name])
         if self.extra_state:
             self.extra_state.load(state)
+
+    def load(self, state: State) -> None:
+        self.load_weights(state)
         notes = read_json(state[self._notes])
         for trainable, value in zip(self.trainables, notes["grids"], strict=True):
             trainable.grid = value

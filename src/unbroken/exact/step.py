@@ -21,6 +21,7 @@ from unbroken.exact import grid
 from unbroken.exact.batches import Batch, data_order, load_batch
 from unbroken.exact.model import Model, describe_part
 from unbroken.exact.outputs import checked_loss, checked_outputs
+from unbroken.exact.samples import Recording, Sampler
 from unbroken.exact.split import Postponed, backward, first_half
 from unbroken.exact.summation import Bucket, Slot
 from unbroken.exact.tensors import Tensors, dense
@@ -36,10 +37,13 @@ class _Graph:
 
 
 class Step:
-    def __init__(self, model: Model, buckets: Sequence[Bucket], number: int, regrid: bool = False) -> None:
+    def __init__(
+        self, model: Model, buckets: Sequence[Bucket], number: int, regrid: bool = False, sampler: Sampler | None = None
+    ) -> None:
         """`regrid` is for a second try, after gradients did not fit their grids: the first try's peaks choose anew."""
         self.number = number
         self.buckets = buckets
+        self.sampler = sampler
         self._model = model
         self._order = data_order(model.job)
         self._last = len(model.job.layers) - 1
@@ -102,6 +106,8 @@ class Step:
         """Undoes a forward pass that did not reach the loss."""
         for index in layers:
             del self._graphs[index, micro_batch]
+            if self.sampler:
+                self.sampler.forget(index, micro_batch)
         if layers[0] == 0:
             del self.examples[micro_batch]
 
@@ -164,6 +170,8 @@ class Step:
             output = loss
         outputs = checked_outputs(output, self._names[index])
         self._graphs[index, micro_batch] = _Graph(leaves, outputs)
+        if self.sampler and (recording := self.sampler.begin(index, micro_batch)):
+            recording.forward(leaves, outputs, is_loss=index == self._last)
         return outputs
 
     def _backward(self, index: int, micro_batch: int, gradients: Tensors, split: bool) -> Tensors:
@@ -184,13 +192,21 @@ class Step:
                 else:
                     backward(outputs, seeds)
         self._add_gradients(index, micro_batch)
-        return tuple(None if leaf is None else leaf.grad for leaf in graph.inputs)
+        results = tuple(None if leaf is None else leaf.grad for leaf in graph.inputs)
+        if recording := self._recording(index, micro_batch):
+            recording.backward(() if index == self._last else gradients, results)
+        return results
+
+    def _recording(self, index: int, micro_batch: int) -> Recording | None:
+        return self.sampler.recordings.get((index, micro_batch)) if self.sampler else None
 
     def _backward_call(self, index: int, micro_batch: int) -> AbstractContextManager[None]:
         name = f"the backward pass of {self._names[index]}"
         return self._model.calls(name, self._where(micro_batch), "backward", index, self.number, micro_batch)
 
     def _add_gradients(self, index: int, micro_batch: int) -> None:
+        if recording := self._recording(index, micro_batch):
+            recording.parameter_gradients(self._model.layers[index])
         start = time.perf_counter()
         for parameter, slot in self._parameters[index]:
             if (gradient := parameter.grad) is not None:

@@ -43,6 +43,11 @@ class Worker(msgspec.Struct, frozen=True, tag=True):
         return not self.name.endswith("-0")
 
 
+class Checker(msgspec.Struct, frozen=True, tag=True):
+    settings: Settings
+    survey: Survey
+
+
 class Candidate(msgspec.Struct, frozen=True, tag=True):
     """Becomes the coordinator if it wins the election."""
 
@@ -54,7 +59,7 @@ class Relayer(msgspec.Struct, frozen=True, tag=True):
     membership: Membership
 
 
-Role = Surveyor | Worker | Candidate | Relayer
+Role = Surveyor | Worker | Checker | Candidate | Relayer
 
 
 class Surveyed(msgspec.Struct, frozen=True):
@@ -85,7 +90,7 @@ class Child:
         self.pid = pid
         self.status: int | None = None
         """Once it has ended: its exit status, or minus the signal."""
-        self._link = link
+        self.link = link
         link.setblocking(False)
 
     @property
@@ -94,19 +99,26 @@ class Child:
             return psutil.Process(self.pid).status() in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)
         return False
 
+    @property
+    def has_ended(self) -> bool:
+        """Unlike `poll`, this leaves its socket open."""
+        return (
+            self.status is not None or os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None
+        )
+
     def tell(self, data: bytes) -> None:
         with suppress(OSError):
-            self._link.send(data)
+            self.link.send(data)
 
     def listen(self) -> bytes:
         with suppress(OSError):
-            return self._link.recv(4096)
+            return self.link.recv(1 << 14)
         return b""
 
     def hang_up(self) -> None:
         """Asks it to finish what it is writing, and exit."""
         with suppress(OSError):
-            self._link.shutdown(socket.SHUT_WR)
+            self.link.shutdown(socket.SHUT_WR)
 
     def kill(self) -> None:
         if self.status is None:  # Until it is reaped, the pid is still its own.
@@ -121,7 +133,7 @@ class Child:
     def _reap(self, options: int) -> int | None:
         if self.status is None and (ended := os.waitpid(self.pid, options))[0]:
             self.status = os.waitstatus_to_exitcode(ended[1])
-            self._link.close()
+            self.link.close()
         return self.status
 
 

@@ -16,10 +16,11 @@ from unbroken.coordinator.election import Candidacy, Election
 from unbroken.errors import Refused, UnbrokenError, error_for
 from unbroken.exact.facts import Facts
 from unbroken.host import admission
+from unbroken.host.checkers import Checkers
 from unbroken.host.crew import Crew
 from unbroken.host.etcd_server import EtcdServer
 from unbroken.host.feed import Feed
-from unbroken.host.forker import Forker, Relayer, Worker
+from unbroken.host.forker import Checker, Forker, Relayer, Worker
 from unbroken.host.liaison import Liaison
 from unbroken.host.linux import adopt_orphans, allow_many_descriptors
 from unbroken.host.missed_end import MissedEnd
@@ -28,6 +29,7 @@ from unbroken.host.signals import Signals
 from unbroken.host.uplink import Uplink
 from unbroken.plan.planner import Planner
 from unbroken.saves.catalogue import check_save_exists, saved_steps
+from unbroken.saves.doubt import refuse_if_in_doubt
 from unbroken.saves.logs import highest_term
 from unbroken.saves.record import enrol
 from unbroken.saves.store import open_store
@@ -71,6 +73,7 @@ def host(
         admission.claim_directory(store, settings.directory, held, alone=local)
         if not local and patiently(lambda: admission.is_unmounted(store, etcd, token, settings)):
             patiently(lambda: admission.require_run(store, settings.directory))
+        patiently(lambda: refuse_if_in_doubt(store, settings.from_save))
         run = patiently(lambda: enrol(store, survey, computes=settings.workers > 0))
         started = _started(settings, survey.facts.steps, patiently(lambda: saved_steps(store)), dashboard)
         membership, keys = Membership(run.id, token), Keys(token, run.id)
@@ -95,10 +98,11 @@ def host(
         start_relay = partial(RelayProcess, forker, Relayer(settings, membership))
         uplink = Uplink(crew.name, random.random(), network, settings, feed.warn, start_relay)
         liaison = Liaison(uplink, election, forker, candidacy, feed.warn)
+        checkers = Checkers(partial(forker.start, Checker(settings, survey)), uplink.poller, settings, feed.warn)
         if not local:
             end.watch(lambda: liaison.silence)
         signals.patient = True
-        return _Host(candidacy, crew, liaison, feed, signals, server, end).run()
+        return _Host(candidacy, crew, checkers, liaison, feed, signals, server, end).run()
 
 
 def _set_up(settings: Settings, held: ExitStack) -> tuple[Settings, EtcdServer | None]:
@@ -156,13 +160,14 @@ class _Host:
         self,
         candidacy: Candidacy,
         crew: Crew,
+        checkers: Checkers,
         liaison: Liaison,
         feed: Feed,
         signals: Signals,
         server: EtcdServer | None,
         missed_end: MissedEnd,
     ) -> None:
-        self._candidacy, self._crew, self._liaison = candidacy, crew, liaison
+        self._candidacy, self._crew, self._checkers, self._liaison = candidacy, crew, checkers, liaison
         self._feed, self._signals, self._server = feed, signals, server
         self._missed_end = missed_end
         self._deadline = candidacy.settings.deadline
@@ -225,6 +230,7 @@ class _Host:
             if self._server.trouble and liaison.may_stand and liaison.silence > 2 * self._deadline:
                 raise UnbrokenError(f"The run cannot elect a coordinator: {self._server.trouble}")
         incidents = self._crew.tend(now)
+        self._checkers.tend(now, self._crew.children, ready)
         for event in liaison.tend(now, ready):
             self._take(event)
         if self._missed_end.event:

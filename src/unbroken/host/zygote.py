@@ -6,6 +6,7 @@ import socket
 import sys
 import traceback
 import warnings
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
@@ -16,13 +17,17 @@ from unbroken.coordinator.shell import stand
 from unbroken.errors import UnbrokenError
 from unbroken.exact.split import backward
 from unbroken.host import compiler
-from unbroken.host.forker import Candidate, OtherData, Relayer, Role, Surveyed, Surveyor, Worker
+from unbroken.host.checker import check_samples
+from unbroken.host.forker import Candidate, Checker, OtherData, Relayer, Role, Surveyed, Surveyor, Worker
 from unbroken.host.linux import fork_for
 from unbroken.host.relay import relay_for_others
 from unbroken.host.surveyor import open_surveyed, survey
 from unbroken.wire.priority import set_urgent
 from unbroken.wire.settings import Settings
 from unbroken.worker.shell import work
+
+_CHECKER_SHARE = 0.05
+"""Of the workers' memory, for the layers that a checker keeps. By default they leave 15% of the host's free."""
 
 
 def main() -> None:
@@ -38,7 +43,7 @@ def serve(host: int, requests: socket.socket) -> None:
         role = msgspec.msgpack.decode(os.pread(request, os.fstat(request).st_size, 0), type=Role)
         os.close(request)
         set_urgent(isinstance(role, Candidate | Relayer))
-        if isinstance(role, Worker) and role.survey.compiler:
+        if isinstance(role, Worker | Checker) and role.survey.compiler:
             compiler.load()  # Once for all workers, and not within a layer's deadline.
             gc.freeze()
         try:
@@ -93,6 +98,9 @@ def _play(role: Role, host: socket.socket, descriptors: list[int]) -> None:
             settings = role.settings
             job = open_surveyed(settings.job, role.survey, _patience(settings), settings.memory, role.restarted)
             work(job, role.survey.facts, settings, role.membership, role.name, host, descriptors[0])
+        case Checker(settings, surveyed):
+            load = partial(open_surveyed, settings.job, surveyed, _patience(settings), settings.memory, restarted=True)
+            check_samples(load, surveyed.facts, int(_CHECKER_SHARE * settings.memory * settings.workers), host)
         case Candidate():
             stand(role.candidacy, host)
         case Relayer():

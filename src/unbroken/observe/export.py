@@ -15,6 +15,7 @@ from unbroken.exact import extra_state
 from unbroken.exact.state import EXTRA, State
 from unbroken.observe.history import open_run
 from unbroken.saves.catalogue import newest_save, still_counts
+from unbroken.saves.doubt import refuse_if_in_doubt
 from unbroken.saves.manifest import Manifest
 from unbroken.saves.shards import read_tensors
 from unbroken.saves.store import Store
@@ -34,6 +35,7 @@ def export(
     store, _ = open_run(directory)
     if "://" in out:
         raise Refused(f"OUT must be a folder on this machine, not {out}.")
+    refuse_if_in_doubt(store, from_save=None)
     while manifest := newest_save(store):
         try:
             _write(store, manifest, Path(out), rename)

@@ -37,8 +37,18 @@ class Verification:
         lines = []
         for promise, found in self.findings.items():
             checked = f": {self.checked[promise]}" if promise in self.checked else ""
-            lines.append(f"{'FAIL' if found else 'ok':4}  {promise.value}{checked}")
+            lines.append(f"{'FAIL' if found else 'ok':4}  {self._claim(promise)}{checked}")
             lines += [f"      - {finding}" for finding in found[:_SHOWN]]
             lines += [f"      - and {len(found) - _SHOWN} more"] if len(found) > _SHOWN else []
         lines.append(f"{self.witnessed} of {self.steps} steps have full evidence from the workers.")
+        if self.ok and self.compared < self.steps:
+            lines.append(
+                f"The bits of {self.steps - self.compared} steps were not compared with an uninterrupted run's. To "
+                "compare them, give --against the directory of an `unbroken reference` of the same job."
+            )
         return "\n".join(lines)
+
+    def _claim(self, promise: Promise) -> str:
+        """A record that agrees with itself does not show that another run would have the same bits."""
+        unproven = promise is Promise.EXACT and not self.findings[promise] and self.compared < max(self.steps, 1)
+        return "The record is consistent" if unproven else promise.value

@@ -19,6 +19,7 @@ from unbroken.host.reference import survey_here
 from unbroken.observe import history_checks
 from unbroken.observe.history import open_run
 from unbroken.saves.catalogue import check_save_exists, read_manifest, saved_steps
+from unbroken.saves.doubt import standing_evidence, without_retracted
 from unbroken.saves.logs import Evidence, read_evidence, read_reigns
 from unbroken.saves.manifest import damaged, manifest_path
 from unbroken.saves.record import RunRecord, read_bits
@@ -29,7 +30,7 @@ from unbroken.saves.store import Store
 def replay(directory: str, file: JobFile, number: int, from_save: int | None, say: Callable[[str], None]) -> bool:
     """Whether all is as recorded. It stops where the history differs, since every later step would too."""
     store, run = open_run(directory)
-    reigns = read_reigns(store)
+    reigns = without_retracted(read_reigns(store))
     reports = history_checks.first_reports(reigns)
     if number not in reports:
         raise Refused(f"The run has not reported step {number}. Its last is step {max(reports, default=0)}.")
@@ -38,7 +39,8 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sa
     model = _model(store, run, file, number, start)
     say(f"replaying steps {start + 1} to {number} from {f'the save of step {start}' if start else 'the start'}")
     evidence, sound = defaultdict(list), True
-    for record in (record for record in read_evidence(store) if start < record.step <= number):
+    standing = standing_evidence(read_evidence(store), [event for reign in reigns for event in reign])
+    for record in (record for record in standing if start < record.step <= number):
         evidence[record.step].append(record)
     for step, _, after, verdict in train(model, start):
         ours = _as_reported(verdict, after)

@@ -11,7 +11,7 @@ from unbroken.observe import history_checks
 from unbroken.observe.evidence_checks import EvidenceCheck
 from unbroken.observe.history import open_run
 from unbroken.observe.promises import Finding, Promise, Verification
-from unbroken.saves import catalogue
+from unbroken.saves import catalogue, doubt
 from unbroken.saves.logs import read_evidence, read_reigns, read_steps
 from unbroken.saves.manifest import Manifest, damaged, manifest_path
 from unbroken.saves.record import RunRecord
@@ -31,12 +31,13 @@ def verify(directory: str, against: str | None = None) -> Verification:
 
 def _judge(directory: str, against: str | None) -> Verification:
     store, run = open_run(directory)
-    theirs = read_reigns(open_run(against)[0]) if against is not None else []
+    theirs = doubt.without_retracted(read_reigns(open_run(against)[0])) if against is not None else []
     others, evaluated = history_checks.first_reports(theirs), history_checks.evaluations(theirs)
     # The history is read first: in a live run, all that it speaks of is in the store by then.
-    reigns = read_reigns(store)
+    recorded = read_reigns(store)
+    reigns, events = doubt.without_retracted(recorded), [event for reign in recorded for event in reign]
     steps = history_checks.first_reports(reigns)
-    evidence = EvidenceCheck(run, [event for reign in reigns for event in reign], steps)
+    evidence = EvidenceCheck(run, events, steps)
     common = sorted(steps.keys() & others.keys())
     found = [
         *history_checks.check_steps(reigns, steps),
@@ -45,8 +46,10 @@ def _judge(directory: str, against: str | None) -> Verification:
         *history_checks.compare_evaluations(reigns, evaluated, str(against)),
         *history_checks.check_layouts(reigns, run.parts),
         *history_checks.check_no_way_back(reigns),
-        *evidence.check(read_evidence(store)),
+        *evidence.check(doubt.standing_evidence(read_evidence(store), events)),
     ]
+    if failure := doubt.marked(store) or doubt.standing_doubt(events):
+        found.append((Promise.EXACT, failure.message))
     for step in common:
         if differing := history_checks.differences(steps[step], others[step]):
             found.append((Promise.EXACT, f"step {step} differs from {against}: {differing}"))

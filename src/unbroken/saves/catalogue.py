@@ -5,7 +5,7 @@ that a lost manifest is noticed, instead of looking like a save that was never f
 """
 
 import re
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 
 from unbroken.errors import Damaged, Refused
 from unbroken.exact.digests import digest
@@ -20,7 +20,7 @@ from unbroken.saves.manifest import (
 )
 from unbroken.saves.store import Store
 from unbroken.wire.messages import Shard, Turn
-from unbroken.wire.settings import KEPT
+from unbroken.wire.settings import DOUBT_STEPS, KEPT
 
 
 def saved_steps(store: Store) -> list[int]:
@@ -84,18 +84,19 @@ def seal(store: Store, manifest: Manifest) -> int:
 
 
 def clean(store: Store, keep: int = KEPT, dead: Collection[tuple[int, Turn]] = ()) -> int:
-    """Removes all but the newest few saves, and returns the newest step.
+    """Removes all but a few saves, and returns the newest step.
 
     Of shards that no manifest names, those up to that step go, and those of `dead` tries, which nobody can seal now.
     """
     files = store.list("saves")
     steps = _saved(files + store.list("receipts"))
     newest = max(steps, default=0)
-    for step in steps[:-keep]:
+    kept = to_keep(steps, keep)
+    for step in (step for step in steps if step not in kept):
         store.delete(_receipt(step))
         store.delete(manifest_path(step))
-    wanted = {manifest_path(step) for step in steps[-keep:]}
-    for step in steps[-keep:]:
+    wanted = {manifest_path(step) for step in kept}
+    for step in kept:
         try:
             wanted.update(shard.path for shard in read_manifest(store, step).shards)
         except Damaged:
@@ -104,9 +105,20 @@ def clean(store: Store, keep: int = KEPT, dead: Collection[tuple[int, Turn]] = (
         if path not in wanted and (0 < _step_of(path) <= newest or try_of(path) in dead):
             store.delete(path)
     for claim in store.list("claims") if len(steps) >= keep else ():
-        if _step_of(claim) < steps[-keep]:
+        if _step_of(claim) < kept[0]:
             store.delete(claim)
     return newest
+
+
+def to_keep(steps: Sequence[int], keep: int) -> list[int]:
+    """The newest `keep`, except that two may give way to older ones, for the case that a spot check fails.
+
+    One is the newest from before the steps that would then be in doubt. The other is to take its place in time.
+    """
+    safe = max((step for step in steps if step <= steps[-1] - DOUBT_STEPS), default=0)
+    successor = min((step for step in steps if step >= safe + DOUBT_STEPS), default=0)
+    wanted = dict.fromkeys(step for step in (*steps[-1:], safe, successor, *reversed(steps)) if step)
+    return sorted(list(wanted)[:keep])
 
 
 def go_back(store: Store, step: int) -> Manifest | None:

@@ -122,7 +122,7 @@ def read_steps(store: Store, steps: range) -> list[Stepped]:
     """Those of some recent steps that are in the history, in order."""
     found: dict[int, Stepped] = {}
     for path in reversed(store.list("history")):
-        found |= {e.step: e for e in _read(store, path, Event) if isinstance(e, Stepped) and e.step in steps}
+        found = {e.step: e for e in _read(store, path, Event) if isinstance(e, Stepped) and e.step in steps} | found
         if len(found) == len(steps):
             break
     return [found[step] for step in sorted(found)]

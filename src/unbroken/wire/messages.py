@@ -289,8 +289,9 @@ class Done(_Message, frozen=True):
 
 
 class Problem(msgspec.Struct, frozen=True):
-    kind: Literal["corrupt", "broken", "group", "failed"]
-    """Its state changed by itself and was dropped; a message was lost; Gloo failed; or the job cannot go on."""
+    kind: Literal["corrupt", "broken", "group", "failed", "mismatch"]
+    """Its state changed by itself and was dropped; a message was lost; Gloo failed; the job cannot go on; or a spot
+    check got other bits."""
     message: str
     generation: int
     status: int = 1
@@ -351,13 +352,41 @@ class Beat(_Message, frozen=True):
     stamp: Stamp | None = None
 
 
-class Way(msgspec.Struct, frozen=True):
+class Way(_Message, frozen=True):
     """From a host to its workers."""
 
     address: str
     """Of the coordinator, or of a relay."""
     generation: int
     """The coordinator's first."""
+
+
+class SpotCheck(_Message, frozen=True):
+    """From a worker to its host, and on to a checker, with a file of samples that are to be computed again."""
+
+    id: int
+    step: int
+
+
+class SpotCheckResult(_Message, frozen=True):
+    id: int
+    difference: str = ""
+    """The first result that was not the worker's."""
+    checked: bool = True
+    error: str = ""
+    """What the job raised, if that is why a sample was not checked."""
+    setup_seconds: float = 0.0
+    """What the checker has spent on loading the job and building layers."""
+
+
+class Hurry(_Message, frozen=True):
+    """From a worker to its host: training is about to wait for the spot checks."""
+
+
+class Unchecked(_Message, frozen=True):
+    """To a host, which warns the user that spot checks are being skipped."""
+
+    reason: str
 
 
 class Farewell(_Message, frozen=True):

@@ -10,6 +10,8 @@ from unbroken.plan.wishes import Wishes
 Transport = Literal["zeromq", "torch", "torch-grid"]
 KEPT = 3
 """The fewest saves that are kept."""
+DOUBT_STEPS = 100
+"""A spot check that fails puts so many steps in doubt. One of the checkpoints that are kept is from before them."""
 FAN_IN = 64
 """Connections for each relay. Every host and every worker has one."""
 

@@ -12,6 +12,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -28,6 +29,7 @@ T = TypeVar("T")
 Key = tuple[int | str, ...]
 
 _POLLIN = int(zmq.POLLIN)
+_CPU = torch.device("cpu")
 # In deadlines.
 _UNHEARD = 0.6
 """A peer that has been silent for this long is reported."""
@@ -90,6 +92,7 @@ class Mail:
         self._pinged = self._spoke = math.inf
         """When the network thread began its latest heartbeat, and the latest that it has finished."""
         self._letters: dict[Key, Callable[[torch.device], Letter]] = {}
+        self._subscribers: dict[int | str, Callable[[int, str, Key, Letter], None]] = {}
         self._pieces: dict[str, list[Any]] = {}
         self._sent: Counter[str] = Counter()
         self._received: Counter[str] = Counter()
@@ -129,6 +132,17 @@ class Mail:
                 self._heard[peer] = self._now + self._grace(peer)
                 self._presumed.add(peer)
             self._watched = watched
+
+    @property
+    def addresses(self) -> Mapping[str, str]:
+        return self._addresses
+
+    def subscribe(self, kind: str, take: Callable[[int, str, Key, Letter], None]) -> None:
+        """For messages that nobody waits for, whose keys start with `kind`. `take` runs on either thread.
+
+        It is given the generation, the sender, the key and the message.
+        """
+        self._subscribers[kind] = take
 
     def introduce(self, peer: str, address: str) -> None:
         """A further peer, which we do not depend on."""
@@ -263,7 +277,11 @@ class Mail:
             self._pieces.setdefault(sender, []).extend(data)
             if (forms := head.forms) is not None:
                 whole, note = self._pieces.pop(sender), head.note
-                self._deliver(head.generation, head.key, lambda on: Letter(frames.unpack(forms, whole, on), note))
+                if take := self._subscribers.get(next(iter(head.key), "")):
+                    with suppress(frames.Malformed):
+                        take(head.generation, sender, head.key, Letter(frames.unpack(forms, whole, _CPU), note))
+                else:
+                    self._deliver(head.generation, head.key, lambda on: Letter(frames.unpack(forms, whole, on), note))
 
     def _deliver(self, generation: int, key: Key, letter: Callable[[torch.device], Letter]) -> None:
         with self._lock:

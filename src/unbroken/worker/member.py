@@ -127,7 +127,7 @@ class Member:
             self._answer = m.Done()
 
     def trouble(self, problem: m.Problem) -> None:
-        if self._problem is None or problem.kind == "corrupt":
+        if self._problem is None or problem.kind in ("corrupt", "mismatch"):
             self._problem = problem
 
     def wrote(self, writing: m.Writing) -> None:

@@ -8,6 +8,7 @@ import msgspec
 
 from unbroken.exact.facts import Facts
 from unbroken.exact.model import Model
+from unbroken.exact.samples import Sampler
 from unbroken.exact.step import Step
 from unbroken.exact.summation import Bucket
 from unbroken.plan.costs import Costs
@@ -93,12 +94,12 @@ class Seat:
         for exchange in self._exchanges:
             exchange.close()
 
-    def compute(self, turn: Turn, number: int, regrid: bool, trace: Trace) -> float:
+    def compute(self, turn: Turn, number: int, regrid: bool, trace: Trace, sampler: Sampler) -> float:
         """Runs our passes of a step, and sums the gradients over all holders. Returns `Errands.busy`."""
         repair, self._repair = self._repair, None
         if repair is None or self.attempt is None:
             with trace("update", "clear"):
-                step = Step(self._model, [exchange.bucket for exchange in self._exchanges], number, regrid)
+                step = Step(self._model, [exchange.bucket for exchange in self._exchanges], number, regrid, sampler)
             # New grids are known only to those that were there, so such an attempt cannot be handed on.
             self.attempt = Attempt(step, self.layout, self._generation, self.allowance.repairs and not regrid)
         routes = repair.routes(self.layout) if repair else self._routes

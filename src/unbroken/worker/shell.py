@@ -29,10 +29,12 @@ from unbroken.wire.sockets import Keys, Network
 from unbroken.worker.board import Board
 from unbroken.worker.mail import Mail
 from unbroken.worker.member import Member, Task
+from unbroken.worker.spot_checks import SpotChecks
 from unbroken.worker.tether import Tether
 from unbroken.worker.trainer import Trainer
 from unbroken.worker.writer import Writer
 
+_FROM_HOST = msgspec.msgpack.Decoder(m.Way | m.SpotCheckResult)
 _TICKS = 100
 """In a deadline."""
 
@@ -46,12 +48,12 @@ def work(
     host: socket.socket,
     board: int,
 ) -> None:
-    """`host` sends the `Way` to the coordinator whenever it changes."""
+    """`host` sends the `Way` to the coordinator whenever it changes, and runs our spot checks."""
     network = Network(Keys(membership.token, membership.run), settings)
     mail = Mail(network, name, settings.deadline)
     peer = m.Peer(name, socket.gethostname(), os.getpid(), mail.address, settings.memory, _machine())
-    shell = _Shell(settings, peer, network, mail, host, Board(board))
-    trainer = Trainer(job, facts, settings, mail, Board(board), shell.store, shell.writer)
+    shell = _Shell(settings, facts, peer, network, mail, host, Board(board))
+    trainer = Trainer(job, facts, settings, mail, Board(board), shell.store, shell.writer, shell.spot_checks)
     signal.signal(signal.SIGTERM, lambda *_: None)
     signal.set_wakeup_fd(shell.signals)  # Handlers run on this thread, which may be busy for long.
     threading.Thread(target=vital, args=(shell.serve,), name="network", daemon=True).start()
@@ -74,6 +76,7 @@ class _Shell:
     def __init__(
         self,
         settings: Settings,
+        facts: Facts,
         peer: m.Peer,
         network: Network,
         mail: Mail,
@@ -88,6 +91,7 @@ class _Shell:
         self.writer = Writer(
             self.store, peer.id, lambda writing: self.inbox.post(partial(self.member.wrote, writing)), settings.deadline
         )
+        self.spot_checks = SpotChecks(facts, mail, host, self.inbox.post)
         self._signalled, self.signals = os.pipe2(os.O_NONBLOCK)
         self._deadline, self._mail = settings.deadline, mail
         self._host, self._board = host, board
@@ -108,6 +112,8 @@ class _Shell:
             if self._mail.lost_from:
                 lost = f"a message from {self._mail.lost_from} was lost"
                 self.member.trouble(m.Problem("broken", lost, self.member.turn.generation))
+            if self.spot_checks.mismatch:
+                self.member.trouble(m.Problem("mismatch", self.spot_checks.mismatch, self.member.turn.generation))
             if now >= ping:
                 if (slack := timings.slack(self._crowd())) > 1 == self._mail.slack:
                     hurry_sockets()  # A crowd's new layout may bring a hundred handshakes, all within the deadline.
@@ -129,7 +135,13 @@ class _Shell:
         if self._signalled in ready and signal.SIGTERM in os.read(self._signalled, 64):
             self.member.leaving = True
         if self._host.fileno() in ready:
-            self._tether.follow(msgspec.msgpack.decode(self._host.recv(1024) or self._exit(), type=m.Way))
+            message = _FROM_HOST.decode(self._host.recv(1 << 14) or self._exit())
+            if isinstance(message, m.Way):
+                self._tether.follow(message)
+            else:
+                self.spot_checks.take_answer(message)
+                if not message.difference:
+                    del ready[self._host.fileno()]  # It is no news for the coordinator.
         return any(isinstance(source, int) for source in ready)
 
     def _take_orders(self, now: float) -> bool:

@@ -34,6 +34,7 @@ from unbroken.worker.mail import Abandoned, Mail
 from unbroken.worker.member import Apply, CatchUp, Check, Compute, Load, Outcome, Snapshot, Task, Teach
 from unbroken.worker.replica import Corrupt, Replica
 from unbroken.worker.seat import Seat
+from unbroken.worker.spot_checks import SpotChecks
 from unbroken.worker.torch_exchange import Shelf
 from unbroken.worker.trace import Trace
 from unbroken.worker.transfer import Courier, update_of
@@ -53,8 +54,9 @@ class Trainer:
         board: Board,
         store: Store,
         writer: Writer,
+        spot_checks: SpotChecks,
     ) -> None:
-        self._facts, self._settings = facts, settings
+        self._facts, self._settings, self._spot_checks = facts, settings, spot_checks
         self._mail, self._board, self._store, self._writer = mail, board, store, writer
         self._readers = Readers()
         device = torch.get_default_device()
@@ -130,8 +132,10 @@ class Trainer:
             seat.deal(task.quotas)
             self._replica.kept.fit(seat.allowance.room)
             self._mail.watch(task.turn.generation, seat.peers())
+        number = self._replica.holding.step + 1
+        sampler = self._spot_checks.sampler(number, seat.layout.layers_of(seat.stage))
         try:
-            busy = seat.compute(task.turn, self._replica.holding.step + 1, task.regrid, self._trace)
+            busy = seat.compute(task.turn, number, task.regrid, self._trace, sampler)
         finally:
             self._attempt = seat.attempt  # Also after a fault, so that the step can be repaired.
         assert self._attempt is not None
@@ -139,6 +143,8 @@ class Trainer:
         with self._trace("commit", "check"):
             tally = self._attempt.step.tally()
             self._replica.check()  # Last, so that no gradient computed from a corrupt state gets a vote.
+        with self._trace("commit", "spot checks"):
+            self._spot_checks.submit(self._attempt.step, self._replica, task.turn.generation, seat.peers)
         self._voted_at = time.time()
         times = self._attempt.step.layer_seconds() if task.timed else {}
         return m.Vote(tally, busy, self._attempt.balance % 2**64, held_out, times)
@@ -154,8 +160,10 @@ class Trainer:
         self._trace.add("commit", "wait", self._voted_at, time.time() - self._voted_at)
         before, generation = self._replica.holding.digests, decision.attempt.generation
         with self._trace("update"):
-            self._apply(step, decision.verdict)
             room = self._seat.allowance.room if self._seat else 0
+            copies = self._spot_checks.before_update(step, self._replica, room)
+            self._apply(step, decision.verdict)
+            self._spot_checks.after_update(copies, step, self._replica, decision.verdict)
             self._replica.kept.add(step, [part for part in decision.keep if part in before], room)
         after, stretches = self._replica.holding.digests, self._trace.take()
         self._writer.testify(

@@ -1,0 +1,95 @@
+"""Computes a worker's sample again, from newly built layers, and says what differs."""
+
+import time
+
+from unbroken.errors import UnbrokenError
+from unbroken.exact.digests import combine
+from unbroken.exact.facts import Facts
+from unbroken.exact.model import Model, describe_part
+from unbroken.exact.samples import Named, PassSample, Sample, Sampler, UpdateSample, tensors_of
+from unbroken.exact.state import State
+from unbroken.exact.step import Step
+from unbroken.exact.summation import Bucket
+from unbroken.exact.tensors import tensor_digest
+
+_REUSE = 4
+"""A layer is built anew once its samples have taken so many times as long as building it and its first sample."""
+
+
+class CorruptSample(UnbrokenError):
+    """The sample's weights are not the agreed ones. The worker's own check of its state deals with that."""
+
+
+class Recomputer:
+    def __init__(self, model: Model, facts: Facts, memory: int) -> None:
+        """`model` is empty. Layers stay in it for later samples, as long as they take less than `memory` bytes."""
+        self.setup_seconds = 0.0
+        """Processor time of each layer's first sample, which builds the layer and may compile it."""
+        self._model, self._facts, self._memory = model, facts, memory
+        self._lifetimes: dict[int, float] = {}
+        """Seconds of samples that each layer may still compute before it is built anew."""
+
+    def difference(self, sample: Sample, tensors: Named) -> str:
+        """Empty if this process gets the sample's results."""
+        if isinstance(sample, UpdateSample):
+            return self._update(sample, tensors)
+        index, began = sample.layer, time.process_time()
+        if fresh := index not in self._model.layers or self._lifetimes.get(index, 0) <= 0:
+            self._build(index)
+        try:
+            return self._passes(sample, tensors)
+        finally:
+            seconds = time.process_time() - began
+            self.setup_seconds += 0 if index in self._lifetimes else seconds
+            self._lifetimes[index] = _REUSE * seconds if fresh else self._lifetimes[index] - seconds
+
+    def _passes(self, sample: PassSample, tensors: Named) -> str:
+        model, index, micro_batch = self._model, sample.layer, sample.micro_batch
+        weights = _state(tensors)
+        for name, agreed in sample.weights.items():
+            model.parts[name].load_weights(weights)
+            if combine({key: tensor_digest(p) for key, p in model.parts[name].parameters.items()}) != agreed:
+                raise CorruptSample
+        sampler, layers = Sampler({index: micro_batch}), range(index, index + 1)
+        step = Step(model, [], sample.step, sampler=sampler)
+        try:
+            outputs = step.forward(layers, micro_batch, tensors_of("input", tensors))
+            if len(outputs) == len(gradients := tensors_of("gradient", tensors)):
+                step.backward(layers, micro_batch, gradients)
+        finally:
+            model.layers[index].zero_grad()
+        ours = sampler.recordings[index, micro_batch].results
+        what = next((name for name in (*sample.results, *ours) if ours.get(name) != sample.results.get(name)), None)
+        if what is None:
+            return ""
+        neighbours = {0: " or the data set", len(model.job.layers) - 1: ", the loss or the data set"}.get(index, "")
+        return f"{what} in {model.name(index)}{neighbours}, at step {sample.step}, on micro-batch {micro_batch}"
+
+    def _update(self, sample: UpdateSample, tensors: Named) -> str:
+        """In a model of its own, so that the optimizer is as new as after a resume."""
+        model = Model(self._model.job, self._model.calls, self._model.device)
+        model.build(int(sample.part.partition(".")[0]), at_start=False)
+        part = model.parts[sample.part]
+        part.load(_state(tensors))
+        if part.digests().state != sample.before:
+            raise CorruptSample
+        bucket = Bucket([part], self._facts.order.micro_batches, model.device)
+        step = Step(model, [bucket], sample.verdict.step)
+        for slot, totals, scale in zip(bucket.slots, tensors_of("sum", tensors), sample.scales, strict=True):
+            assert totals is not None
+            slot.adopt(totals, *scale)
+        step.apply(sample.verdict, only=[sample.part])
+        if part.digests().state == sample.after:
+            return ""
+        name = model.name(int(sample.part)) if sample.part.isdigit() else describe_part(sample.part)
+        return f"the update of {name} by the optimizer and its learning rate, at step {sample.verdict.step}"
+
+    def _build(self, index: int) -> None:
+        others = self._model.layers.keys() - {index}
+        fits = sum(self._facts.layers[i].cost.gradient for i in (*others, index)) <= self._memory
+        self._model.keep([str(i) for i in others] if fits else ())
+        self._model.build(index, at_start=False)
+
+
+def _state(tensors: Named) -> State:
+    return {name: tensor for name, tensor in tensors.items() if tensor is not None}

@@ -1,0 +1,85 @@
+"""A small job that passes the preflight, and goes wrong in a chosen way once it has reached the step `start`."""
+
+import os
+from functools import partial
+
+import torch
+from torch import Tensor, nn
+
+from unbroken import Job
+
+WIDTH, BATCH, MICRO_BATCH = 8, 20, 2
+CALLS = [0]
+
+
+class Rows:
+    """The last column of an input is 1 in a tenth of the micro-batches from step `start` on, and else 0."""
+
+    def __init__(self, start: int, trap: str) -> None:
+        self.start, self.trap, self.cache = start, trap, {}
+
+    def __len__(self) -> int:
+        return 1000 * BATCH
+
+    def __getitem__(self, index: int) -> tuple[Tensor, Tensor]:
+        x = torch.randn(WIDTH, generator=torch.Generator().manual_seed(index))
+        late = index >= (self.start - 1) * BATCH
+        rare = late and index // MICRO_BATCH * 7919 % 97 < 10
+        x[-1] = float(rare) if self.trap != "host" else float(late)
+        if rare and self.trap == "data set":
+            x[0] = self.cache.setdefault("first", x[0].item())
+        return x, x.roll(1).sin()
+
+
+class WrongGradient(torch.autograd.Function):
+    @staticmethod
+    def forward(ctx: object, weight: Tensor) -> Tensor:
+        return weight.clone()
+
+    @staticmethod
+    def backward(ctx: object, gradient: Tensor) -> Tensor:
+        return gradient * (1 + 2**-20)
+
+
+class Mixer(nn.Linear):
+    def __init__(self, trap: str) -> None:
+        super().__init__(WIDTH, WIDTH)
+        self.trap, self.generator = trap, torch.Generator().manual_seed(1)
+
+    def forward(self, x: Tensor) -> Tensor:
+        flag, weight = x[:, -1:], self.weight
+        rare = bool(flag.any())
+        if rare and self.trap == "generator":
+            x = x + torch.rand(WIDTH, generator=self.generator)
+        if rare and self.trap == "host" and os.environ.get("FAULTY_HOST"):
+            weight = WrongGradient.apply(weight)
+        if self.trap == "global":
+            CALLS[0] += 1
+            x = x * 0.5 if rare and CALLS[0] > 100 else x
+        return torch.cat([nn.functional.linear(x, weight, self.bias)[:, :-1].tanh(), flag], 1)
+
+
+class Forgetful(torch.optim.SGD):
+    """It counts its updates in an attribute that no checkpoint has."""
+
+    updates = 0
+
+    def step(self) -> None:
+        self.updates += 1
+        for parameter in self.param_groups[0]["params"] if self.updates > 120 else ():
+            parameter.grad.mul_(0.5)
+        super().step()
+
+
+def job(steps: int = 600, trap: str = "", start: int = 150) -> Job:
+    kind = Forgetful if trap == "optimizer" else torch.optim.SGD
+    return Job(
+        layers=[partial(Mixer, trap if index == 1 or trap == "host" else "") for index in range(3)],
+        dataset=Rows(start, trap),
+        loss=lambda output, target: ((output - target).square().sum(), len(target)),
+        optimizer=lambda named: kind([p for _, p in named], lr=0.01),
+        global_batch=BATCH,
+        micro_batch=MICRO_BATCH,
+        steps=steps,
+        shuffle=False,
+    )
