@@ -142,7 +142,7 @@ def _add_save_flags(parser: ArgumentParser) -> None:
         type=at_least(KEPT),
         default=KEPT,
         metavar="N",
-        help=f"how many of the newest saves stay, for replay (default: {KEPT})",
+        help=f"how many saves are kept (default: {KEPT})",
     )
 
 

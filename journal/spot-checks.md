@@ -1,0 +1,57 @@
+# Spot checks during the run
+
+A job can pass every check before step 1 and become inexact later, and a machine can compute wrong gradients from
+correct weights. We compared recomputing samples on a peer replica with recomputing them in a fresh process. We chose the fresh
+process, on the same host every step and on another host every 32 steps. [The docs](../docs/spot-checks.md) say what a user sees.
+
+## The problem
+
+At `31758e7`, a rotary table that is rescaled by the first long sequence trained to other bits on two workers than on
+one, and nothing said so. So did a data set that caches its random crops. The replicas' hashes cannot show this:
+the all-reduce gives every replica the same wrong sum.
+
+The targets were to stop a job within 100 steps if a tenth of its micro-batches are affected, to find a persistently
+wrong worker within 200 steps, and to lose at most 1% of goodput.
+
+## Who computes the sample again
+
+These were compared by reasoning, against the faults that we knew. Only the last was built.
+
+| | a private generator | a cache or counter, with one replica | a counter that passes its threshold on all replicas | a faulty host | bytes on the network |
+|---|---|---|---|---|---|
+| the same worker | found | missed | missed | missed | none |
+| a peer replica | found | missed | found for a few steps only | found, unless it has no replica | two activations a sample |
+| the same worker, in a newly built layer | found | found, unless it is a global | found, unless it is a global | missed | none |
+| a fresh process, now and then on another host | found | found | found | found | the layer's weights, every 32 steps |
+
+"A fresh process with these weights gets these bits" is what promise 3 needs from a resume. So the last row tests the
+promise itself, and no list of traps. It also compares a split backward pass with a whole one.
+
+The checker loads the job for itself. A fork of a process that has loaded the job would be cheaper, but would share
+its open files, and their offsets. A data set that seeks and reads could then give a false alarm, or worse, give the worker
+other data.
+
+## How many samples
+
+The chance to miss a tenth of the micro-batches in n samples is 0.9^n. Training may be 16 steps ahead of the checks, so
+one sample of each layer in each step gives 84 samples in 100 steps, and a miss once in 7,000. Half as many would miss
+once in 80. The micro-batch follows from the step and the layer, so the cost does not grow with the number of replicas.
+
+## Which checkpoint to go back to
+
+A clean sample says little about its step, so the doubt cannot start at the last clean one. It covers 100 steps.
+The store then needs a checkpoint that is 100 steps old, and a younger one to replace it in time. Keeping those two on top
+of the newest three would have broken the promise that room for four checkpoints is enough. They take the place of the second
+and third newest instead, where checkpoints are less than 50 steps apart.
+
+## Cost
+
+COST
+
+## Wrong guesses
+
+- **A checker that keeps its layers stays unlike the workers.** It does not, if it happens to be given the very
+  micro-batch that changes a cache. Layers are now built anew after a few samples, and the process is replaced after 64 steps.
+- **A mismatch must mean a wrong gradient.** A flipped bit in a worker's weights would also give one, and that fault
+  needs no stop: the worker is evicted before its gradient counts. So samples are taken after the worker has checked its
+  state, and the checker first compares its copy of the weights with the agreed hash.
