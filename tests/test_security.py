@@ -180,8 +180,22 @@ def family(run: Command) -> list[psutil.Process]:
     return [host, *host.children(recursive=True)]
 
 
+def lasting(run: Command) -> list[psutil.Process]:
+    """All but the checkers, which are replaced on purpose. A process that was just forked has no role yet."""
+    found, fork_servers = [], []
+    for process in family(run):
+        with suppress(psutil.NoSuchProcess):
+            name, forked = process.name(), "zygote" in " ".join(process.cmdline())
+            if name != "ub-checker" and process.status() != psutil.STATUS_ZOMBIE:
+                (fork_servers if forked and not name.startswith("ub-") else found).append(process)
+    return [*found, min(fork_servers, key=psutil.Process.create_time)]
+
+
 def open_ports(run: Command) -> list[str]:
-    found = [line for process in family(run) for line in process.net_connections("inet")]
+    found = []
+    for process in family(run):
+        with suppress(psutil.NoSuchProcess):
+            found += process.net_connections("inet")
     return [f"{c.laddr.ip}:{c.laddr.port}" for c in found if c.status in (psutil.CONN_LISTEN, psutil.CONN_NONE)]
 
 
@@ -193,7 +207,7 @@ def await_more_steps(run: Command, workers: int = 0) -> None:
 
 def assert_undisturbed_and_stop(run: Command, processes: list[psutil.Process], since: int) -> Bits:
     await_more_steps(run)
-    assert family(run) == processes
+    assert lasting(run) == processes
     assert {event["event"] for event in run.events[since:]} <= {"step", "saved"}, run.story()
     run.process.terminate()
     return run.wait(128 + signal.SIGTERM).bits()
@@ -230,7 +244,7 @@ def test_junk_on_every_port_changes_nothing(tmp_path: Path, exchange: str) -> No
         assert warned == (exchange != "zeromq")
         metrics = run.wait_for("started")["dashboard"] + "metrics"
         fetch(metrics)  # Starts the dashboard's process, which has to outlive the junk too.
-        processes, since, ports = family(run), len(run.events), set(open_ports(run))
+        processes, since, ports = lasting(run), len(run.events), set(open_ports(run))
         assert all(port.startswith("127.0.0.1:") for port in ports), ports
         reached = 0
         for port in ports:
@@ -247,7 +261,7 @@ def test_a_wrong_token_cannot_join_and_etcd_cannot_steer(tmp_path: Path) -> None
     job = (GPT, "--dir", tmp_path / "run", "--json", *ENDLESS)
     with Command("run", *job, env={"UNBROKEN_TOKEN": TOKEN}) as run, ExitStack() as held:
         await_more_steps(run)
-        processes, since, address = family(run), len(run.events), run.wait_for("started")["etcd"]
+        processes, since, address = lasting(run), len(run.events), run.wait_for("started")["etcd"]
         record, etcd = read_run(open_store(str(tmp_path / "run"))), Etcd(address, timeout=PATIENCE)
         assert record is not None
         election = Election(etcd, record.id, Keys(TOKEN, record.id))

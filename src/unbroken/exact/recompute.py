@@ -43,6 +43,9 @@ class Recomputer:
             self.setup_seconds += 0 if index in self._lifetimes else seconds
             self._lifetimes[index] = _REUSE * seconds if fresh else self._lifetimes[index] - seconds
 
+    def drop_layers(self) -> None:
+        self._model.keep(())
+
     def _passes(self, sample: PassSample, tensors: Named) -> str:
         model, index, micro_batch = self._model, sample.layer, sample.micro_batch
         weights = _state(tensors)

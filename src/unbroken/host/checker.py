@@ -17,6 +17,7 @@ from unbroken.exact.survey import empty_model
 from unbroken.job import Job
 from unbroken.wire import messages as m
 from unbroken.wire.descriptors import receive_with_file
+from unbroken.wire.frames import Malformed
 from unbroken.wire.sample_files import read_samples
 from unbroken.wire.sockets import encode
 
@@ -46,12 +47,16 @@ def check_samples(load: Callable[[], Job], facts: Facts, memory: int, host: sock
 def _check(recomputer: Recomputer, file: int, device: torch.device) -> tuple[str, bool, str]:
     """The first difference, whether every sample was computed, and the last error. An error may be a passing one."""
     checked, error_text = True, ""
-    for sample, tensors in read_samples(file, device):
-        try:
-            if difference := recomputer.difference(sample, tensors):
-                return difference, True, ""
-        except CorruptSample:
-            checked = False
-        except (UnbrokenError, MemoryError) as error:
-            checked, error_text = False, (str(error) or "It ran out of memory.")[-2000:]
+    try:
+        for sample, tensors in read_samples(file, device):
+            try:
+                if difference := recomputer.difference(sample, tensors):
+                    return difference, True, ""
+            except CorruptSample:
+                checked = False
+            except UnbrokenError as error:
+                checked, error_text = False, str(error)[-2000:]
+    except (MemoryError, RuntimeError, OSError, Malformed) as error:  # PyTorch and mmap report a lack of memory so.
+        recomputer.drop_layers()
+        checked, error_text = False, (str(error) or "It ran out of memory.")[-2000:]
     return "", checked, error_text

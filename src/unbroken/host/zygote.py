@@ -27,7 +27,7 @@ from unbroken.wire.settings import Settings
 from unbroken.worker.shell import work
 
 _CHECKER_SHARE = 0.05
-"""Of the workers' memory, for the layers that a checker keeps. By default they leave 15% of the host's free."""
+"""Of a worker's memory, for the layers that a checker keeps. By default the workers leave 15% of the host's free."""
 
 
 def main() -> None:
@@ -100,7 +100,7 @@ def _play(role: Role, host: socket.socket, descriptors: list[int]) -> None:
             work(job, role.survey.facts, settings, role.membership, role.name, host, descriptors[0])
         case Checker(settings, surveyed):
             load = partial(open_surveyed, settings.job, surveyed, _patience(settings), settings.memory, restarted=True)
-            check_samples(load, surveyed.facts, int(_CHECKER_SHARE * settings.memory * settings.workers), host)
+            check_samples(load, surveyed.facts, int(_CHECKER_SHARE * settings.memory), host)
         case Candidate():
             stand(role.candidacy, host)
         case Relayer():

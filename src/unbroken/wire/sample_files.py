@@ -49,5 +49,5 @@ def read_samples(file: int, device: torch.device) -> Iterator[tuple[Sample, Name
 
 
 def contents(file: int) -> memoryview:
-    """Mapped and not copied. Writing to it leaves the file as it is."""
-    return memoryview(mmap.mmap(file, 0, access=mmap.ACCESS_COPY))
+    """Mapped and not copied."""
+    return memoryview(mmap.mmap(file, 0))
