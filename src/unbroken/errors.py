@@ -25,6 +25,15 @@ class JobFailed(UnbrokenError):
     """The user's code raised, or its numbers stopped being finite."""
 
 
+class CallRaised(JobFailed):
+    """A call into the user's code raised. The cause may be transient, so the work is worth a retry."""
+
+    def __init__(self, name: str, where: str, error: BaseException) -> None:
+        super().__init__(f"The job failed {where}, in {name}.\n{user_traceback(error)}")
+        self.call = f"{name}, {where}"
+        self.summary = "".join(traceback.format_exception_only(error)[-1:]).strip().partition("\n")[0][:200]
+
+
 class Damaged(UnbrokenError):
     """A file of a save is missing or is not what was written."""
 

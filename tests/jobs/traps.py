@@ -59,6 +59,7 @@ def _handed(_: object, __: object, one: Any, attempt: Any) -> tuple[object, ...]
 
 PHASES = {
     "forward": Point("torch.nn:Linear", "forward"),
+    "example": Point("torch.utils.data:TensorDataset", "__getitem__"),
     "backward": Point("unbroken.exact.split", "_engine_run_backward"),
     "last-forward": _last("FORWARD", span=1),
     "last-backward": _last("BACKWARD"),
@@ -138,10 +139,21 @@ def _await_steps(count: int) -> None:
         time.sleep(0.05)
 
 
+def _compile_slowly(seconds: float) -> None:
+    """The real compiler, around a backend that takes this long."""
+
+    def backend(graph: Any, _: object) -> Any:
+        time.sleep(seconds)
+        return graph
+
+    torch.compile(lambda x: x + 1, backend=backend)(torch.ones(1))
+
+
 ACTIONS: dict[str, Callable[[Any], object]] = {
     "await a halt": _await_halt,
     "await steps": _await_steps,
     "raise": lambda _: 1 // 0,
+    "compile": _compile_slowly,
     "kill": lambda pid: os.kill(pid or os.getpid(), signal.SIGKILL),
     "freeze": lambda pid: os.kill(pid or os.getpid(), signal.SIGSTOP),
     "sleep": time.sleep,

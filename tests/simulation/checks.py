@@ -29,6 +29,7 @@ _REASONS = (
     "did not report",
     "hashes differ",
     "corrupt",
+    "errors keep recurring",
 )
 _WARNINGS = ("delayed", "computed again", "has taken", "lack a writer", "cannot write", "do not hold the agreed state")
 
@@ -150,6 +151,8 @@ class Checks:
                 self._restored(leader, event.step)
             case events.Evicted():
                 self._paths[f"evicted: {_gist(event.reason, _REASONS)}"] += 1
+                if "errors keep" in event.reason and self._run.workers[event.worker].host != self._run.errors.bad_host:
+                    raise Violation("healthy", f"{event.worker} was evicted for errors that were only transient")
                 leader.vigil.evicted(event)
                 self.losses.evicted(leader, event.worker)
                 if self._run.faults.spared_workers():
@@ -164,6 +167,9 @@ class Checks:
                 if (event.step, event.hash) != (self._run.facts.steps, self._truth[self._run.facts.steps].hash):
                     raise Violation("exact", f"the run finished at step {event.step} with a wrong hash")
                 self._check_history(event.step)
+                self.ending = event
+            case events.Failed() if (bug := self._run.errors.bug) and f"at step {bug[1]}," in event.message:
+                self._paths["failed for the job's own bug"] += 1
                 self.ending = event
             case events.Failed():
                 if not (self.damaged and "damaged" in event.message):

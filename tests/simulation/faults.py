@@ -64,7 +64,7 @@ class Faults:
         self._left -= 1
         kind = self._world.random.choice(self._run.scenario.kinds)
         # More than this, and the coordinator rightly blames the job.
-        like = next((kinds for kinds in (("hang",), CORRUPTING) if kind in kinds), ())
+        like = next((kinds for kinds in (("hang",), ("raise_once",), CORRUPTING) if kind in kinds), ())
         if sum(self.struck[other] for other in like) < 2:
             self._inflict(kind)
         if self._left:

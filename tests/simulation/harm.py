@@ -7,6 +7,7 @@ from operator import methodcaller
 from typing import TYPE_CHECKING, TypeVar
 
 from tests.simulation.coordinator import Leader
+from tests.simulation.errors import CALLS
 from tests.simulation.etcd import Ballot
 from tests.simulation.host import Host
 from tests.simulation.network import Cut
@@ -121,6 +122,19 @@ class Harm:
     def hang(self) -> None:
         for worker in self._workers():
             worker.hang = self._a_while()
+
+    def raise_once(self) -> None:
+        self._run.errors.once.append(self._draw.choice(CALLS))
+
+    def lose_mount(self) -> None:
+        """It is never mended. The scenario has added a last host that is enough by itself."""
+        errors = self._run.errors
+        errors.bad_host = errors.bad_host or self._draw.choice(self._run.hosts[:-1]).name
+
+    def plant_bug(self) -> None:
+        errors, step = self._run.errors, max((w.trainer.holding.step for w in self._run.workers.values()), default=0)
+        if errors.bug is None and step + 3 <= self._run.scenario.steps:
+            errors.bug = self._draw.choice(CALLS[:2]), step + 3
 
     def flip_bit(self) -> None:
         for worker in self._workers():

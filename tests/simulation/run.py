@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tests.simulation.checks import Checks
 from tests.simulation.coordinator import Leader
+from tests.simulation.errors import Errors
 from tests.simulation.etcd import Etcd
 from tests.simulation.faults import Faults
 from tests.simulation.harm import Trap
@@ -54,6 +55,7 @@ class Run:
             self.facts = replace(self.facts, held_out=HeldOut(7, 1, every=1 + seed % 3))
         self.costs = costs_of(self.scenario.shape)
         self.traps: list[Trap] = []
+        self.errors = Errors(self)
         self.network = Network(world)
         self.storage, self.etcd = Storage(world, self.network), Etcd(world, self.network)
         self.hosts: list[Host] = []

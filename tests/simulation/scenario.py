@@ -49,6 +49,8 @@ ERRANDS = tuple(f"{harm}_in_errand" for harm in ("kill", "freeze", "hiccup", "cu
 WITNESSED = ("miscompute", "missum", "flip_among_three", "slow_store", "flaky_store", "lose_letter", "jump_clock")
 """A wrong update can be found only by a replica that contradicts it, so none of these takes the last one away."""
 ENDLESS = 10**6
+RAISING, MOUNTLESS, BUGGY = 20 * 10**9, 21 * 10**9, 22 * 10**9
+"""The first seeds with exceptions in the user's code: transient ones, on one host always, and on every host."""
 AIMED = {
     10**9: ("deafen", "slow_worker", "kill_coordinator"),
     2 * 10**9: ("lose_store", "lose_store", "slow_worker", "hiccup"),
@@ -63,6 +65,9 @@ AIMED = {
         *("rival", "partition", "refuse_deletes", "hold_seal"),
     ),
     10 * 10**9: ("freeze_before_failover", "freeze_before_failover", "freeze_worker", "kill_worker", "join"),
+    RAISING: ("raise_once", "raise_once", "raise_once", "kill_coordinator", "kill_worker", "hiccup", "rival", "join"),
+    MOUNTLESS: ("lose_mount", "lose_mount", "kill_coordinator", "slow_worker", "raise_once"),
+    BUGGY: ("plant_bug", "plant_bug", "raise_once", "kill_coordinator", "kill_worker"),
 }
 """By their first seed, scenarios for what chance seldom reaches."""
 RELAYED = range(6 * 10**9, 7 * 10**9)
@@ -180,6 +185,8 @@ def _steady(seed: int, draw: random.Random) -> Scenario:
     if {"lose_store", "hang_store"} & set(kinds):  # Other hosts have to hold all that the one without a store does.
         hosts, wishes = (1,) * workers, Wishes(1, 1, wishes.schedule)
     steps = 5 if workers >= 100 else ENDLESS if draw.random() < 0.15 else draw.randint(5, 14)
+    if "lose_mount" in kinds:  # The other hosts must be enough for a pipeline, and the run long enough for evictions.
+        hosts, steps = (*hosts, wishes.stages), steps if workers >= 100 else 24
     cadences = (Cadence(1), Cadence(2), Cadence(3), Cadence(5), Cadence(seconds=4.0))
     seconds = draw.choice((0.3, 1.0) if steps == ENDLESS else (0.05, 0.3, 1.0))
     work = shape.micro_batches * sum(layer.seconds for layer in shape.facts(1).layers)

@@ -102,6 +102,7 @@ class Seat:
                 yield owed
             if worker.hang:
                 yield from worker.call()
+            worker.run.errors.call(worker, "a layer", attempt.step.number, one.micro_batch)
             if made := attempt.run(one, tensor, _EVERY_LAYER if split else None):
                 post.send(*made, made_by=one)
             post.errands.ran(one, split, seconds)

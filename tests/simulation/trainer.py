@@ -10,7 +10,7 @@ from tests.simulation.seating import Seating
 from tests.simulation.symbols import State, built, digests_of, held_out_loss, updated
 from tests.simulation.world import Activity
 from tests.simulation.writer import read_parts
-from unbroken.errors import UnbrokenError
+from unbroken.errors import CallRaised, UnbrokenError
 from unbroken.exact.verdict import Losses, Tally, Verdict
 from unbroken.saves.contract import StoreError
 from unbroken.wire import messages as m
@@ -42,6 +42,7 @@ class Trainer:
 
     def perform(self, task: Task) -> Activity[Outcome]:
         vote = problem = None
+        step = self.holding.step + 1 + isinstance(task, Apply)
         try:
             vote = yield from self._dispatch(task)
         except Abandoned:
@@ -52,6 +53,9 @@ class Trainer:
             problem = m.Problem("corrupt", str(error), task.turn.generation)
         except StoreError as error:
             problem = m.Problem("broken", str(error), task.turn.generation)
+        except CallRaised as error:
+            self._attempt = None
+            problem = m.Problem("raised", str(error), task.turn.generation, 1, step, error.call, error.summary)
         except UnbrokenError as error:
             self._attempt = None
             problem = m.Problem("failed", str(error), task.turn.generation, error.status)
@@ -136,6 +140,7 @@ class Trainer:
         """Only its time and its result. The letters are left to tests/test_evaluation.py."""
         yield self._world.about(10 * _MOMENT)
         self._mail.check(task.turn.generation)
+        self._run.errors.call(self._worker, "the held-out set", self.holding.step)
         route, last = seat.seating.usual.routes[-1], str(len(self._run.facts.layers) - 1)
         own = [batch for batch in range(self._run.facts.held_out.size) if route[batch % len(route)] == self._me]
         return {batch: (held_out_loss(digests_of(last, self.states[last])), 1.0) for batch in own}
@@ -156,6 +161,11 @@ class Trainer:
         yield self._world.about(_MOMENT)
         self.check_before_update()
         self._attempt, self._applied = None, totals
+        try:
+            self._run.errors.call(self._worker, "the update", step)
+        except CallRaised:
+            self._forget()
+            raise
         self.states = {part: updated(state, totals[part], verdict) for part, state in self.states.items()}
         if wrong:
             self.flip()
@@ -216,6 +226,8 @@ class Trainer:
         self._mail.connect(generation, seating.peers[self._me])
         missing = [part for part in needed if part not in held.digests]
         try:
+            if missing:
+                self._run.errors.call(self._worker, "the builder", 0)
             self.states |= {part: built(part) for part in missing} | old
             if self.misbuilds and layers and not order.digests and self._has_replicas(seating):
                 self._world.note(self._me, "layer built wrong")

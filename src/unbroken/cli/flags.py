@@ -72,7 +72,14 @@ def add_layout_flags(parser: ArgumentParser) -> None:
         type=duration,
         default=5.0,
         metavar="SECONDS",
-        help="a stalled worker is evicted within this; one layer call must be shorter (default: 5)",
+        help="a stalled or cut-off worker is evicted within this (default: 5)",
+    )
+    add(
+        "--call-timeout",
+        type=duration,
+        metavar="SECONDS",
+        help="how long one layer call, example load or update may take; first calls get longer "
+        "(default: the deadline, or more where the measured times need it)",
     )
     add(
         "--save-every",
@@ -199,4 +206,5 @@ def host_settings(flags: Namespace, memory: int) -> Settings:
         repair=not flags.no_repair,
         keep_saves=flags.keep_saves,
         fan_in=flags.fan_in,
+        call_timeout=flags.call_timeout,
     )

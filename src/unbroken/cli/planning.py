@@ -59,7 +59,8 @@ def _plan(flags: Namespace) -> int:
     memory = flags.memory or int(hardware.memory or memory_share(math.ceil(flags.workers / hosts)))
     wishes, cadence = Wishes(flags.stages, flags.max_stages, flags.schedule), flags.save_every
     if not described:
-        facts = _survey(Settings(shared.job_file(flags), "", 1, wishes, memory, flags.deadline, cadence, "zeromq"))
+        settings = Settings(shared.job_file(flags), "", 1, wishes, memory, flags.deadline, cadence, "zeromq")
+        facts = _survey(msgspec.structs.replace(settings, call_timeout=flags.call_timeout))
     elif description.model:
         facts = description.model.facts(hardware.flops)
     else:

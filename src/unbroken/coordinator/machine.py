@@ -35,12 +35,24 @@ _SILENT_BEFORE, _SILENT_AFTER = 0.1, 0.4
 _RIVAL_FINISHED = 4
 """How often a paused coordinator asks the store whether a rival has finished the run, and gone."""
 
+_LONGER_TIMEOUT = 1.5
+"""The factor by which a call timeout must grow to be worth another warning."""
+
+
+def _describe_slow_call(worker: str, slow: m.SlowCall) -> str:
+    return (
+        f"On worker {worker}, {slow.name} takes {slow.seconds:.1f} s, so its call timeout is raised above --deadline, "
+        f"to {slow.timeout:.1f} s. A hang in a slow call is noticed that late. Set --call-timeout to choose the limit."
+    )
+
 
 class Coordinator(Phases):
     def __init__(self, charter: Charter) -> None:
         super().__init__(charter)
         self._clock = Stopwatch(charter.deadline)
         self._checked = self._plan_at = 0.0
+        self._timeout_told = 0.0
+        """The longest call timeout that a warning has named, in seconds."""
         self._spent: tuple[str, ...] = ()
         """Slots that will not be restarted. Their host may say so before we see their connections close."""
         self._inherited = m.Turn(0, 0)
@@ -230,6 +242,9 @@ class Coordinator(Phases):
         self._answer_writer(worker)
         if report.writing and report.writing.trouble:
             self._warn_of_trouble(worker, report.writing)
+        if (slow := report.slow_call) and slow.timeout > _LONGER_TIMEOUT * self._timeout_told:
+            self._timeout_told = slow.timeout
+            self.out.emit(events.Warned(self.out.wall, _describe_slow_call(worker, slow)))
         if worker not in team.members and team.open:
             team.add([worker])
         if worker in team.members:
@@ -274,6 +289,8 @@ class Coordinator(Phases):
             self.note_corruption([worker], problem.message, problem.generation)
         elif problem.kind == "failed":
             self.failure = self.failure or problem
+        elif problem.kind == "raised":
+            self._take_error(worker, problem)
         elif problem.kind == "group" and self.strikes.group_failure(
             self.state.step, self.team.members, problem.generation
         ):
@@ -286,6 +303,14 @@ class Coordinator(Phases):
                 self.restore.interrupted(len(self.team.members))
         if not self.team.halted:
             self.halt()
+
+    def _take_error(self, worker: str, problem: m.Problem) -> None:
+        step = max(problem.step, self.state.step + 1)  # A worker that is still loading knows no step.
+        warning = self.retries.record(self.roster.live[worker].peer, problem, step, self.roster.now)
+        if self.retries.exhausted(problem.call, step):
+            self.failure = self.failure or problem
+        elif warning:
+            self.out.emit(events.Warned(self.out.wall, warning))
 
     def _take_inventory(self, report: m.Report, inventory: m.Inventory) -> None:
         self.ledger.learn(inventory)

@@ -20,6 +20,7 @@ from unbroken.coordinator.muster import Muster
 from unbroken.coordinator.placement import Placement
 from unbroken.coordinator.recovery import agree, passing_on, transfers
 from unbroken.coordinator.restore import Restore
+from unbroken.coordinator.retries import Retries
 from unbroken.coordinator.roster import Roster
 from unbroken.coordinator.saving import Saving, spare
 from unbroken.coordinator.strikes import Strikes
@@ -44,6 +45,7 @@ class Phases:
         self.restore = Restore(self.ledger, self.out, charter.from_save)
         self.saving = Saving(charter.cadence, charter.generation, charter.deadline)
         self.strikes = Strikes(charter.deadline)
+        self.retries = Retries(charter.deadline)
         self.state = m.Holding()
         """The latest step whose hashes the replicas agree on."""
         self.paused: events.Paused | None = None
@@ -123,7 +125,7 @@ class Phases:
         if self.failure:
             return self._end(events.Failed(self.out.wall, self.failure.message, self.failure.status))
         self.saving.abandon_if_unagreed()
-        return self._lay_out(state)
+        return self._lay_out(state) if self.roster.now >= self.retries.not_before else None
 
     def evict_absent(self, workers: Iterable[str]) -> None:
         for worker in sorted(workers):
@@ -133,7 +135,8 @@ class Phases:
     def _open_if_short(self, whole: bool) -> bool:
         """Calls in the outsiders if the team cannot go on alone, or should not. True if there are any to wait for."""
         members, outsiders = self.team.members, self.placement.outsiders(self.team.members)
-        if whole and len(outsiders) <= len(members) and self.placement.usable(members - self.roster.leaving):
+        staying = members - self.roster.leaving - self._avoided(members | outsiders)
+        if whole and len(outsiders) <= len(members) and self.placement.usable(staying):
             return False
         outsiders = outsiders if whole else self.roster.live.keys() - members
         self.team.open = True
@@ -141,16 +144,22 @@ class Phases:
         self.out.send(outsiders, self.team.order)
         return bool(outsiders)
 
+    def _avoided(self, workers: set[str]) -> set[str]:
+        """Those of `workers` that get no place while a step is retried after an error. They still give their state."""
+        reports = {worker: self.roster.live[worker] for worker in workers - self.roster.leaving}
+        return self.retries.avoided(reports, self.placement.usable)
+
     def _lay_out(self, state: m.Holding | None) -> None:
-        team = self.team
-        workers = self.placement.usable(team.members - self.roster.leaving)
+        team, avoided = self.team, self._avoided(self.team.members)
+        workers = self.placement.usable(team.members - self.roster.leaving - avoided)
         if not workers and state and state.step > self.ledger.saved:
             workers = self.placement.usable(team.members)  # Those that are leaving stay for one more save.
         if not workers:
             return self._pause(whole=state is not None)
         if (state := state or self.restore.state()) is None:
             return None
-        layout, repair = self.placement.choose(workers, team.reports(), state, self._may_repair)
+        reports = {worker: report for worker, report in team.reports().items() if worker not in avoided}
+        layout, repair = self.placement.choose(workers, reports, state, self._may_repair)
         self.restore.needed, self._may_repair, self._repairing = False, True, repair is not None
         whole = transfers(self.charter.facts, layout, state, team.holdings())
         moves, verdicts = self.placement.returners.cheapen(whole, team.reports(), state.step)
@@ -275,6 +284,7 @@ class Phases:
     def _decide(self, order: m.Work, verdict: Verdict) -> None:
         """The commit."""
         step = verdict.step
+        self._evict_for_errors(step)
         keep = self.placement.parts_to_keep(self.team.members, step)
         seconds, evaluated = self.roster.now - self._step_began, self._evaluation() if order.evaluate else None
         decision = self.ledger.decide(m.Decision(order.turn, verdict, seconds, keep, evaluated))
@@ -382,6 +392,14 @@ class Phases:
         self.saving.abandon_if_unagreed()
         if why := self.strikes.corruption(what, self.ledger.progress, generation):
             self.fail(JobFailed(why))
+
+    def _evict_for_errors(self, step: int) -> None:
+        """Only once `step` has completed without them is it known that the errors were theirs, and not the job's."""
+        for eviction in self.retries.completed(step, self.roster.live, self.team.members):
+            self.out.announce_loss(eviction.worker, eviction.reason)
+            self.roster.evict(eviction.worker, eviction.reason, eviction.backoff)
+            self.leave_out(eviction.worker)
+            self.placement.halt_wanted |= not self.roster.crowded  # So that a `layout` event follows.
 
     def _expel(self, dissenters: tuple[str, ...]) -> None:
         self.note_corruption(dissenters, "the replicas' hashes differ", self.team.order.turn.generation)

@@ -51,6 +51,8 @@ class _Entry:
     must_reach: frozenset[str] = frozenset()
     lagging_since: float = math.inf
     orphaned_since: float = math.inf
+    barred_until: float = 0.0
+    """It may not return sooner, unless the run needs it."""
 
 
 class Roster:
@@ -115,9 +117,9 @@ class Roster:
             self.aside.add(worker)
             self._entries[worker].lagging_since = math.inf  # Its order is not repeated any more.
 
-    def evict(self, worker: str, reason: str) -> None:
+    def evict(self, worker: str, reason: str, backoff: float = 0.0) -> None:
         entry = self._entries[worker]
-        entry.reason = reason
+        entry.reason, entry.barred_until = reason, self.now + backoff
         entry.evictions = [*(t for t in entry.evictions if self.now - t < _MEMORY * self._deadline), self.now]
         entry.must_reach = frozenset(a if b == worker else b for a, b in self._cuts if worker in (a, b))
         self._cuts = {pair: since for pair, since in self._cuts.items() if worker not in pair}
@@ -229,4 +231,5 @@ class Roster:
         wait = min(_FIRST_WAIT * 3**doublings, _LONGEST_WAIT) * self._deadline
         unreached = (entry.must_reach & self.live.keys()) - set(entry.report.reached)
         unwell = entry.report.stuck or max(entry.report.deaf, self._age(entry.report)) > _QUIET * self._deadline
-        return self.now - entry.evictions[-1] >= wait and not unwell and not unreached
+        barred = self.now < entry.barred_until and not needed
+        return self.now - entry.evictions[-1] >= wait and not (unwell or unreached or barred)

@@ -36,8 +36,9 @@ class Strikes:
         if incident.deadlines == 0:
             return f"The job failed at step {step + 1}: {incident.call} crashed one worker after another."
         return (
-            f"The job failed at step {step + 1}: {incident.call} took longer than --deadline "
-            f"{self._deadline:g} on one worker after another. Raise --deadline, or make the call shorter."
+            f"The job failed at step {step + 1}: {incident.call} overran its timeout on one worker after another. "
+            "Raise --call-timeout, or make the call shorter. If it holds Python's GIL, its worker cannot report, so "
+            f"raise --deadline instead, which is {self._deadline:g} s."
         )
 
     def group_failure(self, step: int, team: Set[str], generation: int) -> bool:

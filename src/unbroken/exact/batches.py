@@ -1,5 +1,7 @@
 """Loads a micro-batch. A data set's own random draws are keyed by position, so any process gets the same one."""
 
+import time
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -7,10 +9,13 @@ from torch import Tensor
 from torch.utils._pytree import tree_map_only
 from torch.utils.data import default_collate
 
-from unbroken.errors import Refused
+from unbroken.errors import CallRaised, Refused
 from unbroken.exact.model import Model
 from unbroken.exact.order import DataOrder, HeldOut
 from unbroken.job import Job
+
+_RETRY_PAUSES = (0.1, 1.0)
+"""Seconds before each further attempt to load an example, in the preflight and in `reference`."""
 
 
 @dataclass(frozen=True)
@@ -33,8 +38,7 @@ def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> B
     indices, examples = [], []
     for position in order.positions(step, micro_batch):
         index = order.example(position)
-        with model.calls("the data set", f"at step {step}, on example {index}", "example", position):
-            examples.append(model.job.dataset[index])
+        examples.append(_load(model, model.job.dataset, index, "the data set", f"at step {step}", "example", position))
         indices.append(index)
     return _collate(model, examples, indices, f"at step {step}", step, micro_batch)
 
@@ -43,9 +47,19 @@ def load_held_out(model: Model, micro_batch: int, when: str) -> Batch:
     dataset, size, examples = model.job.eval_dataset, model.job.micro_batch, []
     indices = list(range(micro_batch * size, min((micro_batch + 1) * size, len(dataset))))
     for index in indices:
-        with model.calls("the held-out set", f"{when}, on example {index}", "held-out example", index):
-            examples.append(dataset[index])
+        examples.append(_load(model, dataset, index, "the held-out set", when, "held-out example", index))
     return _collate(model, examples, indices, when, "held-out", micro_batch)
+
+
+def _load(model: Model, dataset: Any, index: int, name: str, when: str, *key: int | str) -> Any:
+    """Each attempt has the same seed, so a retry gives the example that the first attempt would have."""
+    where = f"{when}, on example {index}"
+    for pause in _RETRY_PAUSES if model.calls.retries_loads else ():
+        with suppress(CallRaised), model.calls(name, where, *key):
+            return dataset[index]
+        time.sleep(pause)
+    with model.calls(name, where, *key):
+        return dataset[index]
 
 
 def _collate(model: Model, examples: list[Any], indices: list[int], when: str, *key: int | str) -> Batch:

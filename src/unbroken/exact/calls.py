@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy
 import torch
 
-from unbroken.errors import JobFailed, UnbrokenError, user_traceback
+from unbroken.errors import CallRaised, UnbrokenError
 from unbroken.exact.arithmetic import JobFile
 from unbroken.exact.digests import keyed
 from unbroken.exact.kernels import configure
@@ -40,6 +40,8 @@ def open_job(file: JobFile, threads: bool = True) -> Job:
 class Calls:
     def __init__(self, seed: int, device: torch.device, announce: Callable[[str], None] | None = None) -> None:
         """`announce` hears each call's name as it begins, and "" as it ends."""
+        self.retries_loads = True
+        """Whether an example that raises is loaded again here. In a run, the coordinator has it retried elsewhere."""
         self._seed = seed
         self._device = device
         self._announce = announce or (lambda _: None)
@@ -65,4 +67,4 @@ class _Call:
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
         self.announce("")
         if kind and isinstance(error, Exception | SystemExit) and not isinstance(error, UnbrokenError | MemoryError):
-            raise JobFailed(f"The job failed {self.where}, in {self.name}.\n{user_traceback(error)}") from None
+            raise CallRaised(self.name, self.where, error) from None

@@ -10,6 +10,14 @@ BUILDING = "the builder of"
 """How the name of a call starts if it only sets things up, and so may take longer than the deadline."""
 
 
+class CallTimes(msgspec.Struct, frozen=True, array_like=True):
+    """Seconds that the preflight measured for one call into the user's code. The longest is usually the first."""
+
+    shortest: float
+    """0 if there was only one call, which may have compiled."""
+    longest: float
+
+
 class Cost(msgspec.Struct, frozen=True):
     """What it takes to hold one part of the model, in bytes."""
 

@@ -6,7 +6,7 @@ from typing import TypeVar
 import msgspec
 
 from unbroken.exact.arithmetic import Arithmetic, JobFile
-from unbroken.exact.facts import Facts
+from unbroken.exact.facts import CallTimes, Facts
 from unbroken.exact.order import DataOrder, HeldOut
 
 K = TypeVar("K")
@@ -54,6 +54,8 @@ class Survey(msgspec.Struct, frozen=True):
     file: JobFile | None = None
     compiler: bool = False
     """Whether the job imports PyTorch's compiler."""
+    call_times: dict[str, CallTimes] = {}
+    """By the calls' names. Workers derive their call timeouts from these."""
 
 
 def job_differences(run: JobIdentity, ours: JobIdentity) -> Iterator[str]:

@@ -2,7 +2,7 @@
 
 import sys
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -30,9 +30,9 @@ _ALIKE = 1.6
 """Layers of one form whose times are within this factor are taken to be equal, and the difference for noise."""
 
 
-def empty_model(job: Job) -> Model:
+def empty_model(job: Job, announce: Callable[[str], None] | None = None) -> Model:
     device = torch.get_default_device()
-    return Model(job, Calls(job.seed, device), device)
+    return Model(job, Calls(job.seed, device, announce), device)
 
 
 def sample_examples(model: Model) -> Iterator[tuple[int, str]]:

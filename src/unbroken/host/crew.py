@@ -18,7 +18,7 @@ _FIRST_WAIT, _LONGEST_WAIT = 0.1, 30.0
 _SHORT_LIFE = 10.0
 """Seconds. A worker that keeps dying younger than this waits longer each time."""
 _HUNG = 2
-"""Deadlines after which a worker in one call is killed, if it may be restarted."""
+"""Call timeouts after which a worker in one call is killed, if it may be restarted."""
 _FROM_OUTSIDE = (0, -signal.SIGKILL)
 """Exit statuses of a worker that was dismissed or killed. They say nothing against the call that it was in."""
 _OUR_CODE = "an error in Unbroken's own code, whose traceback is on standard error,"
@@ -34,7 +34,7 @@ class _Slot:
     due: float = 0.0
     wait: float = _FIRST_WAIT
     overrun: int = 0
-    """Whole deadlines that the worker's present call has taken, when we last looked."""
+    """Whole timeouts that the worker's present call has taken, when we last looked."""
 
     def vacate(self, now: float) -> None:
         self.wait = min(2 * self.wait, _LONGEST_WAIT) if now - self.started < _SHORT_LIFE else _FIRST_WAIT
@@ -108,7 +108,7 @@ class Crew:
             culprit = _OUR_CODE if status == os.EX_SOFTWARE else call.name
             crashed = culprit and status not in _FROM_OUTSIDE
             return [Incident(slot.name, culprit, call.generation, 0, not self._may_restart(slot))] if crashed else []
-        overrun = board.overrun(now, self._settings.deadline)
+        overrun = board.overrun(now)
         was, slot.overrun = slot.overrun, overrun
         if overrun <= was:
             return []

@@ -30,6 +30,7 @@ from unbroken.exact.model import Model
 from unbroken.exact.probe import Probe, probe_layer, recipe
 from unbroken.exact.survey import SAMPLING_SECONDS, assemble, empty_model, sample_examples, source_digest
 from unbroken.host import compiler
+from unbroken.host.call_log import CallLog
 from unbroken.host.code import BLOCK, Block, map_code, resident_code
 from unbroken.host.forker import OtherData
 from unbroken.host.linux import die_with_parent
@@ -66,12 +67,13 @@ class _Failure(msgspec.Struct, frozen=True):
 
 
 def survey(file: JobFile, patience: float, memory: int) -> Survey:
-    """`patience` is how long one layer may take, and `memory` is what one worker may use."""
-    model = empty_model(open_job(file, threads=False))
+    """`patience` is how long one call into the user's code may take, and `memory` is what one worker may use."""
+    log = CallLog()
+    model = empty_model(open_job(file, threads=False), log.announce)
     loaded, compiles = psutil.Process().memory_info(), False
 
     def apart(what: Callable[[], str], produce: Callable[[], Iterator[object]], seconds: float) -> Iterator[bytes]:
-        return _apart(what, produce, file.arithmetic.threads, seconds)
+        return _apart(what, produce, file.arithmetic.threads, seconds, log)
 
     probes: list[Probe] = []
     last, code, most_code, libraries = None, frozenset[Block](), 0, loaded.shared
@@ -93,7 +95,7 @@ def survey(file: JobFile, patience: float, memory: int) -> Survey:
     resident = loaded.rss - loaded.shared + _RUNTIME + libraries + (len(code) - most_code) * BLOCK
     footprint = max(resident, _reserved(memory, loaded.data, loaded.vms))
     surveyed = assemble(model, file, probes, msgspec.msgpack.decode(kernels), examples, footprint)
-    return msgspec.structs.replace(surveyed, code=code, compiler=compiles)
+    return msgspec.structs.replace(surveyed, code=code, compiler=compiles, call_times=log.close())
 
 
 def _probe_alike(model: Model, probes: list[Probe], before: _Probed | None, memory: int) -> Iterator[_Probed]:
@@ -163,7 +165,7 @@ def _limit_growth(size: int) -> None:
 
 
 def _apart(
-    what: Callable[[], str], produce: Callable[[], Iterator[object]], threads: int, patience: float
+    what: Callable[[], str], produce: Callable[[], Iterator[object]], threads: int, patience: float, log: CallLog
 ) -> Iterator[bytes]:
     """What `produce` yields in a child process, encoded. `what` names the one that is due."""
     (ours, theirs), parent = Pipe(duplex=False), os.getpid()
@@ -173,7 +175,7 @@ def _apart(
         _produce(what, produce, theirs)
     theirs.close()
     try:
-        while ours.poll(patience):
+        while log.wait(ours, patience):
             if not (answer := ours.recv_bytes()):
                 return
             if answer[:1] == _FAILURE:
@@ -181,7 +183,8 @@ def _apart(
                 raise error_for(failure.status, failure.message)
             yield answer[1:]
         raise JobFailed(
-            f"The job failed at step 1: {what()} gave no result in {patience:g} s. Is --deadline too short?"
+            f"The job failed at step 1: {what()} gave no result in {patience:g} s. "
+            "If it needs longer, raise --call-timeout."
         )
     except EOFError:
         raise JobFailed(f"The job failed at step 1: {what()} crashed its process, or ran out of memory.") from None

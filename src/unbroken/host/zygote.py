@@ -24,6 +24,7 @@ from unbroken.host.relay import relay_for_others
 from unbroken.host.surveyor import open_surveyed, survey
 from unbroken.wire.priority import set_urgent
 from unbroken.wire.settings import Settings
+from unbroken.wire.timings import FIRST_CALL
 from unbroken.worker.shell import work
 
 _CHECKER_SHARE = 0.05
@@ -97,7 +98,7 @@ def _play(role: Role, host: socket.socket, descriptors: list[int]) -> None:
         case Worker():
             settings = role.settings
             job = open_surveyed(settings.job, role.survey, _patience(settings), settings.memory, role.restarted)
-            work(job, role.survey.facts, settings, role.membership, role.name, host, descriptors[0])
+            work(job, role.survey, settings, role.membership, role.name, role.restarted, host, descriptors[0])
         case Checker(settings, surveyed):
             load = partial(open_surveyed, settings.job, surveyed, _patience(settings), settings.memory, restarted=True)
             check_samples(load, surveyed.facts, int(_CHECKER_SHARE * settings.memory), host)
@@ -108,5 +109,5 @@ def _play(role: Role, host: socket.socket, descriptors: list[int]) -> None:
 
 
 def _patience(settings: Settings) -> float:
-    """Seconds that one layer may take to be built and probed."""
-    return 24 * settings.deadline + 30
+    """Seconds that one call may take in the preflight, where any call may be a first call."""
+    return FIRST_CALL * max(settings.deadline, settings.call_timeout or 0) + 30

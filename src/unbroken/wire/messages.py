@@ -289,12 +289,25 @@ class Done(_Message, frozen=True):
 
 
 class Problem(msgspec.Struct, frozen=True):
-    kind: Literal["corrupt", "broken", "group", "failed", "mismatch"]
-    """Its state changed by itself and was dropped; a message was lost; Gloo failed; the job cannot go on; or a spot
-    check got other bits."""
+    kind: Literal["corrupt", "broken", "group", "raised", "failed", "mismatch"]
+    """Its state changed by itself and was dropped; a message was lost; Gloo failed; the user's code raised, and the
+    work is to be retried; the job cannot go on; or a spot check got other bits."""
     message: str
     generation: int
     status: int = 1
+    step: int = 0
+    call: str = ""
+    summary: str = ""
+    """These three are for "raised": the step whose votes will show that a retry worked (after an update, the next
+    step), the call with its inputs, and the exception in one line."""
+
+
+class SlowCall(msgspec.Struct, frozen=True):
+    """A call whose measured time has raised its timeout above the deadline. Both are in seconds."""
+
+    name: str
+    seconds: float
+    timeout: float
 
 
 class Shard(msgspec.Struct, frozen=True):
@@ -332,7 +345,7 @@ class Report(_Message, frozen=True):
     reached: tuple[str, ...]
     """Those of `Probe.peers` that answer."""
     stuck: str
-    """The call that has overrun the deadline, if one has."""
+    """The call that has overrun its timeout, if one has."""
     leaving: bool
     deaf: float = 0.0
     """Seconds since it last heard from the coordinator."""
@@ -340,6 +353,7 @@ class Report(_Message, frozen=True):
     """Peers that answer. Only a crowd's new coordinator is told, which has to judge those that have not found it."""
     stamp: Stamp | None = None
     """The last that it was sent."""
+    slow_call: SlowCall | None = None
 
 
 class Beat(_Message, frozen=True):
@@ -405,7 +419,7 @@ class Incident(msgspec.Struct, frozen=True):
     call: str
     generation: int
     deadlines: int
-    """How many the call has lasted. 0 for a crash."""
+    """How many of its timeouts the call has lasted. 0 for a crash."""
     final: bool = False
     """The worker has crashed, and will not be restarted."""
 

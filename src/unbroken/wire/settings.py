@@ -49,6 +49,8 @@ class Settings(msgspec.Struct, frozen=True):
     """Private to this host's processes, for the sockets between its own workers."""
     keep_saves: int = KEPT
     fan_in: int = FAN_IN
+    call_timeout: float | None = None
+    """Seconds. None for the deadline, or more where the measured times need it."""
 
 
 class Membership(msgspec.Struct, frozen=True):

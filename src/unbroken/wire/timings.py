@@ -1,5 +1,8 @@
 """How often processes speak, and how long they wait for each other, by the deadline and the size of the run."""
 
+FIRST_CALL = 24
+"""Call timeouts that a layer's builder may take, and a first call, which may compile."""
+
 
 def slack(crowd: int) -> float:
     """By how much a run of this many workers or hosts stretches its habits, so that they swamp no single process.

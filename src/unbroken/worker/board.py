@@ -1,7 +1,6 @@
-"""A page of shared memory on which a worker writes which of the user's calls it is in.
+"""A page of shared memory on which a worker writes which of the user's calls it is in, and whether that has overrun.
 
-Its own network thread reads it to notice a hung call. Its host reads it too, and so can name a call that crashed
-the process or holds the interpreter's lock.
+Its host reads it, and so can name a call that hangs, crashed the process, or holds the interpreter's lock.
 """
 
 import mmap
@@ -9,18 +8,19 @@ import os
 import struct
 from typing import NamedTuple
 
-from unbroken.exact.facts import BUILDING
-
-_FORMAT = struct.Struct("QQ240p")
+_CALL = struct.Struct("QQd240p")
+"""Written by the training thread."""
+_TICK = struct.Struct("QQQ")
+"""Written by the network thread: a counter, a call's serial, and how many of its timeouts that call has lasted."""
 _OVERRUN = 0.97
-"""The share of the deadline at which a call is given up, which leaves time to tell the coordinator."""
-_PATIENCE = 24
-"""Building a layer may take this many deadlines."""
+"""The share of `Call.may_block` at which a call that holds the GIL is reported."""
 
 
 class Call(NamedTuple):
     serial: int
     generation: int
+    may_block: float
+    """Seconds for which it may hold the GIL."""
     name: str
     """Empty between calls."""
 
@@ -28,30 +28,35 @@ class Call(NamedTuple):
 class Board:
     def __init__(self, descriptor: int | None = None) -> None:
         self.descriptor = os.memfd_create("unbroken-board") if descriptor is None else descriptor
-        os.ftruncate(self.descriptor, _FORMAT.size)
-        self._page = mmap.mmap(self.descriptor, _FORMAT.size)
+        os.ftruncate(self.descriptor, _TICK.size + _CALL.size)
+        self._page = mmap.mmap(self.descriptor, _TICK.size + _CALL.size)
         self._written = 0
-        self._seen = 0
+        self._seen = (0, 0)
         self._since = 0.0
 
-    def write(self, generation: int, name: str) -> None:
+    def write(self, generation: int, name: str, may_block: float = 0.0) -> None:
         self._written += 1
-        _FORMAT.pack_into(self._page, 0, self._written, generation, name.encode())
+        _CALL.pack_into(self._page, _TICK.size, self._written, generation, may_block, name.encode())
+
+    def tick(self, serial: int, overrun: int) -> None:
+        self._written += 1
+        _TICK.pack_into(self._page, 0, self._written, serial, overrun)
 
     def read(self) -> Call:
-        serial, generation, name = _FORMAT.unpack_from(self._page)
-        return Call(serial, generation, name.decode(errors="replace"))
+        serial, generation, may_block, name = _CALL.unpack_from(self._page, _TICK.size)
+        return Call(serial, generation, may_block, name.decode(errors="replace"))
 
-    def overrun(self, now: float, deadline: float) -> int:
-        """How many deadlines the present call has lasted. One reader calls this, often."""
-        call = self.read()
-        if call.serial != self._seen or not call.name:
-            self._seen, self._since = call.serial, now
-        allowed = deadline * (_PATIENCE if call.name.startswith(BUILDING) else _OVERRUN)
-        return int((now - self._since) / allowed)
+    def overrun(self, now: float) -> int:
+        """How many timeouts the present call has lasted, or has held the GIL for. The host calls this, often."""
+        call, (ticks, serial, overrun) = self.read(), _TICK.unpack_from(self._page)
+        if (call.serial, ticks) != self._seen:
+            self._seen, self._since = (call.serial, ticks), now
+        if not (call.name and call.may_block):
+            return 0
+        return int((now - self._since) / (_OVERRUN * call.may_block)) + (int(overrun) if serial == call.serial else 0)
 
     def restart_clock(self) -> None:
-        self._seen = 0
+        self._seen = (0, 0)
 
     def close(self) -> None:
         self._page.close()

@@ -73,6 +73,7 @@ class Member:
     def __init__(self, peer: m.Peer) -> None:
         self.turn = m.Turn(0, 0)
         self.leaving = False
+        self.slow_call: m.SlowCall | None = None
         self._peer = peer
         self._serial = 0
         self._halting = False
@@ -163,6 +164,7 @@ class Member:
             self.leaving,
             deaf,
             hears,
+            slow_call=self.slow_call,
         )
 
     def _inventory(self, outcome: Outcome) -> m.Inventory:

@@ -17,6 +17,7 @@ import zmq
 
 from unbroken.errors import vital
 from unbroken.exact.facts import Facts
+from unbroken.exact.identity import Survey
 from unbroken.job import Job
 from unbroken.saves.record import open_enrolled
 from unbroken.wire import messages as m
@@ -27,6 +28,7 @@ from unbroken.wire.priority import hurry_sockets
 from unbroken.wire.settings import Membership, Settings
 from unbroken.wire.sockets import Keys, Network
 from unbroken.worker.board import Board
+from unbroken.worker.call_timer import CallTimer
 from unbroken.worker.mail import Mail
 from unbroken.worker.member import Member, Task
 from unbroken.worker.spot_checks import SpotChecks
@@ -36,15 +38,16 @@ from unbroken.worker.writer import Writer
 
 _FROM_HOST = msgspec.msgpack.Decoder(m.Way | m.SpotCheckResult)
 _TICKS = 100
-"""In a deadline."""
+"""In a deadline, or in a call timeout if that is shorter."""
 
 
 def work(
     job: Job,
-    facts: Facts,
+    survey: Survey,
     settings: Settings,
     membership: Membership,
     name: str,
+    restarted: bool,
     host: socket.socket,
     board: int,
 ) -> None:
@@ -52,8 +55,11 @@ def work(
     network = Network(Keys(membership.token, membership.run), settings)
     mail = Mail(network, name, settings.deadline)
     peer = m.Peer(name, socket.gethostname(), os.getpid(), mail.address, settings.memory, _machine())
-    shell = _Shell(settings, facts, peer, network, mail, host, Board(board))
-    trainer = Trainer(job, facts, settings, mail, Board(board), shell.store, shell.writer, shell.spot_checks)
+    timer = CallTimer(settings.deadline, settings.call_timeout, survey.call_times, restarted)
+    shell = _Shell(settings, survey.facts, peer, network, mail, host, Board(board), timer)
+    trainer = Trainer(
+        job, survey.facts, settings, mail, Board(board), timer, shell.store, shell.writer, shell.spot_checks
+    )
     signal.signal(signal.SIGTERM, lambda *_: None)
     signal.set_wakeup_fd(shell.signals)  # Handlers run on this thread, which may be busy for long.
     threading.Thread(target=vital, args=(shell.serve,), name="network", daemon=True).start()
@@ -82,6 +88,7 @@ class _Shell:
         mail: Mail,
         host: socket.socket,
         board: Board,
+        timer: CallTimer,
     ) -> None:
         self.member = Member(peer)
         self.inbox = Inbox()
@@ -94,7 +101,8 @@ class _Shell:
         self.spot_checks = SpotChecks(facts, mail, host, self.inbox.post)
         self._signalled, self.signals = os.pipe2(os.O_NONBLOCK)
         self._deadline, self._mail = settings.deadline, mail
-        self._host, self._board = host, board
+        self._tick_ms = math.ceil(1000 * min(settings.deadline, settings.call_timeout or math.inf) / _TICKS)
+        self._host, self._board, self._timer = host, board, timer
         self._poller = zmq.Poller()
         self._tether = Tether(peer.id, network, self._poller, settings.deadline)
         for source in (self.inbox.bell, self._signalled, host.fileno()):
@@ -103,11 +111,11 @@ class _Shell:
     def serve(self) -> NoReturn:
         clock, beat, ping, health = Stopwatch(self._deadline), 0.0, 0.0, None
         while True:
-            ready = dict(self._poller.poll(math.ceil(1000 * self._deadline / _TICKS)))
+            ready = dict(self._poller.poll(self._tick_ms))
             now = clock.advance(time.monotonic())
             self._mail.receive(now)
             changed = self._take_local(ready) | self._take_orders(now)
-            stuck = self._board.read().name if self._board.overrun(now, self._deadline) else ""
+            stuck = self._time_call(now)
             was, health = health, (self._mail.unheard(), self._mail.reached(), stuck, self._mail.lost_from)
             if self._mail.lost_from:
                 lost = f"a message from {self._mail.lost_from} was lost"
@@ -125,6 +133,13 @@ class _Shell:
             if self._tether.line and (changed or self._tether.asked or health != was):
                 hears = self._mail.hears() if self.member.is_witness else ()
                 self._tether.send(self.member.report(*health[:3], now - self._tether.heard, hears))
+
+    def _time_call(self, now: float) -> str:
+        """Returns the name of the present call if it has overrun its timeout. The host is told too."""
+        call, overrun = self._board.read(), self._timer.overrun(now)
+        self._board.tick(call.serial, overrun)
+        self.member.slow_call = self._timer.slowest
+        return call.name if overrun else ""
 
     def _crowd(self) -> int:
         return max(self._tether.crowd, m.size_of(self.member.layout))

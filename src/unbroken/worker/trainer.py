@@ -8,7 +8,7 @@ import time
 
 import torch
 
-from unbroken.errors import UnbrokenError
+from unbroken.errors import CallRaised, UnbrokenError
 from unbroken.exact.calls import Calls
 from unbroken.exact.facts import BUILDING, Facts
 from unbroken.exact.model import Model
@@ -26,6 +26,7 @@ from unbroken.wire.frames import Malformed
 from unbroken.wire.settings import Settings
 from unbroken.worker.attempt import Attempt
 from unbroken.worker.board import Board
+from unbroken.worker.call_timer import CallTimer
 from unbroken.worker.evaluating import Evaluating
 from unbroken.worker.group import GroupFailed
 from unbroken.worker.heap import trim_after
@@ -52,15 +53,17 @@ class Trainer:
         settings: Settings,
         mail: Mail,
         board: Board,
+        timer: CallTimer,
         store: Store,
         writer: Writer,
         spot_checks: SpotChecks,
     ) -> None:
-        self._facts, self._settings, self._spot_checks = facts, settings, spot_checks
+        self._facts, self._settings, self._timer, self._spot_checks = facts, settings, timer, spot_checks
         self._mail, self._board, self._store, self._writer = mail, board, store, writer
         self._readers = Readers()
         device = torch.get_default_device()
         self._model = Model(job, Calls(job.seed, device, self._announce), device)
+        self._model.calls.retries_loads = False
         self._replica = Replica(self._model, facts)
         self._task = Task(m.Turn(0, 0))
         self._seat: Seat | None = None
@@ -80,6 +83,7 @@ class Trainer:
         self._task, generation = task, task.turn.generation
         self._board.write(generation, "")
         vote = problem = None
+        step = self._replica.holding.step + 1 + isinstance(task, Apply)
         try:
             vote = self._dispatch(task)
         except Abandoned:
@@ -91,6 +95,9 @@ class Trainer:
             problem = m.Problem("group", str(error), generation)
         except (Malformed, StoreError) as error:
             problem = m.Problem("broken", str(error), generation)
+        except CallRaised as error:
+            self._attempt = None
+            problem = m.Problem("raised", str(error), generation, error.status, step, error.call, error.summary)
         except UnbrokenError as error:
             self._attempt = None
             problem = m.Problem("failed", str(error), generation, error.status)
@@ -281,4 +288,4 @@ class Trainer:
         # A pass is not cut short, so that what it has done still counts if the step is repaired.
         if call.startswith(BUILDING):
             self._mail.check(self._task.turn.generation)
-        self._board.write(self._task.turn.generation, call)
+        self._board.write(self._task.turn.generation, call, self._timer.announce(call))

@@ -1,0 +1,116 @@
+"""How long each call into the user's code may take (`--call-timeout`), and whether the present one has overrun.
+
+The training thread says when calls begin and end. The network thread keeps the time, so a freeze of the whole process
+counts neither against a call nor towards its measured time.
+"""
+
+import re
+import sys
+import threading
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from unbroken.exact.facts import BUILDING, CallTimes
+from unbroken.wire.messages import SlowCall
+from unbroken.wire.timings import FIRST_CALL
+
+_OVERRUN = 0.97
+"""The share of its timeout at which a call is given up, which leaves time to tell the coordinator."""
+_MARGIN = 3
+"""By default, a call may take this many times its longest measured time."""
+_FIRST_MARGIN = 10
+"""The same for a first call, which only the preflight has measured, with the host to itself."""
+_COMPILING = 5
+"""One call may spend this many first-call timeouts in a compiler. That time does not count against its own timeout."""
+_COMPILERS = re.compile(
+    r"/(torch/(_dynamo/convert_frame|_inductor/(compile_fx|codecache|async_compile)|utils/cpp_extension)"
+    r"|triton/(compiler/compiler|runtime/autotuner)|numba/core/compiler)\.py$"
+)
+"""Files that are on the stack while code is compiled, and not while compiled code runs."""
+
+
+@dataclass(slots=True)
+class _Call:
+    name: str
+    timeout: float
+    first: bool
+    timed: bool = False
+    """Whether a tick has found it under way. Its time counts from that tick."""
+    seconds: float = 0.0
+    compiling: float = 0.0
+    """Seconds in a compiler, which are not among `seconds`."""
+
+
+class CallTimer:
+    def __init__(self, deadline: float, fixed: float | None, preflight: Mapping[str, CallTimes], restarted: bool):
+        """`fixed` is `--call-timeout`, if it was given. Build it on the training thread."""
+        self.slowest: SlowCall | None = None
+        """The call whose measured time has raised its timeout furthest above the deadline, if any has."""
+        self._deadline, self._fixed, self._preflight, self._restarted = deadline, fixed, preflight, restarted
+        self._generous = FIRST_CALL * max(deadline, fixed or 0)
+        self._thread = threading.get_ident()
+        self._call: _Call | None = None
+        self._now = 0.0
+        self._longest: dict[str, float] = {}
+        """By name, leaving out first calls."""
+        self._timeouts: dict[str, float] = {}
+        """By name, for the calls that have had their first."""
+        self._kinds: set[str] = set()
+        """The names of the calls so far, without the numbers of their layers."""
+        for name, times in preflight.items():
+            if not name.startswith(BUILDING):
+                self._measured(name, times.shortest)
+
+    def announce(self, name: str) -> float:
+        """Ends the present call, and begins the next unless `name` is empty.
+
+        Returns the seconds for which the new call may hold the GIL before its host counts it as hung.
+        """
+        if (ended := self._call) and not ended.name.startswith(BUILDING):
+            if not ended.first and ended.seconds > self._longest.get(ended.name, 0):
+                self._measured(ended.name, ended.seconds)
+            longest = max(ended.seconds, self._longest.get(ended.name, 0))
+            self._timeouts[ended.name] = self._fixed or max(self._deadline, _MARGIN * longest)
+        if not name:
+            self._call = None
+        elif timeout := self._timeouts.get(name):
+            self._call = _Call(name, timeout, first=False)
+        else:
+            self._call = _Call(name, timeout := self._first_timeout(name), first=True)
+            return max(timeout, self._deadline)
+        return self._deadline
+
+    def overrun(self, now: float) -> int:
+        """How many of its timeouts the present call has lasted. The network thread calls this at each tick."""
+        call, elapsed, self._now = self._call, now - self._now, now
+        if call is None:
+            return 0
+        elapsed, call.timed = elapsed if call.timed else 0.0, True
+        # The stack is examined only for calls that have lasted some ticks, which keeps short ones cheap.
+        if call.seconds > call.timeout / 20 and call.compiling < _COMPILING * self._generous and self._is_compiling():
+            call.compiling += elapsed
+        else:
+            call.seconds += elapsed
+        return int(call.seconds / (_OVERRUN * call.timeout))
+
+    def _first_timeout(self, name: str) -> float:
+        """A restarted worker goes by the preflight alone, or a call that always hangs would take very long to fail."""
+        kind, times = re.sub(r"\d+", "", name), self._preflight.get(name)
+        measured = max(self._fixed or self._deadline, _FIRST_MARGIN * times.longest if times else 0)
+        unknown = times is None or not (kind in self._kinds or self._restarted)
+        self._kinds.add(kind)
+        if name.startswith(BUILDING):  # A layer that is built again starts cold again.
+            layer = re.compile(rf"{re.escape(name.removeprefix(BUILDING))}\b")
+            self._timeouts = {call: timeout for call, timeout in self._timeouts.items() if not layer.search(call)}
+        return max(measured, self._generous) if unknown or name.startswith(BUILDING) else measured
+
+    def _measured(self, name: str, seconds: float) -> None:
+        self._longest[name] = seconds
+        if not self._fixed and _MARGIN * seconds > (self.slowest.timeout if self.slowest else self._deadline):
+            self.slowest = SlowCall(name, seconds, _MARGIN * seconds)
+
+    def _is_compiling(self) -> bool:
+        frame = sys._current_frames().get(self._thread)
+        while frame and not _COMPILERS.search(frame.f_code.co_filename):
+            frame = frame.f_back
+        return frame is not None
