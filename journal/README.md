@@ -13,6 +13,8 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 |---|---|
 | [commit.md](commit.md) | A step happens everywhere or nowhere. |
 | [failure-detection.md](failure-detection.md) | Telling the dead, the stuck and the cut off from the slow. |
+| [call-timeout.md](call-timeout.md) | Letting a call outlast the deadline, while a hang is still noticed. |
+| [retries.md](retries.md) | Telling a transient error from a bad host and from a bug. |
 | [rendezvous.md](rendezvous.md) | Electing a coordinator, with no step waiting for etcd. |
 | [failover.md](failover.md) | Replacing it within the deadline, also when etcd's leader goes with it. |
 | [repair.md](repair.md) | Keeping the survivors' work when a fault breaks a step. |

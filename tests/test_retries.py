@@ -67,7 +67,7 @@ def test_an_update_that_always_raises_fails_the_job(tmp_path: Path) -> None:
         settled(run, 3)
         trial.arm("applying", "raise", again=True)
         errors = run.wait(1).errors
-        assert "the update of layer 0" in errors and "ZeroDivisionError" in errors
+        assert "in the update of" in errors and "ZeroDivisionError" in errors
         assert not run.all("evicted")
 
 

@@ -22,6 +22,9 @@ from unbroken.wire.clock import Stopwatch
 
 __all__ = ["Charter", "Coordinator"]
 
+_CHECK_SECONDS = 0.05
+"""The most between two checks. A call timeout can be far shorter than the deadline."""
+
 # As shares of the deadline.
 _CHECKS = 0.01
 _PLANS = 0.15
@@ -92,7 +95,8 @@ class Coordinator(Phases):
         if now - before > min(_LATE_TICK * deadline, least_patience(self.placement.heartbeat()) / 3):
             self.roster.woke = now
         self.roster.now, self.out.wall = now, wall
-        if self.ended or now - self._checked < _CHECKS * deadline * min(timings.slack(self.roster.crowd), 2):
+        between_checks = min(_CHECKS * deadline, _CHECK_SECONDS)
+        if self.ended or now - self._checked < between_checks * min(timings.slack(self.roster.crowd), 2):
             return
         self._checked = now
         self._evict(self.roster.stalled())

@@ -35,6 +35,8 @@ from unbroken.wire.sockets import Keys, Network, Socket, encode
 
 T = TypeVar("T")
 
+_TICK_MS = 100
+"""The most between two ticks. A call timeout can be far shorter than the deadline."""
 _TICKS = 100
 """In a deadline."""
 _LAPSE = 0.06
@@ -151,7 +153,7 @@ class _Shell:
         last, busy, standing_due = time.monotonic(), _Busy(), 0.0
         status_due = last + (0 if self._candidacy.started else ROLL_SECONDS / 2)  # A successor knows nothing yet.
         while not self._outranked and not self._may_leave(last):
-            ready = dict(poller.poll(1 if lines.calling else math.ceil(1000 * deadline / _TICKS)))
+            ready = dict(poller.poll(1 if lines.calling else min(math.ceil(1000 * deadline / _TICKS), _TICK_MS)))
             if time.monotonic() - last > deadline / 2 and (term := self._tenure.rival()):
                 return self._resign(term)  # We were frozen, and the closed connections are not deaths.
             now = time.monotonic()  # Only now, or a slow etcd would look like another freeze.
