@@ -82,7 +82,8 @@ class Retries:
         if not (closed := [error for error in self._open if error.step <= step]):
             return []
         self._open = [error for error in self._open if error.step > step]
-        earlier, evictions = [error for error in self._past if step - error.step < _WINDOW], {}
+        earlier = [error for error in self._past if step - error.step < _WINDOW]
+        evictions: dict[str, Eviction] = {}
         self._past = earlier + closed
         for scope, errors in _by_scope(closed, earlier):
             steps, members = {error.step for error in errors}, _workers_in(scope, workers)

@@ -42,7 +42,9 @@ class _Call:
 
 
 class CallTimer:
-    def __init__(self, deadline: float, fixed: float | None, preflight: Mapping[str, CallTimes], restarted: bool):
+    def __init__(
+        self, deadline: float, fixed: float | None, preflight: Mapping[str, CallTimes], restarted: bool
+    ) -> None:
         """`fixed` is `--call-timeout`, if it was given. Build it on the training thread."""
         self.slowest: SlowCall | None = None
         """The call whose measured time has raised its timeout furthest above the deadline, if any has."""
