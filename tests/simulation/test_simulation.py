@@ -82,6 +82,11 @@ def test_an_aimed_scenario_often_reaches_its_path(kind: str, path: str, share: f
     assert sum(path in result.paths for result in results) >= share * len(results)
 
 
+def test_a_transient_error_between_two_of_a_bad_host_is_not_blamed_on_the_job() -> None:
+    result = simulate(21000000434)
+    assert not result.check and {"a missing mount in a layer", "a transient error in a layer"} <= result.paths.keys()
+
+
 def test_waiting_for_the_deaf_is_caught_by_many_aimed_seeds(monkeypatch: pytest.MonkeyPatch) -> None:
     bug = BUGS["a worker that hears nothing is waited for"]
     bug.plant(monkeypatch.setattr)

@@ -4,6 +4,7 @@ The step is retried without the workers that raised. If it then completes, the f
 such faults in several steps is evicted. If the same call keeps raising, the fault is the job's.
 """
 
+import statistics
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Set
 from dataclasses import dataclass
@@ -65,9 +66,13 @@ class Retries:
 
     def exhausted(self, call: str, step: int) -> bool:
         """Whether the job has failed, now that this call has raised."""
-        same_call = {error.generation for error in self._open if error.call == call}
+        same_call = [error for error in self._open if error.call == call]
+        # The host with the most errors may have a lasting fault of its own, so only the others can convict the job.
+        worst = statistics.mode(host_of(error.peer.id) for error in same_call) if same_call else ""
+        elsewhere = [error for error in same_call if host_of(error.peer.id) != worst]
+        repeats = {error.generation for error in elsewhere or same_call}
         same_step = {error.generation for error in self._open if error.step == step}
-        return len(same_call) >= _SAME_CALL or len(same_step) >= _ANY_CALL
+        return len(repeats) >= _SAME_CALL or len(same_step) >= _ANY_CALL
 
     def avoided(self, workers: Mapping[str, m.Report], usable: Callable[[Set[str]], object]) -> set[str]:
         """The workers to leave out of the retry: whole hosts if the rest are `usable`, and else single workers."""
