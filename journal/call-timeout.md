@@ -32,5 +32,5 @@ The preflight's patience was 150 s for all of a layer's passes together. It is n
 
 - The coordinator looked for stalled workers a hundred times a deadline, which seemed enough. With `--deadline 3600 --call-timeout 4`
   that is every 36 s, and the new test failed. It now looks every 0.1 s or so at least.
-- The Llama run had two needless layouts, each just after a checkpoint began. The likely cause is that copying a 1 GiB tensor
-  holds the GIL, so that the worker is suspected for a moment. Nobody was evicted, but a far larger tensor could outlast the deadline. That is still open.
+- The Llama run had two needless layouts, each just after a checkpoint began. The likely cause is `safetensors.torch.save`, which held the GIL
+  for 0.7 s on a tensor of 1 GiB, so that the worker is suspected for a moment. Nobody was evicted, but a far larger tensor could outlast the deadline. That is still open.
