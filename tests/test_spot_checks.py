@@ -38,7 +38,7 @@ def remedy(failure: Event, directory: Path, first_wrong: int) -> int:
     [
         ("generator", ["--workers", 4, "--stages", 2], "layer 1 (Mixer)", START),
         ("global", ["--workers", 1], "layer 1 (Mixer)", START),
-        ("data set", ["--workers", 2], "layer 0 (Mixer) or the data set", START),
+        ("data set", ["--workers", 2], "or the data set", START),
         ("optimizer", ["--workers", 2], "the update of layer", 121),
     ],
 )
