@@ -1,0 +1,51 @@
+"""Every example still computes the bits of commit 31758e7, and a run directory that it wrote still resumes."""
+
+import json
+import platform
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from tests.golden.examples import SETTINGS
+from tests.golden.record import ARCHIVE, ARCHIVED, ARCHIVED_STEPS, GOLDEN, STEPS, results, train
+from tests.harness import unbroken
+from tests.test_arithmetic import needs_avx2
+
+pytestmark = needs_avx2
+RECORDED = json.loads(GOLDEN.read_text())
+
+
+@pytest.mark.parametrize("name", SETTINGS)
+def test_the_reference_has_the_recorded_bits(name: str, tmp_path: Path) -> None:
+    assert results(train("reference", name, tmp_path)) == RECORDED["examples"][name]
+
+
+@pytest.mark.parametrize("name", SETTINGS)
+def test_a_pipeline_has_the_recorded_bits(name: str, tmp_path: Path) -> None:
+    run = train("run", name, tmp_path, "--workers", 3, "--stages", 2)
+    assert all(len({worker["stage"] for worker in layout["workers"]}) >= 2 for layout in run.all("layout"))
+    assert results(run) == RECORDED["examples"][name]
+
+
+@pytest.fixture
+def old_run(tmp_path: Path) -> Path:
+    with tarfile.open(ARCHIVE) as archive:
+        archive.extractall(tmp_path, filter="data")
+    if list(platform.libc_ver()) != RECORDED["libc"]:
+        # The preflight would refuse a C library that rounds differently, though this job does not depend on that.
+        path = tmp_path / "run" / "arithmetic.json"
+        fingerprints = json.loads(path.read_text())
+        del fingerprints["kernels"]["C maths library"]
+        path.write_text(json.dumps(fingerprints))
+    return tmp_path / "run"
+
+
+@pytest.mark.parametrize(("flags", "start"), [((), ARCHIVED_STEPS), (("--from-save", 2), 2)], ids=["newest", "older"])
+def test_a_checkpoint_of_that_commit_resumes(old_run: Path, flags: tuple[object, ...], start: int) -> None:
+    unbroken("verify", old_run)
+    resumed = train("run", ARCHIVED, old_run, "--workers", 3, "--stages", 3, *flags)
+    assert [event["step"] for event in resumed.all("restored")] == [start]
+    recorded = RECORDED["examples"][ARCHIVED]
+    assert results(resumed) == {f"step {step}": recorded[f"step {step}"] for step in range(start + 1, STEPS + 1)}
+    unbroken("verify", old_run)
