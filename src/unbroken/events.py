@@ -58,9 +58,11 @@ class Stepped(_Event, frozen=True, tag="step"):
     """The indices that the workers loaded. Kept in the history, and shown only on request."""
     evaluated: Evaluated | None = None
     """Of the step before. It travels with this one, so that what keeps steps from being lost keeps it too."""
+    data: int = 0
+    """The hash of the step's batch, which a resume checks. Kept in the history only. 0 if none was recorded."""
 
     def brief(self) -> "Stepped":
-        return msgspec.structs.replace(self, examples=None, evaluated=None)
+        return msgspec.structs.replace(self, examples=None, evaluated=None, data=0)
 
 
 class Saved(_Event, frozen=True, tag="saved"):
@@ -96,6 +98,8 @@ class Failed(_Event, frozen=True, tag="failed"):
     status: int
     in_doubt: tuple[int, int] | None = None
     """The first and last of the steps that may hold a wrong gradient, if a spot check stopped the run."""
+    rejected: int | None = None
+    """A step that the workers applied, and that was not recorded because its hash contradicts the history."""
 
 
 Event = Started | LaidOut | Stepped | Evaluated | Saved | Evicted | Paused | Restored | Finished | Warned | Failed

@@ -14,6 +14,7 @@ from unbroken.saves import catalogue, doubt, tries
 from unbroken.saves.logs import history_log
 from unbroken.saves.manifest import Manifest
 from unbroken.saves.record import Status, write_status
+from unbroken.saves.recorded import read_recorded
 from unbroken.saves.store import Store, StoreError
 from unbroken.saves.watchdog import Watchdog
 from unbroken.wire.messages import Turn
@@ -37,7 +38,7 @@ class Clerk:
         self._events: list[Event] = []
         self._chores: list[FindSave | Seal] = []
         self._logged = self._spoiled = 0
-        self._urgent = self._closing = self._in_doubt = False
+        self._urgent = self._closing = self._in_doubt = self._has_read_recorded = False
         self._untidy = threading.Event()
         self._tidying = threading.Lock()
         self._current = Turn(0, 0)
@@ -102,7 +103,9 @@ class Clerk:
     def _work(self, chores: list[FindSave | Seal]) -> None:
         # A full store can still be read, so a restore does not wait for the history.
         for chore in (chore for chore in chores if isinstance(chore, FindSave)):
-            self._finish(chore, partial(self._machine.found, self._find(chore)))
+            save = self._find(chore)
+            self._read_recorded(save, going_back=chore.go_back_to is not None)
+            self._finish(chore, partial(self._machine.found, save))
         self._flush()
         for seal in (chore for chore in chores if isinstance(chore, Seal)):
             newest = tries.seal(self._store, seal.manifest, seal.turn) if self._has_arrived(seal) else tries.GIVEN_UP
@@ -145,6 +148,14 @@ class Clerk:
         except UnbrokenError as error:
             return error
         return save
+
+    def _read_recorded(self, save: Manifest | UnbrokenError | None, going_back: bool) -> None:
+        """Once, before the first restore. A damaged history is for `verify` to report, and stops no run."""
+        if not self._has_read_recorded and not isinstance(save, UnbrokenError):
+            with suppress(Damaged):
+                recorded = read_recorded(self._store, save.step if save else 0, going_back)
+                self._post(partial(self._machine.must_reproduce, recorded))
+            self._has_read_recorded = True
 
     def _flush(self) -> None:
         with self._changed:

@@ -57,7 +57,8 @@ class Ledger:
         if decision := self._unreported.pop(state.step, None):
             v, hashed = decision.verdict, model_hash(state.digests)
             seconds, evaluated = decision.seconds, decision.evaluated
-            events[v.step] = Stepped(time, v.step, v.loss, v.grad_norm, v.count, hashed, seconds, None, evaluated)
+            figures = v.loss, v.grad_norm, v.count, hashed, seconds
+            events[v.step] = Stepped(time, v.step, *figures, evaluated=evaluated, data=v.data)
         due = [events[step] for step in sorted(events)]
         self._unrecorded |= {event.step: event for event in due if event.step > self._recorded}
         self._unsent += due

@@ -16,6 +16,7 @@ from unbroken.coordinator.saving import may_fare_better, spare, unable, unanswer
 from unbroken.errors import JobFailed, UnbrokenError
 from unbroken.plan.layout import Layout
 from unbroken.saves.manifest import Manifest, manifest_path
+from unbroken.saves.recorded import Recorded
 from unbroken.wire import messages as m
 from unbroken.wire import timings
 from unbroken.wire.clock import Stopwatch
@@ -144,6 +145,9 @@ class Coordinator(Phases):
 
     def recorded(self, step: int) -> None:
         self.ledger.recorded(step)
+
+    def must_reproduce(self, recorded: Recorded) -> None:
+        self.earlier = recorded
 
     def found(self, save: Manifest | UnbrokenError | None) -> None:
         if not isinstance(save, UnbrokenError):

@@ -27,6 +27,7 @@ from unbroken.coordinator.team import Team
 from unbroken.errors import JobFailed, UnbrokenError
 from unbroken.exact.verdict import Verdict, judge, score, unrepeatable
 from unbroken.saves.manifest import Manifest, is_whole
+from unbroken.saves.recorded import Diverged, Recorded
 from unbroken.wire import messages as m
 from unbroken.wire.settings import DOUBT_STEPS
 
@@ -44,6 +45,8 @@ class Phases:
         self.restore = Restore(self.ledger, self.out, charter.from_save)
         self.saving = Saving(charter.cadence, charter.generation, charter.deadline)
         self.strikes = Strikes(charter.deadline)
+        self.earlier = Recorded()
+        """What earlier coordinators recorded. A step that is computed again must match it."""
         self.state = m.Holding()
         """The latest step whose hashes the replicas agree on."""
         self.paused: events.Paused | None = None
@@ -120,6 +123,8 @@ class Phases:
             return self._expel(agreement.dissenters)
         if state:
             self._agreed(state)
+        if self.out.ended:
+            return None
         if self.failure:
             return self._end(events.Failed(self.out.wall, self.failure.message, self.failure.status))
         self.saving.abandon_if_unagreed()
@@ -275,6 +280,7 @@ class Phases:
     def _decide(self, order: m.Work, verdict: Verdict) -> None:
         """The commit."""
         step = verdict.step
+        self.earlier.check_verdict(verdict)
         keep = self.placement.parts_to_keep(self.team.members, step)
         seconds, evaluated = self.roster.now - self._step_began, self._evaluation() if order.evaluate else None
         decision = self.ledger.decide(m.Decision(order.turn, verdict, seconds, keep, evaluated))
@@ -290,7 +296,9 @@ class Phases:
         answers, held_out = (report.answer for report in self.team.reports().values()), self.charter.facts.held_out
         shares = [answer.held_out for answer in answers if isinstance(answer, m.Vote)]
         assert held_out and sorted(chain(*shares)) == list(range(held_out.micro_batches))
-        return events.Evaluated(self.out.wall, self.state.step, *score(shares))
+        evaluated = events.Evaluated(self.out.wall, self.state.step, *score(shares))
+        self.earlier.check_evaluation(evaluated)
+        return evaluated
 
     def _check_replicas(self, decision: m.Decision) -> None:
         agreement = agree(self.charter.facts.parts(), self.team.holdings())
@@ -303,6 +311,11 @@ class Phases:
                 self.out.send([pupil], lesson)
 
     def _agreed(self, state: m.Holding) -> None:
+        try:
+            self.earlier.check_hash(state.step, state.digests)
+        except Diverged as error:
+            self._end(events.Failed(self.out.wall, str(error), error.status, rejected=state.step))
+            return
         self.state = state
         self.saving.agreed(state)
         for event in self.ledger.report(state, self.out.wall):

@@ -1,15 +1,20 @@
 """Loads a micro-batch. A data set's own random draws are keyed by position, so any process gets the same one."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
 
+import numpy
+import torch
 from torch import Tensor
 from torch.utils._pytree import tree_map_only
 from torch.utils.data import default_collate
 
 from unbroken.errors import Refused
+from unbroken.exact.digests import combine, digest, keyed
 from unbroken.exact.model import Model
 from unbroken.exact.order import DataOrder, HeldOut
+from unbroken.exact.tensors import tensor_digest
 from unbroken.job import Job
 
 
@@ -19,6 +24,8 @@ class Batch:
     """The first layer's positional arguments."""
     target: Any
     examples: tuple[int, ...]
+    hash: int = 0
+    """Of the inputs and the target, so that a resume can tell whether the data set has been edited."""
 
 
 def data_order(job: Job) -> DataOrder:
@@ -57,4 +64,26 @@ def _collate(model: Model, examples: list[Any], indices: list[int], when: str, *
     inputs, target = tree_map_only(Tensor, lambda t: t.detach().to(model.device, copy=True), tuple(collated))
     # A list with no tensor in it, such as one of strings, is a single argument.
     several = isinstance(inputs, tuple | list) and any(isinstance(item, Tensor) for item in inputs)
-    return Batch(tuple(inputs) if several else (inputs,), target, tuple(indices))
+    return Batch(tuple(inputs) if several else (inputs,), target, tuple(indices), _batch_hash(collated, *key))
+
+
+def _batch_hash(collated: object, *key: int | str) -> int:
+    try:
+        return keyed(*key, example_digest(collated))
+    except (RuntimeError, TypeError, ValueError):  # A tensor without plain bytes, such as a nested one.
+        return 0
+
+
+def example_digest(value: object) -> str:
+    match value:
+        case torch.Tensor() if value.layout == torch.strided:
+            return tensor_digest(value)
+        case numpy.ndarray() | numpy.generic() if not value.dtype.hasobject:
+            return digest(value.tobytes())
+        case Mapping():
+            return combine({str(key): example_digest(item) for key, item in value.items()})
+        case tuple() | list():
+            return digest("".join(map(example_digest, value)).encode())
+        case str() | bytes() | int() | float():
+            return digest(repr(value).encode())
+    return digest(type(value).__name__.encode())

@@ -25,7 +25,7 @@ from unbroken.exact.samples import Recording, Sampler
 from unbroken.exact.split import Postponed, backward, first_half
 from unbroken.exact.summation import Bucket, Slot
 from unbroken.exact.tensors import Tensors, dense
-from unbroken.exact.verdict import Losses, Tally, Trouble, Verdict
+from unbroken.exact.verdict import Losses, Tally, Trouble, Verdict, data_hash
 
 
 @dataclass(frozen=True)
@@ -63,6 +63,7 @@ class Step:
         """Seconds of each pass, by layer and by whether it was backward. Split passes are left out."""
         self.losses: Losses = {}
         self.examples: dict[int, tuple[int, ...]] = {}
+        self._batch_hashes: dict[int, int] = {}
         self._output_sums: dict[tuple[int, int], Tensor] = {}
         """By layer and micro-batch. They serve only to name the first layer whose output was not finite."""
         for bucket in buckets:
@@ -109,7 +110,7 @@ class Step:
             if self.sampler:
                 self.sampler.forget(index, micro_batch)
         if layers[0] == 0:
-            del self.examples[micro_batch]
+            del self.examples[micro_batch], self._batch_hashes[micro_batch]
 
     def layer_seconds(self) -> dict[int, float]:
         """What a micro-batch has typically taken in each layer."""
@@ -126,7 +127,8 @@ class Step:
         finite &= all(math.isfinite(loss) for loss, _ in self.losses.values())
         fits = all(grid.fits(slot.grid, slot.peak) for slot in slots)
         norms = {part: math.hypot(*(slot.norm for slot in self.slots_of(part))) for part in self._model.parts}
-        return Tally(self.losses, self.examples, norms, fits, finite, self._trouble(finite))
+        data = data_hash(self._batch_hashes.values())
+        return Tally(self.losses, self.examples, norms, fits, finite, self._trouble(finite), data=data)
 
     def apply(self, verdict: Verdict, only: Container[str] | None = None) -> None:
         """Turns the sums into gradients, and steps the optimizer of every part, or of `only` those named."""
@@ -157,6 +159,7 @@ class Step:
         arguments = tuple(None if leaf is None else leaf.clone() for leaf in leaves)
         if index == 0 and batch is not None:
             arguments, self.examples[micro_batch] = batch.inputs, batch.examples
+            self._batch_hashes[micro_batch] = batch.hash
         with model.calls(f"the forward pass of {self._names[index]}", where, "forward", index, *key):
             output = model.layers[index](*arguments)
         first = output[0] if isinstance(output, tuple) and output else output

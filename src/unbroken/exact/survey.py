@@ -2,7 +2,7 @@
 
 import sys
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -12,16 +12,15 @@ import torch
 
 from unbroken.errors import JobFailed
 from unbroken.exact.arithmetic import JobFile
-from unbroken.exact.batches import data_order, held_out
+from unbroken.exact.batches import data_order, example_digest, held_out
 from unbroken.exact.calls import Calls
-from unbroken.exact.digests import combine, digest
+from unbroken.exact.digests import digest
 from unbroken.exact.facts import Facts, LayerFacts, Tie, layer_name
 from unbroken.exact.identity import FORMAT, BitsIdentity, JobIdentity, Survey
 from unbroken.exact.kernels import library, processor
 from unbroken.exact.model import Model, tie_names
 from unbroken.exact.order import DataOrder
 from unbroken.exact.probe import Probe, recipe
-from unbroken.exact.tensors import tensor_digest
 from unbroken.job import Job
 
 SAMPLING_SECONDS = 0.25
@@ -42,12 +41,12 @@ def sample_examples(model: Model) -> Iterator[tuple[int, str]]:
     for position in range(min(_SAMPLES, order.size)):
         index = anywhere.example(position)
         with suppress(JobFailed), model.calls("the data set", "", "sample", index):
-            hashed = _example_digest(model.job.dataset[index])
+            hashed = example_digest(model.job.dataset[index])
             yield index, hashed[:8]
         if position < _HELD_OUT_SAMPLES and (held := held_out(model.job)):
             index = position * held.size // _HELD_OUT_SAMPLES
             with suppress(JobFailed), model.calls("the held-out set", "", "held-out example", index):
-                hashed = _example_digest(model.job.eval_dataset[index])
+                hashed = example_digest(model.job.eval_dataset[index])
                 yield -1 - index, hashed[:8]
         if time.monotonic() > end:
             return
@@ -148,18 +147,3 @@ def _rates(model: Model) -> dict[int, float]:
             with suppress(JobFailed), model.calls("learning_rate", "", "rate", step + 1):
                 rates[step] = float(rate(step))
     return {step: value for step, value in rates.items() if numpy.isfinite(value)}
-
-
-def _example_digest(value: object) -> str:
-    match value:
-        case torch.Tensor() if value.layout == torch.strided:
-            return tensor_digest(value)
-        case numpy.ndarray() | numpy.generic() if not value.dtype.hasobject:
-            return digest(value.tobytes())
-        case Mapping():
-            return combine({str(key): _example_digest(item) for key, item in value.items()})
-        case tuple() | list():
-            return digest("".join(map(_example_digest, value)).encode())
-        case str() | bytes() | int() | float():
-            return digest(repr(value).encode())
-    return digest(type(value).__name__.encode())

@@ -30,6 +30,8 @@ class Tally(msgspec.Struct, frozen=True):
     """Whether every gradient fitted its grid. If not, the step has to be computed again on new grids."""
     finite: bool
     trouble: Trouble | None
+    data: int = 0
+    """The `data_hash` of the micro-batches that were loaded."""
 
 
 class Verdict(msgspec.Struct, frozen=True):
@@ -42,6 +44,13 @@ class Verdict(msgspec.Struct, frozen=True):
     factor: float
     """What the summed gradient is multiplied by: the clipping factor, divided by the count."""
     examples: tuple[int, ...]
+    data: int = 0
+    """The `data_hash` of all the step's micro-batches."""
+
+
+def data_hash(hashes: Iterable[int]) -> int:
+    """Combines the hashes of micro-batches. A sum, so that it does not matter which worker loaded which."""
+    return sum(hashes) % 2**64
 
 
 def judge(step: int, tallies: Sequence[Tally], clip_norm: float | None) -> Verdict | None:
@@ -66,6 +75,7 @@ def judge(step: int, tallies: Sequence[Tally], clip_norm: float | None) -> Verdi
         grad_norm=norm,
         factor=clip / divisor,
         examples=tuple(index for _, indices in loaded for index in indices),
+        data=data_hash(tally.data for tally in tallies),
     )
 
 

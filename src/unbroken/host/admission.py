@@ -19,8 +19,8 @@ from unbroken.coordinator.election import Election, is_coordinated, lease_second
 from unbroken.errors import Refused, UnbrokenError, error_for
 from unbroken.exact.digests import digest
 from unbroken.exact.identity import Survey
-from unbroken.host.forker import Forker, Surveyed, Surveyor
-from unbroken.saves.record import read_run, read_status
+from unbroken.host.forker import DataChecker, Forker, Surveyed, Surveyor
+from unbroken.saves.record import Status, read_run, read_status
 from unbroken.saves.store import Store, StoreError, open_store
 from unbroken.wire.etcd import Etcd, EtcdAway, EtcdDenies
 from unbroken.wire.settings import Settings
@@ -56,6 +56,20 @@ def survey_job(forker: Forker, settings: Settings) -> Survey:
     if result.survey is None:
         raise error_for(result.status, result.message)
     return result.survey
+
+
+def changed_data(forker: Forker, store: Store, settings: Settings, alone: bool) -> str:
+    """How the data set differs from what the run trained on, or "". A host that joins a live run does not wait."""
+    if not alone and settings.from_save is None and _is_recent(read_status(store)):
+        return ""
+    with open(os.memfd_create("unbroken-data"), "rb") as answer:
+        forker.start(DataChecker(settings), answer.fileno()).wait()
+        return os.pread(answer.fileno(), 4096, 0).decode()
+
+
+def _is_recent(status: Status | None) -> bool:
+    """Whether a coordinator may still be rewriting it."""
+    return status is not None and status.live and time.time() - status.time <= 10 * _STATUS_SECONDS
 
 
 def patiently(attempt: Callable[[], T], deadline: float, warn: Callable[[str], None]) -> T:
@@ -102,7 +116,7 @@ def _lock(directory: str, held: ExitStack) -> None:
 def _refuse_if_live(store: Store, directory: str) -> None:
     """Finds a run that the lock cannot: one made of `join`s, or on another machine."""
     status = read_status(store)
-    if status is None or not status.live or time.time() - status.time > 10 * _STATUS_SECONDS:
+    if status is None or not _is_recent(status):
         return
     if status.host != socket.gethostname() or not refuses_connections(status.coordinator):
         time.sleep(_STATUS_SECONDS)

@@ -31,6 +31,12 @@ class Surveyor(msgspec.Struct, frozen=True, tag=True):
     settings: Settings
 
 
+class DataChecker(msgspec.Struct, frozen=True, tag=True):
+    """See used_data.py."""
+
+    settings: Settings
+
+
 class Worker(msgspec.Struct, frozen=True, tag=True):
     settings: Settings
     membership: Membership
@@ -59,7 +65,7 @@ class Relayer(msgspec.Struct, frozen=True, tag=True):
     membership: Membership
 
 
-Role = Surveyor | Worker | Checker | Candidate | Relayer
+Role = Surveyor | DataChecker | Worker | Checker | Candidate | Relayer
 
 
 class Surveyed(msgspec.Struct, frozen=True):

@@ -21,6 +21,7 @@ from unbroken.saves import catalogue
 from unbroken.saves.logs import Evidence, evidence_log, highest_term, history_log
 from unbroken.saves.manifest import Manifest, folder, manifest_path
 from unbroken.saves.record import enrol
+from unbroken.saves.recorded import read_recorded
 from unbroken.saves.shards import serialise, write_shard
 from unbroken.saves.store import Store, open_store
 from unbroken.wire.messages import first_generation
@@ -38,6 +39,7 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
         enrol(store, survey, computes=True)
         if max(catalogue.saved_steps(store), default=0) > job.steps:
             raise Refused(f"{directory} holds a save beyond the job's {job.steps} steps. Use another --dir.")
+        recorded = read_recorded(store, 0, going_back=True)
         generation = first_generation(highest_term(store) + 1, 0)
         history, evidence = history_log(store, generation), evidence_log(store, f"reference-{generation}")
         held.callback(history.flush)
@@ -50,7 +52,8 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
         def evaluate_if_due(step: int) -> None:
             if (held_out := survey.facts.held_out) and held_out.is_due(step, job.steps):
                 loss, count = evaluate(model, step, held_out.micro_batches)
-                report(events.Evaluated(time.time(), step, loss, count))
+                recorded.check_evaluation(evaluated := events.Evaluated(time.time(), step, loss, count))
+                report(evaluated)
 
         report(events.Started(time.time(), None, 0, None, job.steps))
         began = flushed = time.time()
@@ -58,11 +61,12 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
         build_whole(model)
         evaluate_if_due(0)
         for step, before, after, v in train(model):
+            recorded.check_verdict(v)
+            recorded.check_hash(v.step, after)
             now = time.time()
             evidence.append(Evidence("reference", v.step, generation, before, after, step.examples, step.losses))
-            report(
-                events.Stepped(now, v.step, v.loss, v.grad_norm, v.count, model_hash(after), now - began, v.examples)
-            )
+            figures = v.loss, v.grad_norm, v.count, model_hash(after), now - began
+            report(events.Stepped(now, v.step, *figures, v.examples, data=v.data))
             if now - flushed > _FLUSH_SECONDS or v.step == job.steps:
                 evidence.flush()
                 history.flush()

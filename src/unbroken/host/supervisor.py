@@ -74,7 +74,8 @@ def host(
         if not local and patiently(lambda: admission.is_unmounted(store, etcd, token, settings)):
             patiently(lambda: admission.require_run(store, settings.directory))
         patiently(lambda: refuse_if_in_doubt(store, settings.from_save))
-        run = patiently(lambda: enrol(store, survey, computes=settings.workers > 0))
+        changed_data = partial(admission.changed_data, forker, store, settings, alone=local)
+        run = patiently(lambda: enrol(store, survey, settings.workers > 0, changed_data))
         started = _started(settings, survey.facts.steps, patiently(lambda: saved_steps(store)), dashboard)
         membership, keys = Membership(run.id, token), Keys(token, run.id)
         election = Election(etcd, run.id, keys)

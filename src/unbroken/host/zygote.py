@@ -18,10 +18,11 @@ from unbroken.errors import UnbrokenError
 from unbroken.exact.split import backward
 from unbroken.host import compiler
 from unbroken.host.checker import check_samples
-from unbroken.host.forker import Candidate, Checker, OtherData, Relayer, Role, Surveyed, Surveyor, Worker
+from unbroken.host.forker import Candidate, Checker, DataChecker, OtherData, Relayer, Role, Surveyed, Surveyor, Worker
 from unbroken.host.linux import fork_for
 from unbroken.host.relay import relay_for_others
 from unbroken.host.surveyor import open_surveyed, survey
+from unbroken.host.used_data import changed_data
 from unbroken.wire.priority import set_urgent
 from unbroken.wire.settings import Settings
 from unbroken.worker.shell import work
@@ -94,6 +95,8 @@ def _play(role: Role, host: socket.socket, descriptors: list[int]) -> None:
                 result = Surveyed(None, str(error), error.status)
             with open(descriptors[0], "wb") as answer:
                 answer.write(msgspec.msgpack.encode(result))
+        case DataChecker(settings):
+            os.write(descriptors[0], changed_data(settings, _patience(settings)).encode())
         case Worker():
             settings = role.settings
             job = open_surveyed(settings.job, role.survey, _patience(settings), settings.memory, role.restarted)

@@ -5,11 +5,22 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain, pairwise
 
-from unbroken.events import Event, Evicted, LaidOut, Stepped
+from unbroken.events import Event, Evicted, Failed, LaidOut, Stepped
 from unbroken.exact.digests import Digests, model_hash
 from unbroken.observe.promises import Finding, Promise
 from unbroken.saves.logs import Evidence
 from unbroken.saves.record import RunRecord
+from unbroken.wire.messages import reign_of
+
+
+def _rejected_updates(events: Sequence[Event]) -> Iterator[tuple[int, int]]:
+    """The coordinator and step of each update that ended its run, and that no checkpoint or later step includes."""
+    generation = 0
+    for event in events:
+        if isinstance(event, LaidOut):
+            generation = event.generation
+        elif isinstance(event, Failed) and event.rejected is not None:
+            yield reign_of(generation), event.rejected
 
 
 class EvidenceCheck:
@@ -27,11 +38,14 @@ class EvidenceCheck:
         layouts = [event for event in events if isinstance(event, LaidOut)]
         self._layouts = {e.generation: {worker.id: worker.layers for worker in e.workers} for e in layouts}
         self._corrupt = {e.worker for e in events if isinstance(e, Evicted) and e.reason.startswith("corrupt")}
+        self._rejected = set(_rejected_updates(events))
 
     def check(self, evidence: Iterable[Evidence]) -> Iterator[Finding]:
         for record, following in pairwise(chain(evidence, [None])):
             if record is None or record.step not in self._steps:
                 continue  # Applied, and not reported yet.
+            if (reign_of(record.generation), record.step) in self._rejected:
+                continue
             goes_on = following and (following.worker, following.generation) == (record.worker, record.generation)
             # A corrupt worker's last update may be the very one that it was evicted for.
             if goes_on or record.worker not in self._corrupt:

@@ -1,10 +1,11 @@
 """Append-only logs on a store that cannot append: the run's history, and each worker's own evidence."""
 
 from collections.abc import Iterator
-from itertools import groupby
+from itertools import chain, groupby
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from unbroken.errors import Damaged
 from unbroken.events import Event, Stepped
@@ -96,6 +97,17 @@ def read_reigns(store: Store) -> list[list[Event]]:
 def read_backwards(store: Store) -> Iterator[Event]:
     for path in reversed(store.list("history")):
         yield from reversed(_read(store, path, Event))
+
+
+def read_since(store: Store, step: int, logs: int | None) -> Iterator[Event]:
+    """The end of each of the last `logs` coordinators' logs, from before `step` on, without the steps' examples."""
+    reigns = [list(paths) for _, paths in groupby(store.list("history"), key=lambda path: path.rpartition("-")[0])]
+    for paths in reigns[-logs:] if logs else reigns:
+        segments: list[list[Event]] = []
+        while paths and not (segments and any(isinstance(e, Stepped) and e.step < step for e in segments[-1])):
+            events = _read(store, paths.pop(), Event)
+            segments.append([replace(e, examples=None) if isinstance(e, Stepped) else e for e in events])
+        yield from chain.from_iterable(reversed(segments))
 
 
 def read_news(store: Store, bookmarks: Bookmarks) -> Iterator[tuple[list[Event], int]]:

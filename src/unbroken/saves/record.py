@@ -1,6 +1,7 @@
 """The small files that say which run a store holds, and how it is doing."""
 
 import secrets
+from collections.abc import Callable
 from typing import Literal, TypeVar
 
 import msgspec
@@ -61,16 +62,19 @@ class Status(msgspec.Struct, frozen=True):
         return self.state not in ("stopped", "finished", "failed")
 
 
-def enrol(store: Store, survey: Survey, computes: bool) -> RunRecord:
+def enrol(store: Store, survey: Survey, computes: bool, changed_data: Callable[[], str] = lambda: "") -> RunRecord:
     """Records a new run, or refuses a job that is not the recorded one.
 
-    A host that only coordinates does not compute, so its processor does not matter.
+    A host that only coordinates does not compute, so its processor does not matter. `changed_data` says how
+    the data differs from what the run has trained on. It is slow, so it is asked last.
     """
     ours = RunRecord(secrets.token_hex(8), survey.job, tuple(survey.facts.parts()), survey.file)
     run = _write_once(store, _RUN, ours)
     _refuse(list(job_differences(run.job, survey.job)))
     if computes:
         _refuse(list(bits_differences(_write_once(store, _BITS, survey.bits), survey.bits)))
+        if run.id != ours.id and (difference := changed_data()):
+            _refuse([difference])
     if not survey.job.rates.keys() <= run.job.rates.keys():  # `steps` was raised.
         job = msgspec.structs.replace(run.job, rates=run.job.rates | survey.job.rates)
         # `replay` trusts a record that we wrote, so it must not get a path that someone else put there.

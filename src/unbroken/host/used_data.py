@@ -1,0 +1,78 @@
+"""Before a resume, loads batches that the run has trained on, and compares them with the hashes in its history.
+
+The preflight samples the data set at fixed places. This looks at what the run really used.
+"""
+
+import math
+import signal
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import chain
+
+from unbroken.errors import UnbrokenError
+from unbroken.events import Stepped
+from unbroken.exact.batches import data_order, load_batch
+from unbroken.exact.calls import open_job
+from unbroken.exact.model import Model
+from unbroken.exact.survey import empty_model
+from unbroken.exact.verdict import data_hash
+from unbroken.saves.catalogue import saved_steps
+from unbroken.saves.logs import read_backwards
+from unbroken.saves.recorded import read_recorded
+from unbroken.saves.store import Store, open_store
+from unbroken.wire.settings import Settings
+
+_RESUME_SECONDS, _GOING_BACK_SECONDS = 1.0, 60.0
+"""Time for loading batches. --from-save gets more, since it gives up checkpoints."""
+
+
+def changed_data(settings: Settings, patience: float) -> str:
+    """What differs, or "". Call it in a process of its own, which ends if the data set hangs for `patience` seconds."""
+    with suppress(UnbrokenError):  # An example that raises is left for its step to report.
+        steps = _used_steps(open_store(settings.directory), settings.from_save)
+        if first := next(steps, None):
+            model = empty_model(open_job(settings.job))
+            seconds = _RESUME_SECONDS if settings.from_save is None else _GOING_BACK_SECONDS
+            signal.alarm(math.ceil(seconds + patience))
+            return _first_difference(model, chain([first], steps), time.monotonic() + seconds)
+    return ""
+
+
+def _used_steps(store: Store, from_save: int | None) -> Iterator[Stepped]:
+    """First those that will be computed again, and then the earlier ones, newest first.
+
+    It ends at a step that an older version recorded without a hash of its data.
+    """
+    start = max(saved_steps(store), default=0) if from_save is None else from_save
+    recorded = read_recorded(store, start, going_back=from_save is not None).steps
+    yield from (recorded[step] for step in sorted(recorded) if step > start and recorded[step].data)
+    for event in read_backwards(store):
+        if isinstance(event, Stepped) and event.step <= start:
+            if not event.data:
+                return
+            yield event
+            start = event.step - 1
+        if start == 0:
+            return
+
+
+def _first_difference(model: Model, steps: Iterator[Stepped], end: float) -> str:
+    order = data_order(model.job)
+    seen: set[int] = set()
+    for recorded in steps:
+        hashes = []
+        for micro_batch in range(order.micro_batches):
+            if time.monotonic() > end:
+                return ""
+            batch = load_batch(model, order, recorded.step, micro_batch)
+            hashes.append(batch.hash)
+            seen.update(batch.examples)
+        if data_hash(hashes) != recorded.data:
+            return (
+                f"the data set differs: the batch of step {recorded.step} is not the one that the run trained on "
+                "(`unbroken history DIR --examples` lists its examples)"
+            )
+        if len(seen) == order.size:
+            break
+    return ""

@@ -1,0 +1,67 @@
+"""The results in a run's history that a resumed run must reproduce when it computes their steps again."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+
+from unbroken.errors import Refused
+from unbroken.events import Evaluated, Event, Stepped
+from unbroken.exact.digests import Digests, model_hash
+from unbroken.exact.verdict import Verdict
+from unbroken.saves.logs import read_since
+from unbroken.saves.store import Store
+
+_RECENT_LOGS = 16
+"""How many coordinators' logs are read, unless --from-save goes back. It bounds the reads after a failover."""
+
+
+class Diverged(Refused):
+    """A step that was computed again does not have the result that the history gives."""
+
+    def __init__(self, step: int, what: str, now: object, recorded: object) -> None:
+        super().__init__(
+            f"Step {step} was computed again, and its {what} is {now}, but the run's history has {recorded}. The new "
+            "result was not recorded. If the job's code or data was edited, undo that and start the run again, or use "
+            f"a new --dir. Otherwise a machine may have miscalculated: `unbroken replay DIR --step {step}` checks that."
+        )
+
+
+@dataclass
+class Recorded:
+    steps: dict[int, Stepped] = field(default_factory=dict)
+    evaluations: dict[int, Evaluated] = field(default_factory=dict)
+
+    def check_verdict(self, verdict: Verdict) -> None:
+        """Before the update, so that no worker applies it."""
+        if recorded := self.steps.get(verdict.step):
+            _compare(verdict, recorded, "loss", "count", "grad_norm")
+
+    def check_hash(self, step: int, parts: Mapping[str, Digests]) -> None:
+        if (recorded := self.steps.get(step)) and recorded.hash != (hashed := model_hash(parts)):
+            raise Diverged(step, "hash after the update", hashed, recorded.hash)
+
+    def check_evaluation(self, evaluated: Evaluated) -> None:
+        if recorded := self.evaluations.get(evaluated.step):
+            _compare(evaluated, recorded, "loss", "count", prefix="held-out ")
+
+
+def results_that_count(history: Iterable[Event]) -> Recorded:
+    """Which recorded results still bind the run. `history` is in the order in which it was written."""
+    found = Recorded()
+    for event in history:
+        match event:
+            case Stepped():
+                found.steps[event.step] = event
+            case Evaluated():
+                found.evaluations[event.step] = event
+    return found
+
+
+def read_recorded(store: Store, step: int, going_back: bool) -> Recorded:
+    """The results of the steps from the checkpoint of `step` on, and perhaps of some before it."""
+    return results_that_count(read_since(store, step, None if going_back else _RECENT_LOGS))
+
+
+def _compare(now: Verdict | Evaluated, recorded: Stepped | Evaluated, *fields: str, prefix: str = "") -> None:
+    for name in fields:
+        if getattr(now, name) != getattr(recorded, name):
+            raise Diverged(now.step, prefix + name, getattr(now, name), getattr(recorded, name))
