@@ -60,7 +60,7 @@ def test_a_model_twice_the_limit_of_each_process(tmp_path: Path) -> None:
 def test_memory_decides_the_stages_and_is_kept_to(tmp_path: Path) -> None:
     """Saves included. The limit on address space is for etcd, which by default maps 10 GB."""
     flags = ("--workers", 3, "--memory", "700MiB", "--save-every", 1)
-    with large(tmp_path, f"--as={1500 * MIB}", *flags, layers=9, steps=1000) as run:
+    with large(tmp_path, f"--as={1500 * MIB}", *flags, layers=9, steps=10**6) as run:
         workers = run.wait_for("layout")["workers"]
         run.wait_for("saved", lambda event: event["step"] >= 2)
         assert len({worker["stage"] for worker in workers}) == 3
@@ -70,7 +70,7 @@ def test_memory_decides_the_stages_and_is_kept_to(tmp_path: Path) -> None:
 def test_a_new_cut_is_made_within_the_memory(tmp_path: Path) -> None:
     """Nearly every layer changes hands, and the old and the new do not fit together."""
     flags = ("--workers", 4, "--memory", "1000MiB", "--schedule", "interleaved", "--max-restarts", 0)
-    with large(tmp_path, "--core=0", *flags, layers=24, steps=1000) as run:
+    with large(tmp_path, "--core=0", *flags, layers=24, steps=10**6) as run:
         run.wait_for("step")
         os.kill(run.all("layout")[-1]["workers"][0]["pid"], signal.SIGTERM)
         layout = run.wait_for("layout", lambda event: len(event["workers"]) == 3)

@@ -1,10 +1,11 @@
 """`replay` agrees with a sound run, names a worker that miscalculated, and says when its save is gone."""
 
 import json
+import signal
 from pathlib import Path
 
 from tests.harness import ROOT, sets, unbroken
-from tests.keepsakes import JOB
+from tests.keepsakes import JOB, start
 from unbroken.saves.catalogue import saved_steps
 from unbroken.saves.store import open_store
 
@@ -25,17 +26,19 @@ def job():
 
 
 def test_steps_are_replayed_from_the_saves_that_were_kept(tmp_path: Path) -> None:
-    flags = ("--dir", tmp_path, "--json", "--workers", 2, "--save-every", 2, "--keep-saves", 4, "--deadline", 60)
-    run = unbroken("run", JOB, *flags, *sets(steps=120, rate=0.02), env={"KEEPSAKE_SECONDS": "0.003"})
+    with start(tmp_path, "--workers", 2, "--save-every", 2, "--keep-saves", 4, "--deadline", 60, rate=0.02) as run:
+        run.wait_for("saved", lambda _: len(run.all("saved")) > 5)
+        run.process.terminate()
+        run.wait(128 + signal.SIGTERM)
     saves, first = saved_steps(open_store(str(tmp_path))), run.all("saved")[0]["step"]
     assert len(saves) == 4 and first < saves[0]
     replayed = unbroken("replay", tmp_path, "--step", saves[1]).output
     assert f"from the save of step {saves[0]}" in replayed and f"{run.bits()[saves[1]][-1]}  as recorded" in replayed
     assert "have been cleaned up" in unbroken("replay", tmp_path, "--step", first + 1, status=2).errors
     assert "from the start" in unbroken("replay", tmp_path, "--step", first + 1, "--from-save", 0).output
-    assert "cannot be replayed" in unbroken("replay", tmp_path, "--step", 120, "--job", JOB, status=2).errors
+    assert "cannot be replayed" in unbroken("replay", tmp_path, "--step", saves[-1], "--job", JOB, status=2).errors
     (tmp_path / "run.json").chmod(0o666)
-    assert "nobody else can write" in unbroken("replay", tmp_path, "--step", 120, status=2).errors
+    assert "nobody else can write" in unbroken("replay", tmp_path, "--step", saves[-1], status=2).errors
 
 
 def test_it_shows_the_examples_behind_a_spike_and_finds_a_silent_miscalculation(tmp_path: Path) -> None:

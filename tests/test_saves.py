@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -12,9 +13,10 @@ from pathlib import Path
 import pytest
 
 from tests.clusters import cluster
-from tests.harness import Command, unbroken
+from tests.harness import PATIENCE, Command, unbroken
 from tests.keepsakes import JOB, assert_exact, last, run, start, step_on
 from tests.servers import S3Server, eventually
+from tests.trial import Trial
 from unbroken.observe.status import status
 from unbroken.observe.verify import Promise, verify
 from unbroken.saves.catalogue import KEPT, read_manifest, saved_steps
@@ -42,26 +44,28 @@ def strays(store: Store) -> set[str]:
     return set(store.list("saves")) - shards - set(map(manifest_path, steps))
 
 
-def kill_during_a_save(command: Command, store: Store) -> None:
-    def caught() -> bool:
-        step_on(command, 1)
-        command.signal_all(signal.SIGSTOP)
-        files = store.list("saves")
-        found = not any(path.startswith(max(files).rpartition("/")[0] + "/manifest") for path in files)
-        command.signal_all(signal.SIGKILL if found else signal.SIGCONT)
-        return found
-
-    eventually(caught, "shards without a manifest")
+def kill_during_a_save(command: Command, store: Store, trial: Trial) -> None:
+    """One writer is held between the upload of its shard and its report of that, so no manifest can follow."""
+    trial.arm("saving", "sleep", PATIENCE).fired()
+    command.signal_all(signal.SIGKILL)
     command.wait(-signal.SIGKILL)
+    files = store.list("saves")
+    assert max(files).endswith(".safetensors") and f"{max(files).rpartition('/')[0]}/manifest.json" not in files
 
 
-def test_a_run_killed_during_a_save_resumes_on_other_workers_and_stages(place: str, tmp_path: Path) -> None:
-    store = open_store(place)
-    with start(place, "--workers", 4, "--stages", 2, "--max-stages", 2, "--save-every", 1) as first:
+def test_a_run_killed_during_a_save_resumes_on_other_workers_and_stages(
+    place: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    store, trial = open_store(place), Trial(tmp_path)
+    trial.hurry()
+    with monkeypatch.context() as patch:
+        patch.setenv("TRAPS", trial.environment["TRAPS"])
+        first = start(place, "--workers", 4, "--stages", 2, "--max-stages", 2, "--save-every", 1)
+    with first:
         first.wait_for("saved", lambda event: event["step"] >= 5)
         assert status(place).live and verify(place).ok
         assert "A run is using" in run(place, status=2).errors
-        kill_during_a_save(first, store)
+        kill_during_a_save(first, store, trial)
     assert verify(place).ok and status(place).state == "dead"
     manifest = read_manifest(store, saved_steps(store)[-1])
     names = [name for shard in manifest.shards for tensors in shard.tensors.values() for name in tensors]
@@ -130,11 +134,12 @@ def outlasts(command: Command, begin: Callable[[], object], end: Callable[[], ob
     command.wait_for("saved", since=len(command.events))
     since = len(command.events)
     begin()
-    step_on(command, 20)  # By now, what was written before the trouble has been reported.
-    saved = last(command, "saved")
+    began = time.time()
+    step_on(command, 20)
     command.wait_for("warning", lambda event: "save" in event["message"].lower(), since)
     step_on(command, 10)
-    assert last(command, "saved") == saved
+    # A save from before the trouble may be reported late. One of a step that ended after it began cannot exist.
+    assert last(command, "saved") < next(event["step"] for event in command.all("step") if event["time"] > began)
     reached = last(command, "step")
     end()
     command.wait_for("saved", lambda event: event["step"] >= reached)
@@ -189,6 +194,7 @@ def test_training_outlasts_a_full_disk(small_disk: Path, tmp_path: Path) -> None
                 while filler.write(bytes(4096)):
                     pass
             step_on(command, 5)
+        step_on(command, 20)  # The growing logs take what room is left.
 
     with start(small_disk / "run", "--workers", 2, "--save-every", 2) as command:
         outlasts(command, fill, (small_disk / "filler").unlink)
@@ -283,3 +289,20 @@ def test_one_host_that_cannot_write_holds_up_no_save(tmp_path: Path, barred: int
         door.symlink_to(tmp_path)
         eventually(lambda: len(writers_of_a_new_save()) == 2, "both hosts to write")
         assert watcher.all("evicted") == []
+
+
+def test_saves_go_on_if_the_only_writer_s_host_loses_the_store_while_another_lacks_it_too(tmp_path: Path) -> None:
+    with cluster(tmp_path, [1, 1], "--max-stages", 1, "--save-every", 3) as c:
+        watcher, doors = c.hosts[1], [tmp_path / f"door{host}" for host in range(3)]
+        doors[1].unlink()
+        watcher.wait_for("warning", lambda event: "Replicas write those shards" in event["message"])
+        # The coordinator's host writes a save alone, and loses the store before it can write the manifest.
+        c.trial.arm("saving", "unlink", str(doors[0]), only=c.pid(0)).fired()
+        watcher.wait_for("warning", lambda event: "Saves and restores are delayed" in event["message"])
+        reached = last(watcher, "step")
+        doors[2].symlink_to(tmp_path)
+        etcd = watcher.wait_for("started")["etcd"]
+        c.hosts.append(c.trial.join(etcd, 1, "--dir", doors[2] / "run", prefix=c.network.prefix(2)))
+        watcher.wait_for("saved", lambda event: event["step"] > reached)
+        for door in doors[:2]:
+            door.symlink_to(tmp_path)

@@ -5,8 +5,10 @@ import resource
 import secrets
 import shutil
 import signal
+import socket
 import subprocess
 import sys
+import threading
 import traceback
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -259,3 +261,34 @@ def test_a_frozen_server_is_an_error_until_it_thaws(server: S3Server, s3: str) -
     finally:
         server.thaw()
     assert open_store(s3).get("kept") == b"x"
+
+
+def test_a_server_that_answers_only_reads_is_called_full_and_not_silent(
+    server: S3Server, s3: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A server with a full disk may leave writes without a reply. A proxy that drops them does the same."""
+
+    def pump(source: socket.socket, target: socket.socket) -> None:
+        dropping = False
+        with source, suppress(OSError):
+            while data := source.recv(1 << 16):
+                if not (dropping := dropping or data.startswith(b"PUT ")):
+                    target.sendall(data)
+            target.shutdown(socket.SHUT_RDWR)
+
+    def serve() -> None:
+        host, _, port = server.endpoint.partition(":")
+        with suppress(OSError):
+            while ends := (listener.accept()[0], socket.create_connection((host, int(port)))):
+                for pair in (ends, ends[::-1]):
+                    threading.Thread(target=pump, args=pair, daemon=True).start()
+
+    monkeypatch.setattr("unbroken.saves.s3._PROBE_SECONDS", 60)  # So that a busy machine cannot fail the read.
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=serve, daemon=True).start()
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{listener.getsockname()[1]}")
+        with pytest.raises(StoreError, match=r"answers reads, but did not take this write.*whether it is full"):
+            S3Store(s3, silence_seconds=3).put("shard", b"x")
+        listener.shutdown(socket.SHUT_RDWR)
+    with pytest.raises(StoreError, match="does not answer"):
+        S3Store(s3).put("shard", b"x")

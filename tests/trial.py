@@ -118,6 +118,15 @@ class Trial:
     def __exit__(self, *error: object) -> None:
         self._held.__exit__(*error)
 
+    @property
+    def environment(self) -> dict[str, str]:
+        """Makes a command obey the traps, also one that was not started from here."""
+        return {"TRAPS": str(self._traps)}
+
+    def hurry(self) -> None:
+        """Steps are no longer slowed down."""
+        (self._traps / "hurry").touch()
+
     def run(self, workers: int, *flags: object) -> Command:
         return self._start("run", *self._flags, "--workers", workers, *flags)
 
@@ -128,7 +137,7 @@ class Trial:
         self,
         phase: str,
         action: str,
-        argument: float = 0,
+        argument: float | str = 0,
         only: int | None = None,
         again: bool = False,
         spare: Collection[int] = (),
@@ -190,7 +199,7 @@ class Trial:
 
     def finish(self, *hosts: Command) -> None:
         """Lets the run end, and checks that its faults struck and changed no bit."""
-        (self._traps / "hurry").touch()
+        self.hurry()
         expected = reference(*self._job)
         for host in hosts:
             host.wait()
@@ -203,5 +212,5 @@ class Trial:
         assert verdict.process.returncode == 0, verdict.output
 
     def _start(self, *words: object, prefix: Sequence[str] = ()) -> Command:
-        env = {"TRAPS": str(self._traps), "UNBROKEN_TOKEN": "a token that is only for the tests"}
+        env = self.environment | {"UNBROKEN_TOKEN": "a token that is only for the tests"}
         return self._held.enter_context(Command(*words, env=env, prefix=prefix))

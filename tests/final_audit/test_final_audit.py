@@ -19,7 +19,8 @@ def record() -> dict[str, dict]:
 def test_the_record_has_only_the_finding_in_the_journal(record: dict[str, dict]) -> None:
     runs = {name: Run(**packed) for name, packed in record.items()}
     findings = [(name, finding) for name, run in runs.items() for check in CHECKS for finding in check(run)]
-    assert findings == [("direct", "494.02: no warning of a full store")]  # It came 0.5 s too late, and is not mended.
+    # The record is of 098c823, which gave this warning 0.5 s too late. test_store_warnings.py covers the fix.
+    assert findings == [("direct", "494.02: no warning of a full store")]
     for run in runs["relays"], runs["direct"]:
         assert len(run.hosts) >= 32
         assert {b.what for b in run.blows} == {
@@ -114,3 +115,11 @@ def test_a_check_can_fail(record: dict[str, dict], name: str, tamper: Callable[[
     known = set(checks[name](Run(**record["direct"])))
     tamper(run)
     assert any(finding not in known for finding in checks[name](run))
+
+
+def test_a_full_store_without_a_warning_is_found(record: dict[str, dict]) -> None:
+    """On the cluster whose warning came in time."""
+    (check,) = (check for check in CHECKS if check.__name__ == "saves_go_on")
+    run = Run(**record["relays"])
+    run.news["warning"].clear()
+    assert any("no warning of a full store" in finding for finding in check(run))

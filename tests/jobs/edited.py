@@ -26,7 +26,7 @@ class Numbers:
 
 class First(nn.Linear):
     def forward(self, x: Tensor) -> Tensor:
-        return super().forward(x) * (2 if WHAT == "layer" and STEP in x[:, 0] else 1)
+        return super().forward(x) * (2 if WHAT == "layer" and torch.is_grad_enabled() and STEP in x[:, 0] else 1)
 
 
 class Optimizer(torch.optim.Adam):

@@ -1,5 +1,6 @@
 """A tiny model with all that a save has to keep: a tied weight, a module used twice, buffers, dropout and momentum."""
 
+import importlib
 import os
 import time
 from functools import partial
@@ -51,6 +52,8 @@ def job(
     ballast: int = 1,
     text: str | None = None,
 ) -> Job:
+    if "TRAPS" in os.environ:  # Only then, since tests copy this file without its neighbours.
+        importlib.import_module("traps").install(steps)
     return Job(
         layers=[
             partial(nn.Embedding, WORDS, width),

@@ -145,6 +145,7 @@ ACTIONS: dict[str, Callable[[Any], object]] = {
     "kill": lambda pid: os.kill(pid or os.getpid(), signal.SIGKILL),
     "freeze": lambda pid: os.kill(pid or os.getpid(), signal.SIGSTOP),
     "sleep": time.sleep,
+    "unlink": os.unlink,
     "hold the GIL": lambda seconds: ctypes.PyDLL(None).sleep(seconds),
     "segfault": lambda _: ctypes.string_at(0),
     "reset connections": _reset_connections,

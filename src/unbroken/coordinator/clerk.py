@@ -11,10 +11,9 @@ from unbroken.coordinator.machine import Coordinator
 from unbroken.errors import Damaged, UnbrokenError, vital
 from unbroken.events import Event, Failed, Stepped
 from unbroken.saves import catalogue, doubt, tries
-from unbroken.saves.logs import history_log
+from unbroken.saves.logs import history_log, read_recorded
 from unbroken.saves.manifest import Manifest
 from unbroken.saves.record import Status, write_status
-from unbroken.saves.recorded import read_recorded
 from unbroken.saves.store import Store, StoreError
 from unbroken.saves.watchdog import Watchdog
 from unbroken.wire.messages import Turn

@@ -1,5 +1,6 @@
 """What the coordinator's rules ask their shell to do."""
 
+import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
@@ -73,6 +74,8 @@ class Outbox:
         self._effects: list[Effect] = []
         self._deadline = deadline
         self._warned: dict[str, float] = {}
+        """When each kind of warning was last given."""
+        self._rearmed: set[str] = set()
 
     def collect(self) -> list[Effect]:
         effects, self._effects = self._effects, []
@@ -102,7 +105,13 @@ class Outbox:
         for stranger in sorted(strangers):
             self.missing.pop(next((w for w in self.missing if machine_of(w) == machine_of(stranger)), ""), None)
 
+    def rearm(self, kinds: Iterable[str]) -> None:
+        """Their trouble is over, so the next warning is news. A deadline's wait keeps a flaky store from flooding."""
+        self._rearmed.update(kinds)
+
     def warn(self, kind: str, message: str, now: float) -> None:
-        if now >= self._warned.get(kind, 0):
-            self._warned[kind] = now + _BETWEEN_WARNINGS * self._deadline
+        deadlines = 1 if kind in self._rearmed else _BETWEEN_WARNINGS
+        if now >= self._warned.get(kind, -math.inf) + deadlines * self._deadline:
+            self._warned[kind] = now
+            self._rearmed.discard(kind)
             self.emit(Warned(self.wall, message))

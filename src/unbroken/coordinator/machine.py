@@ -35,6 +35,8 @@ _SILENT_BEFORE, _SILENT_AFTER = 0.1, 0.4
 """Around another host's write, for a silence to be one host's. With less, an outage may just have begun, or ended."""
 _RIVAL_FINISHED = 4
 """How often a paused coordinator asks the store whether a rival has finished the run, and gone."""
+_STORE_FAILS, _STORE_SILENT, _STORE_SLOW = _DELAYS = "store fails", "store is silent", "store is slow"
+"""Kinds of warning that saves are delayed. Each has its own rate limit, so that one cause does not hide another."""
 
 
 class Coordinator(Phases):
@@ -170,14 +172,15 @@ class Coordinator(Phases):
         self.saving.save, self.saving.finished = None, {}
         if newest == manifest.step >= self.ledger.saved:
             self.out.emit(events.Saved(self.out.wall, newest, manifest_path(newest)))
+            self.out.rearm(_DELAYS)
             if newest == self.charter.facts.steps:
                 self.finish(manifest)
         self.ledger.saved = max(self.ledger.saved, newest)
         self.advance()
 
-    def store_failed(self, error: UnbrokenError) -> None:
+    def store_failed(self, error: UnbrokenError, kind: str = _STORE_FAILS) -> None:
         """Our own request. If only that holds up a save, and other hosts can write, one of them should lead."""
-        self.warn("store", f"Saves and restores are delayed. {error}")
+        self.warn(kind, f"Saves and restores are delayed. {error}")
         self.saving.store_failed()
         save, now, deadline = self.saving.save, self.roster.now, self.charter.deadline
         others = {w: report for w, report in self.roster.live.items() if report.peer.host != self.charter.process.host}
@@ -189,7 +192,7 @@ class Coordinator(Phases):
 
     def store_silent(self, error: UnbrokenError, silence: float) -> None:
         """Our requests hang. If another host has written meanwhile, we need not wait until a save is held up."""
-        self.store_failed(error)
+        self.store_failed(error, _STORE_SILENT)
         now, deadline, live = self.roster.now, self.charter.deadline, self.roster.live
         first, last = now - silence + _SILENT_BEFORE * deadline, now - _SILENT_AFTER * deadline
         finished = {} if self.closing else self.saving.finished
@@ -210,7 +213,7 @@ class Coordinator(Phases):
         if save is None:
             return
         if now - save.started > _SLOW_SAVE * deadline:
-            self.warn("store", f"The save of step {save.step} has taken {now - save.started:.0f} s so far.")
+            self.warn(_STORE_SLOW, f"The save of step {save.step} has taken {now - save.started:.0f} s so far.")
         if not save.writers or now - save.moved < _SILENT_AFTER * deadline:
             return
         if now - save.moved < deadline and not save.writers <= unanswered(self.roster.live):
@@ -247,9 +250,9 @@ class Coordinator(Phases):
         """Only if a save suffers. A worker that was frozen or cut off comes back with trouble that is soon over."""
         said, order = f"Worker {worker} says: {writing.trouble}", self.order
         if self.saving.waits_for(worker):
-            self.warn("store", f"Saves are delayed. {said}")
+            self.warn(_STORE_SILENT if writing.silent else _STORE_FAILS, f"Saves are delayed. {said}")
         elif isinstance(order, m.Work) and worker in order.spared and worker in self.team.members and not writing.asks:
-            self.warn("store", f"Saves lack a writer, as it cannot write to the store. {said}")
+            self.warn("lacks a writer", f"Saves lack a writer, as it cannot write to the store. {said}")
 
     def _answer_writer(self, worker: str) -> None:
         if permit := self.saving.answer(self.roster.live[worker].writing):

@@ -69,10 +69,16 @@ def spare(layout: Layout | None, reports: Mapping[str, Report]) -> set[str]:
 
 
 def may_fare_better(others: Mapping[str, Report], save: Save) -> bool:
-    """Whether other hosts' workers have written for this save, or else have had no part in it and no trouble."""
+    """Whether other hosts' workers have written for this save, or else have had no part in it and no trouble.
+
+    A save that is being committed needs no more writes, so one untroubled worker is enough. Whether a further host
+    has lost the store too does not matter then.
+    """
     writings = [report.writing for report in others.values() if report.writing]
     if any(writing.turn == save.turn and (writing.shards or writing.asks) for writing in writings):
         return True
+    if save.sealing:
+        return bool(others.keys() - unable(others))
     return bool(others) and save.writers.isdisjoint(others) and not unable(others)
 
 

@@ -18,10 +18,9 @@ from unbroken.exact.survey import assemble, empty_model, sample_examples
 from unbroken.host.admission import claim_directory
 from unbroken.job import Job
 from unbroken.saves import catalogue
-from unbroken.saves.logs import Evidence, evidence_log, highest_term, history_log
+from unbroken.saves.logs import Evidence, evidence_log, highest_term, history_log, read_recorded
 from unbroken.saves.manifest import Manifest, folder, manifest_path
 from unbroken.saves.record import enrol
-from unbroken.saves.recorded import read_recorded
 from unbroken.saves.shards import serialise, write_shard
 from unbroken.saves.store import Store, open_store
 from unbroken.wire.messages import first_generation

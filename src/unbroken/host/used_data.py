@@ -18,8 +18,7 @@ from unbroken.exact.model import Model
 from unbroken.exact.survey import empty_model
 from unbroken.exact.verdict import data_hash
 from unbroken.saves.catalogue import saved_steps
-from unbroken.saves.logs import read_backwards
-from unbroken.saves.recorded import read_recorded
+from unbroken.saves.logs import read_backwards, read_recorded
 from unbroken.saves.store import Store, open_store
 from unbroken.wire.settings import Settings
 

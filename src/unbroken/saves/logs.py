@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from unbroken.errors import Damaged
 from unbroken.events import Event, Stepped
 from unbroken.exact.digests import Digests
+from unbroken.saves.recorded import Recorded, results_that_count
 from unbroken.saves.store import Store
 from unbroken.wire.messages import term_of
 
@@ -17,6 +18,8 @@ _SEGMENT_BYTES = 128 << 10
 _LARGEST_SEGMENT = 1 << 30
 _RIVALS = 3
 """How many of the latest coordinators may still be writing."""
+_RECENT_LOGS = 16
+"""How many coordinators' logs a resume reads, unless --from-save goes back. It bounds the reads after a failover."""
 
 Bookmarks = dict[str, tuple[int, int]]
 """For each coordinator's log: the last segment that a reader has seen, and how many of its events."""
@@ -99,7 +102,12 @@ def read_backwards(store: Store) -> Iterator[Event]:
         yield from reversed(_read(store, path, Event))
 
 
-def read_since(store: Store, step: int, logs: int | None) -> Iterator[Event]:
+def read_recorded(store: Store, step: int, going_back: bool) -> Recorded:
+    """The results of the steps from the checkpoint of `step` on, and perhaps of some before it."""
+    return results_that_count(_read_since(store, step, None if going_back else _RECENT_LOGS))
+
+
+def _read_since(store: Store, step: int, logs: int | None) -> Iterator[Event]:
     """The end of each of the last `logs` coordinators' logs, from before `step` on, without the steps' examples."""
     reigns = [list(paths) for _, paths in groupby(store.list("history"), key=lambda path: path.rpartition("-")[0])]
     for paths in reigns[-logs:] if logs else reigns:

@@ -7,11 +7,6 @@ from unbroken.errors import Refused
 from unbroken.events import Evaluated, Event, Stepped
 from unbroken.exact.digests import Digests, model_hash
 from unbroken.exact.verdict import Verdict
-from unbroken.saves.logs import read_since
-from unbroken.saves.store import Store
-
-_RECENT_LOGS = 16
-"""How many coordinators' logs are read, unless --from-save goes back. It bounds the reads after a failover."""
 
 
 class Diverged(Refused):
@@ -54,11 +49,6 @@ def results_that_count(history: Iterable[Event]) -> Recorded:
             case Evaluated():
                 found.evaluations[event.step] = event
     return found
-
-
-def read_recorded(store: Store, step: int, going_back: bool) -> Recorded:
-    """The results of the steps from the checkpoint of `step` on, and perhaps of some before it."""
-    return results_that_count(read_since(store, step, None if going_back else _RECENT_LOGS))
 
 
 def _compare(now: Verdict | Evaluated, recorded: Stepped | Evaluated, *fields: str, prefix: str = "") -> None:

@@ -14,6 +14,7 @@ if TYPE_CHECKING:
     import obstore.store
 
 _SILENCE_SECONDS = 10
+_PROBE_SECONDS = 0.5  # For the read that follows a failed write, to tell a full server from one that is away.
 # A server says nothing until an upload ends, so the timeout grows by _SILENCE_SECONDS for every this many bytes.
 _BYTES_PER_SILENCE = 8 << 20
 # S3 takes 5 GiB in one request. Smaller objects go whole, since a killed upload in parts leaves litter.
@@ -77,26 +78,26 @@ class S3Store:
 
     def _client(self, upload: int = 0) -> "obstore.store.S3Store":
         """Made on first use, because obstore's threads do not survive a fork."""
-        import obstore.store
-
         silences = 1 << (upload // _BYTES_PER_SILENCE).bit_length()  # A power of two, so that we keep few clients.
         if silences not in self._clients:
-            endpoints = [value for name, value in os.environ.items() if name.startswith("AWS_ENDPOINT")]
-            self._clients[silences] = obstore.store.S3Store(
-                self._bucket,
-                prefix=self._prefix or None,
-                client_options={
-                    "allow_http": any(endpoint.lower().startswith("http://") for endpoint in endpoints),
-                    "connect_timeout": timedelta(seconds=5),
-                    "read_timeout": timedelta(seconds=self._silence_seconds * silences),
-                    "timeout": timedelta(hours=1),
-                },
-                retry_config={
-                    "max_retries": 2,
-                    "retry_timeout": timedelta(seconds=self._silence_seconds / 2),
-                },
-            )
+            self._clients[silences] = self._connect(self._silence_seconds * silences, retries=2)
         return self._clients[silences]
+
+    def _connect(self, silence_seconds: float, retries: int) -> "obstore.store.S3Store":
+        import obstore.store
+
+        endpoints = [value for name, value in os.environ.items() if name.startswith("AWS_ENDPOINT")]
+        return obstore.store.S3Store(
+            self._bucket,
+            prefix=self._prefix or None,
+            client_options={
+                "allow_http": any(endpoint.lower().startswith("http://") for endpoint in endpoints),
+                "connect_timeout": timedelta(seconds=5 if retries else silence_seconds),
+                "read_timeout": timedelta(seconds=silence_seconds),
+                "timeout": timedelta(hours=1),
+            },
+            retry_config={"max_retries": retries, "retry_timeout": timedelta(seconds=self._silence_seconds / 2)},
+        )
 
     @contextmanager
     def _our_errors(self, verb: str, path: str) -> Iterator[None]:
@@ -106,10 +107,25 @@ class S3Store:
             yield
         except (BaseError, OSError, ValueError) as error:
             # Not chained: a server's refusal can quote the request, with its key and token.
-            raise StoreError(
-                f"Cannot {verb} {path} in {self._location}: {_reason(error)}; "
-                "check the server, the bucket, the AWS_* variables and this host's clock."
-            ) from None
+            reason, advice = _reason(error), "check the server, the bucket, the AWS_* variables and this host's clock"
+            # A full server may hold a write until it times out, or answer it with an error that names no cause.
+            if verb == "write" and _is_vague(error) and self._answers_reads():
+                reason = f"the server answers reads, but did not take this write ({_code(error) or 'no reply'})"
+                advice = "check whether it is full"
+            raise StoreError(f"Cannot {verb} {path} in {self._location}: {reason}; {advice}.") from None
+
+    def _answers_reads(self) -> bool:
+        from obstore.exceptions import BaseError
+
+        try:
+            self._connect(min(self._silence_seconds, _PROBE_SECONDS), retries=0).get("absent")
+        except (BaseError, OSError) as error:
+            return _code(error) == "NoSuchKey"
+        return True
+
+
+def _is_vague(error: Exception) -> bool:
+    return _code(error) in ("InternalError", "ServiceUnavailable") or "error sending request" in str(error)
 
 
 def _code(error: Exception) -> str | None:
