@@ -18,6 +18,8 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [repair.md](repair.md) | Keeping the survivors' work when a fault breaks a step. |
 | [abandoning-gloo.md](abandoning-gloo.md) | Leaving a blocked Gloo group without ending the process. |
 | [saves.md](saves.md) | Saves with many writers that count wholly or not at all. |
+| [edited-resumes.md](edited-resumes.md) | Refusing a resume whose data or code has changed where the preflight does not look. |
+| [store-trouble.md](store-trouble.md) | Checkpoints that stopped when two hosts lost the store, and a full store that was reported late. |
 | [evaluation.md](evaluation.md) | A held-out loss that outlives faults by riding on the next step. |
 | [oversize.md](oversize.md) | Training, moving and saving a model that no host can hold. |
 | [security.md](security.md) | Keeping strangers out with one token. |
@@ -56,13 +58,11 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 
 ## Open questions
 
-- **The final audit's last finding is not mended:** one warning about the store holds back the next for six deadlines, even if that is of a new trouble ([final-audit.md](final-audit.md#findings)).
 - **`make storm`** passes, but the worker that once gained three threads was never caught again, and most relays live too briefly to be judged ([chaos.md](chaos.md#holding-less)).
 - **A late upload** from a silent writer can put one shard into a store that has room for four saves only ([saves.md](saves.md#left-open)).
 - **On rack,** the cost of repair and the storm at a fault a minute meet their targets by less than the noise ([rack.md](rack.md#thirty-faults-of-each-kind)).
 - **512 and 1,000 hosts on today's code.** The relays and the new order of passes have not run on more than 67 machines. The [large runs](../benchmarks/README.md#results-on-larkspur) came before them.
 - **`unbroken plan`** is 22 to 37% too hopeful on separate AMD hosts, where passes take longer than the survey says ([planner.md](planner.md)).
-- **Saves can stop, with warnings,** if a coordinator's host writes one alone and then loses the store, while another host lacks it too ([simulation.md](simulation.md#the-last-runs)).
 - **A starved coordinator** keeps its office, though another host is idle ([relays.md](relays.md#on-a-real-network)).
 - **Odd jobs.** Each reading of `exact/` has found another kind of job that was neither exact nor refused. A fuzzer of jobs would be the next check ([tidying.md](tidying.md#wrong-guesses)).
 - **Reports of an eviction** can be late if the coordinator freezes too, or false if it is cut off. A new one may miss a stalled newcomer, or [a worker that nobody awake knows of](simulation.md#the-last-runs) ([failover.md](failover.md#a-quiet-worker-and-a-new-coordinator)).

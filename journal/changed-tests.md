@@ -318,3 +318,18 @@ The restored forms lie between those two. They pass both seeds above, and 2,847 
 - If all writers are on the coordinator's host and another host has a spare, a general outage costs one needless change of coordinator. The successor sees the writers' trouble, and stays.
 - **Not mended:** one troubled worker on any other host keeps it from stepping down. So if two hosts lose the store, the second while it seals a save that it wrote alone,
   saves stop although a third host that joins could write. It had not resigned after 20 deadlines. Without the troubled host it did after one.
+
+## Tests that depended on a race
+
+Not yet checked by someone who did not write them.
+
+| test | the race | now |
+|---|---|---|
+| `test_saves.py`: a run killed during a save | It stopped the run after each step and looked for shards without a manifest. On a fast machine it found none in 120 s. | A writer is held between its upload and its report, and the run is killed then. The same state is asserted, and all later assertions are unchanged. |
+| `test_saves.py`: `outlasts` (S3 frozen or away, directory away, disk full) | It took 20 steps as enough time for an earlier save to be reported. | No save may be of a step that ended after the trouble began, which also covers those 20 steps. The full disk keeps its 20 steps, in which the logs take the last room. |
+| `test_replay.py`: the saves that were kept | Five saves had to finish within 120 steps. | The run is stopped after six saves. |
+| `test_memory.py`: two tests | They read live processes of a run of 1,000 steps. | The run has 1,000,000 steps. |
+| `test_final_audit.py` | None. The record is of 098c823, so its late warning is still expected. | e4e82fb had dropped the tampering that erases warnings. It is back, on a copy in which that warning is 1 s earlier. |
+
+Read and left alone: `test_room.py` polls for a half-written save, but behind a link that makes each save last over a second on any machine.
+The tests that use `Trial`, and those of `chaos`, slow their steps with sleeps until the test lets go, so faster steps do not end them early.

@@ -36,7 +36,7 @@ longer limits. The slowest of those took 7.4 s, when the coordinator was killed 
 
 ## Findings
 
-**A full store is warned of late, and for the wrong reason** (round 3, without relays; **not mended**). The store's disk was full for 20 s.
+**A full store is warned of late, and for the wrong reason** (round 3, without relays; [mended since](store-trouble.md), and not audited again). The store's disk was full for 20 s.
 No save was made, and the first warning came after 20.5 s. It said that the store "does not answer", though it answered listings throughout.
 Training went on, and saves came back 6 s after there was room. docs/saves.md promises a warning but names no time; the check asks for one
 while the disk is still full, and we have left it so. In rounds 1 and 2 the same fault was warned of after 16.2 s, so the delay is not new in `098c823`.
@@ -44,7 +44,7 @@ In the other cluster it took 0.2 to 1.2 s. The test expects this one finding, an
 
 The cause is `Outbox.warn`, which allows one warning about the store in six deadlines. The episode before, a clock jump, had its last at 484.51 s, and
 the full disk's came at 514.52 s. The mend is to forget that limit once a save is sealed, and to give "lack a writer" a limit of its own.
-It has not been made, since the audit, the storm and the simulation must be repeated after it.
+It was made after this audit, so the record still has the finding.
 
 **A stage was killed, and nobody said `restored`** (round 1, with relays). All five listed holders of the last layer were
 killed at once, and step 398 followed step 397 with the right bits, though the last save was of 395. docs/failures.md said that the

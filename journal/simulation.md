@@ -140,7 +140,7 @@ Five of those 138,000 failed.
 
 | seed | | |
 |---|---|---|
-| 2000001421 | **Real.** All of a save's writers were on the coordinator's host, which then lost the store for good. It waited for another host's write before it would step down, so saves stopped. | Mended in 6b5f3e1: it also steps down if no other host had a part. A review found that it still stays if a second host has lost the store too. To mend that, any untroubled worker elsewhere should count while a save is being sealed. |
+| 2000001421 | **Real.** All of a save's writers were on the coordinator's host, which then lost the store for good. It waited for another host's write before it would step down, so saves stopped. | Mended in 6b5f3e1: it also steps down if no other host had a part. A review found that it still stays if a second host has lost the store too. To mend that, any untroubled worker elsewhere should count while a save is being sealed. [It now does](store-trouble.md). |
 | 10000021989, 10000022022 | **Real, and not mended.** A worker died with its coordinator, and all that knew of it were frozen until a successor had assigned a layout from nothing. It got no `evicted`. Nobody waited for it. | docs/failures.md lists it. The check is unchanged, so these seeds still fail. |
 | 10000015776 | The check's. The worker had been evicted, and a rival that woke then listed it. | A dead worker now stays reported. |
 | 173836 | The check's. The worker that could not hear its peer was in no layout. | Only a member's or a pupil's complaint counts. |

@@ -13,6 +13,7 @@ from unbroken.observe.verify import verify
 from unbroken.saves import logs
 from unbroken.saves.catalogue import saved_steps
 from unbroken.saves.manifest import folder
+from unbroken.saves.recorded import results_that_count
 from unbroken.saves.store import open_store
 
 STEPS = 12
@@ -102,3 +103,12 @@ def test_results_are_found_in_any_segment_of_any_coordinator_s_log(tmp_path: Pat
             log.flush()
     found = logs.read_recorded(store, 14, going_back=False).steps
     assert found.keys() >= set(range(14, 41)) and 1 not in found
+
+
+def test_steps_that_were_in_doubt_may_come_out_differently_once() -> None:
+    def steps(*numbers: int) -> list[events.Event]:
+        return [events.Stepped(0, number, 1.0, 1.0, 1, "hash", 1.0) for number in numbers]
+
+    history = [*steps(1, 2, 3, 4), events.Evaluated(0, 4, 1.0, 1), events.Failed(0, "", 1, in_doubt=(3, 4)), *steps(3)]
+    found = results_that_count(history)
+    assert sorted(found.steps) == [1, 2, 3] and not found.evaluations

@@ -117,9 +117,10 @@ def test_a_check_can_fail(record: dict[str, dict], name: str, tamper: Callable[[
     assert any(finding not in known for finding in checks[name](run))
 
 
-def test_a_full_store_without_a_warning_is_found(record: dict[str, dict]) -> None:
-    """On the cluster whose warning came in time."""
+def test_the_known_finding_is_only_that_the_warning_came_late(record: dict[str, dict]) -> None:
     (check,) = (check for check in CHECKS if check.__name__ == "saves_go_on")
-    run = Run(**record["relays"])
+    run = Run(**record["direct"])
+    run.news["warning"][:] = [replace(warning, t=warning.t - 1) for warning in run.news["warning"]]
+    assert list(check(run)) == []
     run.news["warning"].clear()
-    assert any("no warning of a full store" in finding for finding in check(run))
+    assert list(check(run)) == ["494.02: no warning of a full store"]

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from unbroken.errors import Refused
-from unbroken.events import Evaluated, Event, Stepped
+from unbroken.events import Evaluated, Event, Failed, Stepped
 from unbroken.exact.digests import Digests, model_hash
 from unbroken.exact.verdict import Verdict
 
@@ -48,6 +48,9 @@ def results_that_count(history: Iterable[Event]) -> Recorded:
                 found.steps[event.step] = event
             case Evaluated():
                 found.evaluations[event.step] = event
+            case Failed(in_doubt=(first, _)):  # They may be wrong, so the run may compute them with other results.
+                found.steps = {step: kept for step, kept in found.steps.items() if step < first}
+                found.evaluations = {step: kept for step, kept in found.evaluations.items() if step < first}
     return found
 
 
