@@ -332,4 +332,5 @@ Not yet checked by someone who did not write them.
 | `test_final_audit.py` | None. The record is of 098c823, so its late warning is still expected. | e4e82fb had dropped the tampering that erases warnings. It is back, on a copy in which that warning is 1 s earlier. |
 
 Read and left alone: `test_room.py` polls for a half-written save, but behind a link that makes each save last over a second on any machine.
+The first test of `test_memory.py` reads its workers' limits while they train two steps and write 1.4 GB, which is a race, though a one-sided one.
 The tests that use `Trial`, and those of `chaos`, slow their steps with sleeps until the test lets go, so faster steps do not end them early.
