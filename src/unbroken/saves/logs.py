@@ -1,14 +1,16 @@
 """Append-only logs on a store that cannot append: the run's history, and each worker's own evidence."""
 
 from collections.abc import Iterator
-from itertools import groupby
+from itertools import chain, groupby
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from unbroken.errors import Damaged
 from unbroken.events import Event, Stepped
 from unbroken.exact.digests import Digests
+from unbroken.saves.recorded import Recorded, results_that_count
 from unbroken.saves.store import Store
 from unbroken.wire.messages import term_of
 
@@ -16,6 +18,8 @@ _SEGMENT_BYTES = 128 << 10
 _LARGEST_SEGMENT = 1 << 30
 _RIVALS = 3
 """How many of the latest coordinators may still be writing."""
+_RECENT_LOGS = 16
+"""How many coordinators' logs a resume reads, unless --from-save goes back. It bounds the reads after a failover."""
 
 Bookmarks = dict[str, tuple[int, int]]
 """For each coordinator's log: the last segment that a reader has seen, and how many of its events."""
@@ -96,6 +100,22 @@ def read_reigns(store: Store) -> list[list[Event]]:
 def read_backwards(store: Store) -> Iterator[Event]:
     for path in reversed(store.list("history")):
         yield from reversed(_read(store, path, Event))
+
+
+def read_recorded(store: Store, step: int, going_back: bool) -> Recorded:
+    """The results of the steps from the checkpoint of `step` on, and perhaps of some before it."""
+    return results_that_count(_read_since(store, step, None if going_back else _RECENT_LOGS))
+
+
+def _read_since(store: Store, step: int, logs: int | None) -> Iterator[Event]:
+    """The end of each of the last `logs` coordinators' logs, from before `step` on, without the steps' examples."""
+    reigns = [list(paths) for _, paths in groupby(store.list("history"), key=lambda path: path.rpartition("-")[0])]
+    for paths in reigns[-logs:] if logs else reigns:
+        segments: list[list[Event]] = []
+        while paths and not (segments and any(isinstance(e, Stepped) and e.step < step for e in segments[-1])):
+            events = _read(store, paths.pop(), Event)
+            segments.append([replace(e, examples=None) if isinstance(e, Stepped) else e for e in events])
+        yield from chain.from_iterable(reversed(segments))
 
 
 def read_news(store: Store, bookmarks: Bookmarks) -> Iterator[tuple[list[Event], int]]:
