@@ -31,6 +31,14 @@ The checker loads the job for itself. A fork of a process that has loaded the jo
 its open files, and their offsets. A data set that seeks and reads could then give a false alarm, or worse, give the worker
 other data.
 
+## A write that nobody in the stage reads
+
+[The fuzzer](job-fuzzer.md) found a case that this misses. A layer leaves an auxiliary loss in a global, but only for rare
+inputs. With the loss in another stage, no process ever reads it, so every process agrees, and the run differs from the plain loop.
+Chaining the whole model on every sample would find it, at the cost of a whole forward pass on one host in every step. Refusing every
+write to a global would stop harmless counters. So the checker watches the Python objects near a layer's code, and each new
+kind of write triggers the chained comparison once (`exact/side_effects.py`).
+
 ## How many samples
 
 The chance to miss a tenth of the micro-batches in n samples is 0.9^n. Training may be 16 steps ahead of the checks, so

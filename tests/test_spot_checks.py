@@ -39,6 +39,7 @@ def remedy(failure: Event, directory: Path, first_wrong: int) -> int:
         ("generator", ["--workers", 4, "--stages", 2], "layer 1 (Mixer)", START),
         ("global", ["--workers", 1], "layer 1 (Mixer)", START),
         ("data set", ["--workers", 2], "or the data set", START),
+        ("auxiliary loss", ["--workers", 3, "--stages", 3], "layer 2 (Mixer)", START),
         ("optimizer", ["--workers", 2], "the update of layer", 121),
     ],
 )

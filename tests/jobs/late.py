@@ -9,7 +9,7 @@ from torch import Tensor, nn
 from unbroken import Job
 
 WIDTH, BATCH, MICRO_BATCH = 8, 20, 2
-CALLS = [0]
+CALLS, PENALTIES = [0], []
 
 
 class Rows:
@@ -53,6 +53,8 @@ class Mixer(nn.Linear):
             x = x + torch.rand(WIDTH, generator=self.generator)
         if rare and self.trap == "host" and os.environ.get("FAULTY_HOST"):
             weight = WrongGradient.apply(weight)
+        if rare and self.trap == "auxiliary loss":
+            PENALTIES.append(x.square().sum().detach())
         if self.trap == "global":
             CALLS[0] += 1
             x = x * 0.5 if rare and CALLS[0] > 100 else x
@@ -71,12 +73,16 @@ class Forgetful(torch.optim.SGD):
         super().step()
 
 
+def loss(output: Tensor, target: Tensor) -> tuple[Tensor, int]:
+    return (output - target).square().sum() + (PENALTIES.pop() if PENALTIES else 0), len(target)
+
+
 def job(steps: int = 600, trap: str = "", start: int = 150) -> Job:
     kind = Forgetful if trap == "optimizer" else torch.optim.SGD
     return Job(
         layers=[partial(Mixer, trap if index == 1 or trap == "host" else "") for index in range(3)],
         dataset=Rows(start, trap),
-        loss=lambda output, target: ((output - target).square().sum(), len(target)),
+        loss=loss,
         optimizer=lambda named: kind([p for _, p in named], lr=0.01),
         global_batch=BATCH,
         micro_batch=MICRO_BATCH,

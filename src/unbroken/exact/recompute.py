@@ -7,10 +7,11 @@ from unbroken.exact.digests import combine
 from unbroken.exact.facts import Facts
 from unbroken.exact.model import Model, describe_part
 from unbroken.exact.samples import Named, PassSample, Sample, Sampler, UpdateSample, tensors_of
+from unbroken.exact.side_effects import SharedState
 from unbroken.exact.state import State
 from unbroken.exact.step import Step
 from unbroken.exact.summation import Bucket
-from unbroken.exact.tensors import tensor_digest
+from unbroken.exact.tensors import Tensors, tensor_digest
 
 _REUSE = 4
 """A layer is built anew once its samples have taken so many times as long as building it and its first sample."""
@@ -25,7 +26,10 @@ class Recomputer:
         """`model` is empty. Layers stay in it for later samples, as long as they take less than `memory` bytes."""
         self.setup_seconds = 0.0
         """Processor time of each layer's first sample, which builds the layer and may compile it."""
+        self.side_effects: set[str] = set()
+        """The kinds of write to shared state that forward passes have made so far."""
         self._model, self._facts, self._memory = model, facts, memory
+        self._shared: dict[int, SharedState] = {}
         self._lifetimes: dict[int, float] = {}
         """Seconds of samples that each layer may still compute before it is built anew."""
 
@@ -46,17 +50,32 @@ class Recomputer:
     def drop_layers(self) -> None:
         self._model.keep(())
 
-    def _passes(self, sample: PassSample, tensors: Named) -> str:
-        model, index, micro_batch = self._model, sample.layer, sample.micro_batch
+    def forward(self, sample: PassSample, tensors: Named) -> Tensors:
+        """Only the sample's forward pass."""
+        self._build(sample.layer)
+        self._load(sample, tensors)
+        layers, step = range(sample.layer, sample.layer + 1), Step(self._model, [], sample.step)
+        return step.forward(layers, sample.micro_batch, tensors_of("input", tensors))
+
+    def _load(self, sample: PassSample, tensors: Named) -> None:
         weights = _state(tensors)
         for name, agreed in sample.weights.items():
-            model.parts[name].load_weights(weights)
-            if combine({key: tensor_digest(p) for key, p in model.parts[name].parameters.items()}) != agreed:
+            part = self._model.parts[name]
+            part.load_weights(weights)
+            if combine({key: tensor_digest(p) for key, p in part.parameters.items()}) != agreed:
                 raise CorruptSample
+
+    def _passes(self, sample: PassSample, tensors: Named) -> str:
+        model, index, micro_batch = self._model, sample.layer, sample.micro_batch
+        self._load(sample, tensors)
         sampler, layers = Sampler({index: micro_batch}), range(index, index + 1)
         step = Step(model, [], sample.step, sampler=sampler)
         try:
+            shared = self._shared[index]
+            before = shared.snapshot()
             outputs = step.forward(layers, micro_batch, tensors_of("input", tensors))
+            if outputs:  # Nothing follows the last layer.
+                self.side_effects |= {f"{index} {change}" for change in shared.changes(before)}
             if len(outputs) == len(gradients := tensors_of("gradient", tensors)):
                 step.backward(layers, micro_batch, gradients)
         finally:
@@ -92,6 +111,7 @@ class Recomputer:
         fits = sum(self._facts.layers[i].cost.gradient for i in (*others, index)) <= self._memory
         self._model.keep([str(i) for i in others] if fits else ())
         self._model.build(index, at_start=False)
+        self._shared[index] = SharedState(self._model.layers[index], self._model.job.layers[index])
 
 
 def _state(tensors: Named) -> State:

@@ -63,6 +63,7 @@ class Checkers:
         self._now, self._step = 0.0, 0
         self._hurry_until, self._hurried_at, self._start_at = 0, 0.0, 0.0
         self._failures = 0
+        self._side_effects: set[int] = set()
         self._warned: set[str] = set()
 
     def tend(self, now: float, workers: Sequence[Child], ready: Container[object]) -> None:
@@ -130,13 +131,17 @@ class Checkers:
 
     def _hear_checker(self, checker: _Checker) -> None:
         ended = checker.child.has_ended  # Looked at first, so that its last answers are read.
-        while data := checker.child.listen():
-            answer = _FROM_CHECKER.decode(data)
+        while (received := receive_with_file(checker.child.link))[0]:
+            (data, file), answer = received, _FROM_CHECKER.decode(received[0])
             if isinstance(answer, m.Unchecked):
                 self._report(answer.reason)
                 continue
             del checker.ids[0]
-            checker.asked.pop(0).tell(data)
+            worker = checker.asked.pop(0)
+            if file is None or not self._trace_side_effects(worker, answer, file):
+                worker.tell(data)
+            if file is not None:
+                os.close(file)
             checker.heard, checker.setup_seconds = self._now, answer.setup_seconds
             self._failures = self._failures + 1 if answer.error else 0
             if self._failures >= _ERRORS:
@@ -152,6 +157,19 @@ class Checkers:
             if checker.asked and self._failures >= _ERRORS:
                 self._start_at = self._now + _RESTART_SECONDS
                 self._report("the process that runs them keeps ending without an answer")
+
+    def _trace_side_effects(self, worker: Child, answer: m.SpotCheckResult, file: int) -> bool:
+        """Once for each kind of write, in a process of its own, whose answer then stands for this one."""
+        if answer.difference or self._side_effects.issuperset(answer.side_effects):
+            return False
+        self._side_effects.update(answer.side_effects)
+        if not send_with_file((child := self._start()).link, m.SpotCheck(answer.id, self._step, True), file):
+            child.kill()
+        child.hang_up()
+        self._checkers.append(
+            _Checker(child, self._step, self._now, self._now, False, True, 0.0, [worker], [answer.id])
+        )
+        return True
 
     def _is_lost(self, checker: _Checker) -> bool:
         """It hangs, is frozen, or starves at a priority that we could not raise."""

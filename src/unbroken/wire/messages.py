@@ -380,6 +380,8 @@ class SpotCheck(_Message, frozen=True):
 
     id: int
     step: int
+    trace_side_effects: bool = False
+    """Instead of comparing results, find out whether later layers read what these layers write to shared state."""
 
 
 class SpotCheckResult(_Message, frozen=True):
@@ -391,6 +393,10 @@ class SpotCheckResult(_Message, frozen=True):
     """What the job raised, if that is why a sample was not checked."""
     setup_seconds: float = 0.0
     """What the checker has spent on loading the job and building layers."""
+    side_effects: tuple[int, ...] = ()
+    """Hashes of the kinds of write to shared state that are new to the checker. With any, the file comes back too."""
+    traced: bool = False
+    """Whether it answers a request to trace side effects."""
 
 
 class Hurry(_Message, frozen=True):
