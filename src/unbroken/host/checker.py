@@ -62,7 +62,7 @@ def check_samples(load: Callable[[], Job], facts: Facts, memory: int, host: sock
 
 
 def _read_by_later_layers(model: Model, recomputer: Recomputer, sample: Sample, tensors: Named) -> str:
-    """This process runs no layer itself. One fork runs the sample's layer and the later ones, another only the later."""
+    """One fork runs the sample's layer and the later ones, and another fork only the later ones."""
     if not isinstance(sample, PassSample) or sample.layer == len(model.job.layers) - 1:
         return ""
     later = partial(later_results, model, sample.layer, sample.step, sample.micro_batch)
