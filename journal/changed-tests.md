@@ -334,3 +334,12 @@ Not yet checked by someone who did not write them.
 Read and left alone: `test_room.py` polls for a half-written save, but behind a link that makes each save last over a second on any machine.
 The first test of `test_memory.py` reads its workers' limits while they train two steps and write 1.4 GB, which is a race, though a one-sided one.
 The tests that use `Trial`, and those of `chaos`, slow their steps with sleeps until the test lets go, so faster steps do not end them early.
+
+## With the preflight's comparison
+
+These have yet to be checked by someone who did not write them.
+
+| change | why | as strict? |
+|---|---|---|
+| `test_spot_checks.py`, the trap "data set": its cache acts only on an example that is read straight after its neighbour | The preflight now refuses the old data set before step 1, so no run was left to stop. | The same micro-batches are wrong, in all but their first example. The limits are unchanged. |
+| `test_memory.py` and `test_starting.py`: which preflight processes build which layers | They allowed only the probes' processes, and the comparison adds its own. | The probes are held to the same rule. The new processes may hold a third of the memory limit. |

@@ -29,6 +29,7 @@ def train(job: Any, model: nn.Sequential | None = None, each_layer: bool = False
     named = [(name, p) for name, p in model.named_parameters() if p.requires_grad]
     sets = [[(n, p) for n, p in named if n.startswith(f"{i}.")] for i in range(len(model))] if each_layer else [named]
     optimizers, curve = [job.optimizer(some) for some in sets if some], []
+    schedulers = [job.lr_scheduler(optimizer) for optimizer in optimizers if job.lr_scheduler]
     for step in range(job.steps):
         model.zero_grad()
         total = count = 0.0
@@ -47,6 +48,8 @@ def train(job: Any, model: nn.Sequential | None = None, each_layer: bool = False
             for group in optimizer.param_groups if job.learning_rate else ():
                 group["lr"] = job.learning_rate(step)
             optimizer.step()
+        for scheduler in schedulers:
+            scheduler.step()
         curve.append((total / (count or 1), norm, count))
     return curve
 

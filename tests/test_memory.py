@@ -50,11 +50,15 @@ def test_a_model_twice_the_limit_of_each_process(tmp_path: Path) -> None:
     assert sum(file.stat().st_size for file in tmp_path.rglob("*.safetensors")) >= 2 * limit
 
     built: dict[int, set[int]] = defaultdict(set)
+    most_alive: dict[int, int] = defaultdict(int)
     for pid, index, alive in (map(int, line.split()) for line in (tmp_path / "built").read_text().splitlines()):
         built[pid].add(index)
         assert alive <= len(built[pid])
+        most_alive[pid] = max(most_alive[pid], alive)
     assert [built.pop(worker["pid"]) for worker in workers] == [set(worker["layers"]) for worker in workers]
-    assert sorted(map(list, built.values())) == [[index] for index in range(layers)], "one process measures one layer"
+    assert list(built.values())[:layers] == [{index} for index in range(layers)], "one process measures one layer"
+    # The others compare the layers with the plain loop, a few at a time.
+    assert max(most_alive[pid] for pid in list(built)[layers:]) * STATE <= limit / 3
 
 
 def test_memory_decides_the_stages_and_is_kept_to(tmp_path: Path) -> None:

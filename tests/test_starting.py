@@ -39,8 +39,11 @@ def test_only_like_layers_share_a_process_and_only_a_job_that_needs_it_gets_the_
     job = path("leaning"), *sets(diary=str(tmp_path / "diary"), last=last)
     assert unbroken("run", *job, "--dir", tmp_path / "run", "--workers", 1, "--json").bits() == reference(*job)
     lines = [line.split() for line in (tmp_path / "diary").read_text().splitlines()]
-    surveyed = {(pid, kind) for role, pid, kind, _ in lines if role == "ub-surveyor"}
-    assert len(surveyed) == len(dict(surveyed)) == 2
+    built: dict[str, set[str]] = {}
+    for _, pid, kind, _ in (line for line in lines if line[0] == "ub-surveyor"):
+        built.setdefault(pid, set()).add(kind)
+    # Two processes probe, and two more compare the layers with the plain loop.
+    assert list(built.values()) == [{"alike"}, {last}, {"alike", last}, {"alike", last}]
     assert {compiler for role, *_, compiler in lines if role == "ub-worker"} == {str(last == "checkpointed")}
 
 

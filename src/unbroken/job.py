@@ -18,6 +18,7 @@ from unbroken.errors import Refused, user_traceback
 if TYPE_CHECKING:
     from torch import Tensor, nn
     from torch.optim import Optimizer
+    from torch.optim.lr_scheduler import LRScheduler
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -25,9 +26,12 @@ class Job:
     """A model, its data and its optimizer. It means what the plain PyTorch loop over them means."""
 
     layers: Sequence[Callable[[], nn.Module]]
-    """Builders that take no arguments. A layer returns a tensor or a tuple of tensors for the next."""
+    """Builders that take no arguments. A layer returns a tensor or a tuple of tensors for the next.
+
+    Layers may run in different processes, so that is all that they can share, apart from `tied` weights.
+    """
     dataset: Any
-    """Map-style: `len(dataset)`, and `dataset[i]` gives `(input, target)`."""
+    """Map-style: `len(dataset)`, and `dataset[i]` gives `(input, target)`, whatever was read before."""
     loss: Callable[[Any, Any], tuple[Tensor, Tensor | int | float]]
     """`(output, target)` to `(sum of losses, count of items summed)`."""
     optimizer: Callable[[list[tuple[str, nn.Parameter]]], Optimizer]
@@ -36,7 +40,15 @@ class Job:
     micro_batch: int
     steps: int
     learning_rate: Callable[[int], float] | None = None
-    """From the number of steps applied so far to the rate of every parameter group."""
+    """From the number of steps applied so far, and nothing else, to the rate of every parameter group.
+
+    It is refused if the groups start with different rates. Use `lr_scheduler` for those.
+    """
+    lr_scheduler: Callable[[Optimizer], LRScheduler] | None = None
+    """Builds a scheduler for an optimizer, in place of `learning_rate`. It is stepped once after each update.
+
+    Each layer and each tied weight has its own optimizer, and so its own scheduler. Each group keeps its own rate.
+    """
     clip_norm: float | None = None
     """A bound on one gradient norm over the whole model."""
     tied: Sequence[Sequence[tuple[int, str]]] = ()
@@ -61,10 +73,14 @@ class Job:
             type(self.seed) is int and -(2**63) <= self.seed < 2**64,
             f"seed must be an integer of 64 bits at most, not {self.seed!r}",
         )
-        for name in ("loss", "optimizer", "learning_rate", "collate"):
+        for name in ("loss", "optimizer", "learning_rate", "lr_scheduler", "collate"):
             value = getattr(self, name)
-            optional = value is None and name in ("learning_rate", "collate")
+            optional = value is None and name in ("learning_rate", "lr_scheduler", "collate")
             _require(optional or callable(value), f"{name} must be a function, not {value!r}")
+        _require(
+            self.learning_rate is None or self.lr_scheduler is None,
+            "learning_rate and lr_scheduler would both set the rates. Keep one of them",
+        )
         clip = self.clip_norm
         _require(
             clip is None or (isinstance(clip, int | float) and not math.isnan(clip) and clip > 0),

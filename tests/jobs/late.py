@@ -26,7 +26,9 @@ class Rows:
         late = index >= (self.start - 1) * BATCH
         rare = late and index // MICRO_BATCH * 7919 % 97 < 10
         x[-1] = float(rare) if self.trap != "host" else float(late)
-        if rare and self.trap == "data set":
+        # Only in a run of neighbours, as in a micro-batch. The preflight reads scattered examples, and would find it.
+        follows, self.cache["previous"] = self.cache.get("previous") == index - 1, index
+        if rare and follows and self.trap == "data set":
             x[0] = self.cache.setdefault("first", x[0].item())
         return x, x.roll(1).sin()
 

@@ -64,7 +64,7 @@ class Phases:
         """Workers that were neither present nor evicted when the last save became whole."""
         self._step_began = 0.0
         self._may_repair = True
-        self._repairing = self._graduating = self._end_evaluated = False
+        self._repairing = self._graduating = self._end_evaluated = self._warned_of_range = False
 
     def advance(self) -> None:
         """Takes the next turn, if the team has finished this one."""
@@ -269,6 +269,9 @@ class Phases:
             return self._regrid(order, step)
         if len({norm for tally in tallies for norm in tally.norms.items()}) != len(self.state.digests):
             return self._distrust("replicas got different sums of the gradient")
+        if not self._warned_of_range and (warning := max(tally.beyond_range for tally in tallies)):
+            self._warned_of_range = True
+            self.warn("range", warning)
         return self._decide(order, verdict)
 
     def _regrid(self, order: m.Work, step: int) -> None:

@@ -4,6 +4,7 @@ import time
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cache
 from typing import Any
 
 import numpy
@@ -41,13 +42,14 @@ def held_out(job: Job) -> HeldOut | None:
     return HeldOut(len(job.eval_dataset), job.micro_batch, job.eval_every) if job.eval_every else None
 
 
-def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> Batch:
+def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int, keep_aliases: bool = False) -> Batch:
+    """With `keep_aliases`, a tensor that is twice in the batch is copied only once, as if it were not copied."""
     indices, examples = [], []
     for position in order.positions(step, micro_batch):
         index = order.example(position)
         examples.append(_load(model, model.job.dataset, index, "the data set", f"at step {step}", "example", position))
         indices.append(index)
-    return _collate(model, examples, indices, f"at step {step}", step, micro_batch)
+    return _collate(model, examples, indices, f"at step {step}", step, micro_batch, keep_aliases=keep_aliases)
 
 
 def load_held_out(model: Model, micro_batch: int, when: str) -> Batch:
@@ -69,13 +71,19 @@ def _load(model: Model, dataset: Any, index: int, name: str, when: str, *key: in
         return dataset[index]
 
 
-def _collate(model: Model, examples: list[Any], indices: list[int], when: str, *key: int | str) -> Batch:
+def _collate(
+    model: Model, examples: list[Any], indices: list[int], when: str, *key: int | str, keep_aliases: bool = False
+) -> Batch:
     with model.calls("collate", f"{when}, on examples {indices}", "collate", *key):
         collated = (model.job.collate or default_collate)(examples)
     if not isinstance(collated, tuple | list) or len(collated) != 2:
         raise Refused("Each example of the data set must be a pair (input, target), and so must a collated batch.")
-    # A copy, because a layer that works in place must not change the data set.
-    inputs, target = tree_map_only(Tensor, lambda t: t.detach().to(model.device, copy=True), tuple(collated))
+
+    def copy(tensor: Tensor) -> Tensor:
+        """A layer that works in place must not change the data set."""
+        return tensor.detach().to(model.device, copy=True)
+
+    inputs, target = tree_map_only(Tensor, cache(copy) if keep_aliases else copy, tuple(collated))
     # A list with no tensor in it, such as one of strings, is a single argument.
     several = isinstance(inputs, tuple | list) and any(isinstance(item, Tensor) for item in inputs)
     return Batch(tuple(inputs) if several else (inputs,), target, tuple(indices), _batch_hash(collated, *key))

@@ -58,6 +58,15 @@ class LayerFacts(msgspec.Struct, frozen=True):
         return self.forward + self.backward
 
 
+class RelatedInputs(msgspec.Struct, frozen=True):
+    """Positions among a layer's inputs, as they would be in a plain loop. See related_inputs.py."""
+
+    shared: frozenset[int]
+    """Those that share memory with another."""
+    upstream: frozenset[int]
+    """Those from which another was computed."""
+
+
 class Facts(msgspec.Struct, frozen=True):
     layers: tuple[LayerFacts, ...]
     ties: tuple[Tie, ...]
@@ -69,6 +78,8 @@ class Facts(msgspec.Struct, frozen=True):
     footprint: int
     """Bytes that a process uses before it holds any layer."""
     held_out: HeldOut | None = None
+    related_inputs: dict[int, RelatedInputs] = {}
+    """For the layers that have any."""
 
     def parts(self, layers: tuple[int, ...] | None = None) -> list[str]:
         """The parts of the model that these layers need: one for each layer, and one for each tied weight.

@@ -25,7 +25,7 @@ class JobIdentity(msgspec.Struct, frozen=True):
     settings: dict[str, str]
     """In words: the clipping norm, the ties, and each layer's weights and optimizer."""
     rates: dict[int, float]
-    """Samples of `learning_rate`."""
+    """Samples of `learning_rate`, or of the sum of the rates that `lr_scheduler` gives."""
     held_out: HeldOut | None = None
 
 
@@ -70,7 +70,9 @@ def job_differences(run: JobIdentity, ours: JobIdentity) -> Iterator[str]:
     if run.held_out != ours.held_out:
         yield f"the evaluation is of {run.held_out or 'nothing'} in the run and of {ours.held_out or 'nothing'} here"
     for step, was, now in _unequal(run.rates, ours.rates)[:1]:
-        yield f"learning_rate({step}) is {was} in the run and {now} here (a schedule must not depend on steps)"
+        scheduled = any("lr_scheduler" in name for name in ours.settings)
+        rate = f"the sum of lr_scheduler's rates at step {step}" if scheduled else f"learning_rate({step})"
+        yield f"{rate} is {was} in the run and {now} here (a schedule must not depend on steps)"
 
 
 def bits_differences(run: BitsIdentity, ours: BitsIdentity) -> Iterator[str]:

@@ -1,17 +1,19 @@
 """The layers that one process holds, and their state."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer, SparseAdam
+from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
-from unbroken.errors import Refused
+from unbroken.errors import JobFailed, Refused
 from unbroken.exact.calls import Calls
 from unbroken.exact.digests import Digests
 from unbroken.exact.extra_state import ExtraState
-from unbroken.exact.facts import BUILDING, layer_name
+from unbroken.exact.facts import BUILDING, RelatedInputs, layer_name
 from unbroken.exact.parts import Part, Trainable
+from unbroken.exact.scheduler_state import Scheduler
 from unbroken.exact.state import State
 from unbroken.job import Job
 
@@ -28,6 +30,8 @@ class Model:
         self.device = device
         self.layers: dict[int, nn.Module] = {}
         self.parts: dict[str, Part] = {}
+        self.related_inputs: Mapping[int, RelatedInputs] = {}
+        """What `Step` watches for, by layer. A model that is trained takes it from the preflight."""
         self._ties = tie_names(job)
 
     def name(self, index: int) -> str:
@@ -73,6 +77,40 @@ class Model:
         if not (hasattr(optimizer, "state") and hasattr(optimizer, "param_groups")):
             raise Refused(f"The optimizer {type(optimizer).__name__} has no `state` and `param_groups` to save.")
         return optimizer
+
+    def make_scheduler(self, part: str, optimizer: Optimizer | None) -> Scheduler | None:
+        if optimizer is None or self.job.lr_scheduler is None:
+            return None
+        for group in optimizer.param_groups:
+            if isinstance(group.get("lr"), Tensor):  # A scheduler changes it in place, and other parts may have it too.
+                group["lr"] = group["lr"].clone()
+        try:
+            # The seed is the same for all parts, which stand for one scheduler of the whole model.
+            with self.calls(f"{BUILDING} the lr_scheduler for {describe_part(part)}", "at set-up", "scheduler"):
+                scheduler = self.job.lr_scheduler(optimizer)
+        except JobFailed as error:
+            raise JobFailed(
+                f"{error}\nEach layer has an optimizer and a scheduler of its own, and this optimizer has "
+                f"{len(optimizer.param_groups)} parameter group(s). If the scheduler takes a value for each group, "
+                "make `optimizer` return all groups for every layer, even empty ones."
+            ) from None
+        if not isinstance(scheduler, LRScheduler):
+            raise Refused(
+                f"lr_scheduler must return one scheduler of torch.optim.lr_scheduler, not {type(scheduler).__name__}. "
+                "Combine several with SequentialLR or ChainedScheduler."
+            )
+        if isinstance(scheduler, ReduceLROnPlateau):
+            raise Refused(
+                "lr_scheduler cannot be ReduceLROnPlateau, whose `step` needs a metric: it is called with no "
+                "arguments after each update. Use a scheduler that depends only on the step."
+            )
+        return Scheduler(scheduler, optimizer)
+
+    def step_scheduler(self, part: Part, step: int) -> None:
+        """Call it after the update of this step."""
+        if part.scheduler is not None:
+            with self.calls(f"the lr_scheduler of {describe_part(part.name)}", f"at step {step}", "scheduler", step):
+                part.scheduler.step()
 
     def _module(self, index: int) -> nn.Module:
         with self.calls(f"{BUILDING} layer {index}", "at set-up", "build", index):
@@ -134,7 +172,8 @@ class Model:
         if isinstance(optimizer, SparseAdam):  # The layer may look rows up without an nn.Embedding.
             sparse = {p for _, p in named if p.ndim}
         trainables = [Trainable(full_name, p, rows=len(p) + 1 if p in sparse else 0) for full_name, p in named]
-        return Part(name, parameters, buffers, trainables, optimizer, uses)
+        scheduler = self.make_scheduler(name, optimizer)
+        return Part(name, parameters, buffers, trainables, optimizer, uses, scheduler=scheduler)
 
 
 def describe_part(name: str) -> str:

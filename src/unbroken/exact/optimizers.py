@@ -39,6 +39,12 @@ def check_optimizer(model: Model, part: Part) -> None:
     closure = inspect.signature(part.optimizer.step).parameters.get("closure")
     if closure is not None and closure.default is inspect.Parameter.empty:
         raise Refused(f"{problem}: it needs a closure over the whole model. Use a per-parameter optimizer.")
+    given = set(part.parameters.values())
+    if any(p.requires_grad and p not in given for group in part.optimizer.param_groups for p in group["params"]):
+        raise Refused(
+            f"{problem}: it trains a parameter that it was not given, which no checkpoint or other worker would "
+            "have. Make that parameter part of a layer, such as the last."
+        )
     # An optimizer may take only dense gradients, or only sparse ones, or only its parameters' real sizes. So a
     # failure here proves nothing, and one that is real comes again in the first update.
     for sparse in (False, True) if any(trainable.rows for trainable in part.trainables) else (False,):
@@ -52,8 +58,16 @@ def check_optimizer(model: Model, part: Part) -> None:
             if _forgets(model, part, sparse):
                 raise Refused(
                     f"{problem}: it keeps state outside `state` and `param_groups`, which a save would lose. "
-                    "Keep it there, and put a schedule in learning_rate."
+                    "Keep it there, and put a schedule in learning_rate or lr_scheduler."
                 )
+
+
+def rehearse_update(model: Model, part: Part) -> None:
+    """Leaves in the process whatever an update leaves there, without the memory for the optimizer's real state."""
+    if part.optimizer is not None:
+        with suppress(JobFailed):
+            _update(model, small := miniature(model, part, scheduled=True), 0, False, [1.0] * len(part.trainables))
+            model.step_scheduler(small, 1)
 
 
 def _is_plain(value: object) -> bool:
@@ -64,7 +78,7 @@ def _depends_on_others(model: Model, part: Part, sparse: bool) -> bool:
     """Each parameter gets a twin, so that even a part with one parameter has others."""
     results = set()
     for others in (1.0, -30.0):
-        twinned = _miniature(model, part, copies=2)
+        twinned = miniature(model, part, copies=2)
         for turn in range(3):
             _update(model, twinned, turn, sparse, [1.0] * len(part.trainables) + [others] * len(part.trainables))
         results.add(tuple(tensor_digest(t.parameter) for t in twinned.trainables[: len(part.trainables)]))
@@ -74,7 +88,7 @@ def _depends_on_others(model: Model, part: Part, sparse: bool) -> bool:
 def _forgets(model: Model, part: Part, sparse: bool) -> bool:
     if _resumes_otherwise(model, part, sparse, before=2, after=1):
         return True
-    if is_stock(part.optimizer):
+    if is_stock(miniature(model, part).optimizer if part.scheduler else part.optimizer):
         return False
     return _resumes_otherwise(model, part, sparse, _LONG_TRIAL, _LONG_TRIAL, patience=_LONG_TRIAL_SECONDS)
 
@@ -83,7 +97,7 @@ def _resumes_otherwise(
     model: Model, part: Part, sparse: bool, before: int, after: int, patience: float = math.inf
 ) -> bool:
     """With so many updates before a save, and so many after it. False if the first take longer than `patience`."""
-    plain, resumed, scales = _miniature(model, part), _miniature(model, part), [1.0] * len(part.trainables)
+    plain, resumed, scales = miniature(model, part), miniature(model, part), [1.0] * len(part.trainables)
     end = time.monotonic() + patience
     for turn in range(before):
         if time.monotonic() > end:
@@ -96,7 +110,7 @@ def _resumes_otherwise(
     return plain.digests() != resumed.digests()
 
 
-def _miniature(model: Model, part: Part, copies: int = 1) -> Part:
+def miniature(model: Model, part: Part, copies: int = 1, scheduled: bool = False) -> Part:
     trainables = []
     for real in part.trainables * copies:
         corner = real.parameter.detach()[(slice(_SIDE),) * real.parameter.ndim]
@@ -104,7 +118,9 @@ def _miniature(model: Model, part: Part, copies: int = 1) -> Part:
         vars(parameter).update(vars(real.parameter))
         trainables.append(Trainable(real.name, parameter, real.rows))
     named = [(trainable.name, trainable.parameter) for trainable in trainables]
-    return Part(part.name, dict(named), dict, trainables, model.make_optimizer(part.name, named))
+    optimizer = model.make_optimizer(part.name, named)
+    scheduler = model.make_scheduler(part.name, optimizer) if scheduled else None
+    return Part(part.name, dict(named), dict, trainables, optimizer, scheduler=scheduler)
 
 
 def _update(model: Model, part: Part, turn: int, sparse: bool, scales: Sequence[float]) -> None:

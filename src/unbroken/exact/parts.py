@@ -15,6 +15,7 @@ from unbroken.errors import Refused
 from unbroken.exact import grid
 from unbroken.exact.digests import Digests, combine
 from unbroken.exact.extra_state import ExtraState
+from unbroken.exact.scheduler_state import Scheduler
 from unbroken.exact.state import EXTRA, SCALARS, State, flatten, read_json, storable, unflatten, write_json
 from unbroken.exact.tensors import tensor_digest
 
@@ -43,6 +44,7 @@ class Part:
     uses: int = 1
     """How many layers contribute to its gradient."""
     extra_state: ExtraState | None = None
+    scheduler: Scheduler | None = None
 
     @property
     def _notes(self) -> str:
@@ -53,7 +55,10 @@ class Part:
         """The live tensors, not copies."""
         tensors = self.extra_state.state() if self.extra_state else {}
         notes: dict[str, Any] = {"grids": [trainable.grid for trainable in self.trainables]}
-        notes["optimizers"] = [self._record(one, "#" * n, tensors) for n, one in enumerate(_within(self.optimizer))]
+        optimizers = optimizers_within(self.optimizer)
+        notes["optimizers"] = [self._record(one, "#" * n, tensors) for n, one in enumerate(optimizers)]
+        if self.scheduler:
+            notes["scheduler"] = self.scheduler.record(f"{self._notes}.scheduler", tensors)
         tensors[self._notes] = write_json(notes)
         return self._weights() | tensors
 
@@ -75,8 +80,10 @@ class Part:
         notes = read_json(state[self._notes])
         for trainable, value in zip(self.trainables, notes["grids"], strict=True):
             trainable.grid = value
-        for optimizer, record in zip(_within(self.optimizer), notes["optimizers"], strict=True):
+        for optimizer, record in zip(optimizers_within(self.optimizer), notes["optimizers"], strict=True):
             self._restore(optimizer, record, state)
+        if self.scheduler:
+            self.scheduler.restore(notes["scheduler"], state, self.trainables[0].parameter.device)
 
     def digests(self) -> Digests:
         hashes = {name: tensor_digest(tensor) for name, tensor in self.state().items()}
@@ -136,7 +143,7 @@ def is_stock(optimizer: object) -> bool:
     return type(optimizer).__module__.startswith("torch.optim.") and not added
 
 
-def _within(optimizer: Optimizer | None) -> list[Optimizer]:
+def optimizers_within(optimizer: Optimizer | None) -> list[Optimizer]:
     """An optimizer and those that it holds, as when Muon takes a layer's matrices and AdamW the rest."""
     found = [] if optimizer is None else [optimizer]
     for outer in found:

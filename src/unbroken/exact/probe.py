@@ -1,6 +1,7 @@
 """Tries one layer by itself: measures it, hashes what it computes, and refuses what cannot be made exact."""
 
 import gc
+import time
 import weakref
 from collections.abc import Sequence
 from contextlib import suppress
@@ -10,24 +11,30 @@ from types import FunctionType
 import msgspec
 import torch
 from torch import Tensor, nn
+from torch.utils._pytree import tree_leaves, tree_map_only
 
 from unbroken.errors import JobFailed, Refused
 from unbroken.exact import grid, refusals
+from unbroken.exact.batches import data_order, load_batch
 from unbroken.exact.digests import combine, digest
 from unbroken.exact.facts import Cost, LayerFacts
 from unbroken.exact.model import Model, tie_names
 from unbroken.exact.optimizers import check_optimizer, describe_optimizer
+from unbroken.exact.outputs import checked_loss
 from unbroken.exact.parts import Part
 from unbroken.exact.refusals import state_hashes
+from unbroken.exact.schedulers import check_scheduler, initial_rates, scheduled_rates, summed_rates
 from unbroken.exact.step import Step
 from unbroken.exact.tensors import Tensors
-from unbroken.exact.trial import Measured, Trial, other_forward
+from unbroken.exact.trial import Measured, Trial, other_forward, outputs_digest
 from unbroken.exact.verdict import Verdict
 
 _LONG_PASS = 0.05
 """Seconds beyond which two passes are enough to time a layer."""
-_EXAMINED = 3
+EXAMINED = 3
 """Layers of one make that are timed and tested for exactness. The rest are only hashed."""
+_LOSS_CALLS, _LOSS_SECONDS = 1024, 0.1
+"""The loss is called so often, or for so long, to see whether it counts its calls."""
 _UNCLIPPED = Verdict(step=1, loss=0.0, count=1, grad_norm=0.0, factor=1.0, examples=())
 
 Samples = tuple[Tensors, Tensors]
@@ -46,6 +53,13 @@ class Probe(msgspec.Struct, frozen=True):
     """The same for layers with one builder, and the same forms of inputs, weights and optimizer."""
     split_differs: bool
     """Whether a backward pass in two halves was tried, and failed or gave other bits."""
+    outputs: str
+    """The hash of the first micro-batch's outputs, or of its loss."""
+    rates: dict[str, float]
+    """Those that the optimizers' groups start with."""
+    scheduler: str
+    schedule: dict[int, float]
+    """Samples of `lr_scheduler`, summed over the layer's groups."""
 
 
 def probe_layer(model: Model, index: int, samples: Samples, earlier: Sequence[Probe] = ()) -> tuple[Probe, Samples]:
@@ -58,10 +72,11 @@ def probe_layer(model: Model, index: int, samples: Samples, earlier: Sequence[Pr
     _build(model, index)
     make = _make(model, index, inputs)
     alike = sorted((probe.facts for probe in earlier if probe.make == make), key=lambda facts: facts.seconds)
-    typical = alike[len(alike) // 2] if len(alike) >= _EXAMINED else None
+    typical = alike[len(alike) // 2] if len(alike) >= EXAMINED else None
     fresh_digest = None if typical else _examine_fresh(model, index, other_inputs)
     parts = list(model.parts.values())
     optimizer, initial = describe_optimizer(parts), state_hashes(model)
+    rates = {group: rate for part in parts for group, rate in initial_rates(part).items()}
     trial = Trial(model, index, inputs)
     passes = [first := trial.first()]
     refusals.refuse_changes(model, index, initial)
@@ -74,6 +89,8 @@ def probe_layer(model: Model, index: int, samples: Samples, earlier: Sequence[Pr
         # A running maximum, or a scale taken from the first input, shows only between different inputs.
         if other_digest != fresh_digest or len({one.digest for one in passes}) > 1:
             raise refusals.passes_differ(model, index)
+    if index == len(model.job.layers) - 1:
+        _check_loss(model, index, inputs)
     # A parameter that this micro-batch left out needs room for its optimizer state all the same.
     trial.bucket.settle([max(peak, grid.ALL_ZERO) for peak in trial.bucket.local_peaks()])
     for part in parts:
@@ -97,6 +114,10 @@ def probe_layer(model: Model, index: int, samples: Samples, earlier: Sequence[Pr
         aliases=_aliases(model, index),
         make=make,
         split_differs=not typical and (split is None or split.digest != first.digest),
+        outputs=outputs_digest(first.outputs, first.step.losses),
+        rates=rates,
+        scheduler="; ".join(part.scheduler.describe() for part in parts if part.scheduler),
+        schedule=summed_rates([scheduled_rates(model, part) for part in parts]),
     )
     return probe, (first.outputs, other_outputs)
 
@@ -127,7 +148,28 @@ def _examine_fresh(model: Model, index: int, other_inputs: Tensors) -> str:
         raise refusals.builds_differ(model, index)
     for part in list(model.parts.values()):
         check_optimizer(model, part)
+        check_scheduler(model, part)
     return result
+
+
+def _check_loss(model: Model, index: int, inputs: Tensors) -> None:
+    """Calls the loss many times on one output, since a count of calls often acts only after a warm-up."""
+    job, results, end = model.job, set(), time.monotonic() + _LOSS_SECONDS
+    with suppress(JobFailed):
+        batch = load_batch(model, data_order(job), 1, 0)
+        with model.calls(f"the forward pass of {model.name(index)}", "at step 1", "forward", index, 1, 0):
+            output = model.layers[index](*(tree_map_only(Tensor, Tensor.clone, inputs) if index else batch.inputs))
+        for _ in range(min(_LOSS_CALLS, job.steps * data_order(job).micro_batches)):
+            with model.calls("the loss", "at step 1", "loss", 1, 0):
+                arguments = tree_map_only(Tensor, Tensor.clone, (output, batch.target))
+                if any(not isinstance(leaf, Tensor | int | float | str | None) for leaf in tree_leaves(arguments)):
+                    return  # It cannot be copied, and the loss may change it in place.
+                loss, count = checked_loss(job.loss(*arguments))
+            results.add(repr((loss.item(), count)))
+            if len(results) > 1:
+                raise refusals.loss_differs(model, index)
+            if time.monotonic() > end:
+                return
 
 
 def _update(model: Model, step: Step, part: Part, index: int) -> None:

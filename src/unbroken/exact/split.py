@@ -57,7 +57,7 @@ def backward(
 
 def first_half(outputs: Sequence[Tensor], gradients: Sequence[Tensor], weights: Collection[Tensor]) -> list[Postponed]:
     """Like `torch.autograd.backward`, except for some of `weights`, which get their gradient from what is returned."""
-    uses = _uses(outputs)
+    uses = nodes_below(outputs)
     foreign = any(isinstance(node, BackwardCFunction) for node in uses) or any(t.grad_fn is None for t in outputs)
     postponed = [] if foreign else list(filter(None, (_postpone(node, uses, weights) for node in uses)))
     if not postponed:
@@ -69,7 +69,7 @@ def first_half(outputs: Sequence[Tensor], gradients: Sequence[Tensor], weights: 
     return postponed
 
 
-def _uses(outputs: Sequence[Tensor]) -> Counter[Node]:
+def nodes_below(outputs: Sequence[Tensor]) -> Counter[Node]:
     """Every node of the graph, with the number of edges that lead to it."""
     uses: Counter[Node] = Counter()
     unvisited = [output.grad_fn for output in outputs]
@@ -91,7 +91,7 @@ def _postpone(node: Node, uses: Counter[Node], weights: Collection[Tensor]) -> P
         if end is not None and uses[branch] == uses[end] == 1 and (leaf := _leaf(end)) is not None and leaf in weights:
             found.append(leaf)
     # With no other branch the first half would skip the node, and we would never see its gradient.
-    if not 0 < len(found) < len(branches) or any(map(_has_hook, found)):
+    if not 0 < len(found) < len(branches) or any(map(has_hook, found)):
         return None
     postponed = Postponed(node, found)
     # The hook must not own the node: Python cannot collect a cycle that passes through autograd.
@@ -100,7 +100,7 @@ def _postpone(node: Node, uses: Counter[Node], weights: Collection[Tensor]) -> P
     return postponed
 
 
-def _has_hook(weight: Tensor) -> bool:
+def has_hook(weight: Tensor) -> bool:
     return bool(weight._backward_hooks or weight._post_accumulate_grad_hooks)
 
 

@@ -11,7 +11,7 @@ import statistics
 import time
 from collections import defaultdict
 from collections.abc import Container, Sequence
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 
 import torch
@@ -21,11 +21,15 @@ from unbroken.exact import grid
 from unbroken.exact.batches import Batch, data_order, load_batch
 from unbroken.exact.model import Model, describe_part
 from unbroken.exact.outputs import checked_loss, checked_outputs
+from unbroken.exact.related_inputs import guarding
 from unbroken.exact.samples import Recording, Sampler
 from unbroken.exact.split import Postponed, backward, first_half
 from unbroken.exact.summation import Bucket, Slot
 from unbroken.exact.tensors import Tensors, dense
 from unbroken.exact.verdict import Losses, Tally, Trouble, Verdict, data_hash
+
+_RANGE_EVERY = 128
+"""The range of the gradients is checked at steps 1, 2, 4 and so on, and once in so many steps."""
 
 
 @dataclass(frozen=True)
@@ -67,7 +71,7 @@ class Step:
         self._output_sums: dict[tuple[int, int], Tensor] = {}
         """By layer and micro-batch. They serve only to name the first layer whose output was not finite."""
         for bucket in buckets:
-            bucket.clear(regrid)
+            bucket.clear(regrid, sample=number.bit_count() == 1 or number % _RANGE_EVERY == 0)
         for parameter in self._slots:
             parameter.grad = None  # A backward pass that raised may have left one.
 
@@ -128,7 +132,19 @@ class Step:
         fits = all(grid.fits(slot.grid, slot.peak) for slot in slots)
         norms = {part: math.hypot(*(slot.norm for slot in self.slots_of(part))) for part in self._model.parts}
         data = data_hash(self._batch_hashes.values())
-        return Tally(self.losses, self.examples, norms, fits, finite, self._trouble(finite), data=data)
+        return Tally(self.losses, self.examples, norms, fits, finite, self._trouble(finite), data, self.beyond_range())
+
+    def beyond_range(self) -> str:
+        """A warning if the sums have lost many elements of a gradient. Call it once they have been exchanged."""
+        for slot in self._slots.values():
+            if share := slot.lost_share():
+                return (
+                    f"At step {self.number}, {share:.0%} of the elements of the gradient of {slot.trainable.name} were "
+                    "lost in its integer sum, being some 1e13 times smaller than the largest. The run stays exact, but "
+                    "a plain loop would train them if the optimizer scales them up, as Adam does with a tiny eps. If "
+                    "they matter, make them a parameter of their own."
+                )
+        return ""
 
     def apply(self, verdict: Verdict, only: Container[str] | None = None) -> None:
         """Turns the sums into gradients, and steps the optimizer of every part, or of `only` those named."""
@@ -149,6 +165,7 @@ class Step:
                     for group in part.optimizer.param_groups if rate is not None else ():
                         group["lr"] = rate
                     part.optimizer.step()
+                model.step_scheduler(part, self.number)
             for trainable in part.trainables:
                 trainable.parameter.grad = None
 
@@ -160,7 +177,9 @@ class Step:
         if index == 0 and batch is not None:
             arguments, self.examples[micro_batch] = batch.inputs, batch.examples
             self._batch_hashes[micro_batch] = batch.hash
-        with model.calls(f"the forward pass of {self._names[index]}", where, "forward", index, *key):
+        related = model.related_inputs.get(index)
+        guard = guarding(related, arguments, self._names[index], where) if related else nullcontext()
+        with guard, model.calls(f"the forward pass of {self._names[index]}", where, "forward", index, *key):
             output = model.layers[index](*arguments)
         first = output[0] if isinstance(output, tuple) and output else output
         if isinstance(first, Tensor) and first.is_floating_point():

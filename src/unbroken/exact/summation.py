@@ -20,6 +20,8 @@ _BLOCK = 1 << 18
 """Elements converted at a time, which keeps temporaries small. Norms are summed by block, so it affects bits."""
 _WIDEST_SHIFT = 120
 """2**this is within the range of float32."""
+_SAMPLED, _MANY_LOST = 1024, 0.01
+"""About so many elements of a gradient are checked for its range, and this share of them is worth a warning."""
 
 
 class Slot:
@@ -53,8 +55,12 @@ class Slot:
         """Set for each step in which gradients can go straight to the fused kernel."""
         self._magnitudes: list[tuple[Tensor | float, int, int]] = []
         """The largest magnitude of each gradient that was added, with its layer and micro-batch."""
+        self._sampling = False
+        self._sample: Tensor | None = None
+        """Evenly spaced elements of the first micro-batch's gradient, on a step that checks their range."""
+        self._spacing = (self._size // _SAMPLED) | 1
 
-    def clear(self, regrid: bool) -> None:
+    def clear(self, regrid: bool, sample: bool = False) -> None:
         """Picks the grid for a step. On a second try, only a grid that did not fit is moved, to the peak it missed."""
         if not regrid:
             self.grid = self.trainable.grid
@@ -63,8 +69,13 @@ class Slot:
         shift = grid.shift(self.grid, self._contributions)
         self._scale = 2.0**shift if self._plain and abs(shift) <= _WIDEST_SHIFT else 0.0
         self._magnitudes.clear()
+        self._sampling, self._sample = sample, None
 
     def add(self, gradient: Tensor, layer: int, micro_batch: int) -> None:
+        if self._sampling and micro_batch == 0:
+            values = gradient.detach().to_dense()
+            values = torch.view_as_real(values.resolve_conj()) if values.is_complex() else values
+            self._sample = values.reshape(-1)[:: self._spacing].clone()
         if self._scale and (address := _plain_address(gradient, self._size)):
             magnitude = fused_add(self._array, self._floats.from_address(address), self._scale)
             self._magnitudes.append((magnitude, layer, micro_batch))
@@ -106,6 +117,16 @@ class Slot:
         blocks = self._totals() if grid.fits(self.grid, peak) else ()  # Sums that did not fit mean nothing.
         squares = math.fsum(block.square_().sum().item() for block in blocks)
         self.norm = math.ldexp(math.sqrt(squares), -grid.shift(self.grid, self._contributions))
+
+    def lost_share(self) -> float:
+        """The share of sampled elements that were rounded to 0 and have no total to speak of. 0 if they are few."""
+        if self._sample is None or not grid.fits(self.grid, self.peak):
+            return 0.0
+        scaled = _times_power_of_two(self._sample.double().abs(), grid.shift(self.grid, self._contributions))
+        totals = self._total_values[:: self._spacing]
+        lost = (self._sample != 0) & (scaled <= 0.5) & (totals.abs() <= self._contributions)
+        share = int(lost.sum()) / max(len(lost), 1)
+        return share if share >= _MANY_LOST else 0.0
 
     def copy_of_totals(self) -> Tensor:
         return self._all_totals.to(torch.float32 if self._precision == torch.float32 else torch.int64, copy=True)
@@ -156,10 +177,11 @@ class Bucket:
         pieces = zip(trainables, self.cells.split(sizes or [0]), self.totals.split(sizes or [0]), strict=False)
         self.slots = [Slot(own, cells, totals, micro_batches * part.uses) for (part, own), cells, totals in pieces]
 
-    def clear(self, regrid: bool) -> None:
+    def clear(self, regrid: bool, sample: bool = False) -> None:
+        """With `sample`, the slots keep what `lost_share` needs."""
         self.cells.zero_()
         for slot in self.slots:
-            slot.clear(regrid)
+            slot.clear(regrid, sample)
 
     def local_peaks(self) -> list[int]:
         return [slot.local_peak() for slot in self.slots]

@@ -2,25 +2,25 @@
 
 import sys
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
-import numpy
 import torch
 
-from unbroken.errors import JobFailed
+from unbroken.errors import JobFailed, Refused
 from unbroken.exact.arithmetic import JobFile
 from unbroken.exact.batches import data_order, example_digest, held_out
 from unbroken.exact.calls import Calls
 from unbroken.exact.digests import digest
 from unbroken.exact.facts import Facts, LayerFacts, Tie, layer_name
-from unbroken.exact.identity import FORMAT, BitsIdentity, JobIdentity, Survey
+from unbroken.exact.identity import FORMAT, BitsIdentity, JobIdentity, Survey, sampled
 from unbroken.exact.kernels import library, processor
 from unbroken.exact.model import Model, tie_names
 from unbroken.exact.order import DataOrder
 from unbroken.exact.probe import Probe, recipe
+from unbroken.exact.schedulers import check_one_rate, summed_rates
 from unbroken.job import Job
 
 SAMPLING_SECONDS = 0.25
@@ -52,14 +52,37 @@ def sample_examples(model: Model) -> Iterator[tuple[int, str]]:
             return
 
 
+def check_examples(model: Model, examples: Mapping[int, str]) -> None:
+    """Reads sampled examples again, in a process that has read none: backwards, and first under another seed."""
+    end = time.monotonic() + SAMPLING_SECONDS / 2
+    for key in reversed(list(examples)):
+        index, name = sampled(key)
+        dataset, seed = (model.job.dataset, "sample") if key >= 0 else (model.job.eval_dataset, "held-out example")
+        with suppress(JobFailed):
+            with model.calls(name, "", "another sample", index):
+                dataset[index]
+            with model.calls(name, "", seed, index):
+                hashed = example_digest(dataset[index])
+            if hashed[:8] != examples[key]:
+                raise Refused(
+                    f"{name.capitalize()} cannot be made exact: example {index} depends on what was read before, which "
+                    "differs between workers. Cache an example before its random augmentation and not after, do not "
+                    "change stored examples in place, and draw from the global generators of torch, numpy or random."
+                )
+        if time.monotonic() > end:
+            return
+
+
 def assemble(
     model: Model,
     file: JobFile,
     probes: Sequence[Probe],
     kernels: dict[str, str],
     examples: dict[int, str],
+    rates: dict[int, float],
     footprint: int,
 ) -> Survey:
+    """`rates` has the samples of `learning_rate`."""
     job = model.job
     names = [layer_name(index, probe.facts.kind) for index, probe in enumerate(probes)]
     aliases = {alias: name for probe in probes for alias, name in probe.aliases.items()}
@@ -75,7 +98,9 @@ def assemble(
         settings |= {f"the weight {name}": form for name, form in probe.weights.items()}
         settings[f"the list of weights of layer {index}"] = ", ".join(probe.weights)
         settings[f"the optimizer of layer {index}"] = probe.optimizer
-    identity = JobIdentity(FORMAT, file.arithmetic, facts.order, settings, _rates(model), held)
+        if job.lr_scheduler:
+            settings[f"the lr_scheduler of layer {index}"] = probe.scheduler
+    identity = JobIdentity(FORMAT, file.arithmetic, facts.order, settings, _rates(model, probes, names, rates), held)
     hashes = {name: probe.digest for name, probe in zip(names, probes, strict=True)}
     bits = BitsIdentity(library(), processor(), kernels, examples, hashes)
     return Survey(facts, identity, bits, _sources(file), file=file)
@@ -136,14 +161,9 @@ def _typical(layers: Sequence[LayerFacts], keys: Sequence[object]) -> list[Layer
     return [groups[key][(len(groups[key]) - 1) // 2] for key in keys]
 
 
-def _rates(model: Model) -> dict[int, float]:
-    """Every early step, and then ever fewer, so that a resume with another schedule is found."""
-    rate, steps = model.job.learning_rate, model.job.steps
-    if rate is None:
-        return {}
-    rates = {}
-    for step in sorted({*range(256), *(int(256 * 1.05**i) for i in range(400))}):
-        if step < steps:
-            with suppress(JobFailed), model.calls("learning_rate", "", "rate", step + 1):
-                rates[step] = float(rate(step))
-    return {step: value for step, value in rates.items() if numpy.isfinite(value)}
+def _rates(model: Model, probes: Sequence[Probe], names: Sequence[str], rates: dict[int, float]) -> dict[int, float]:
+    if model.job.learning_rate is None:
+        return summed_rates([probe.schedule for probe in probes])
+    pairs = zip(names, probes, strict=True)
+    check_one_rate([(f"{group} of {name}", rate) for name, probe in pairs for group, rate in probe.rates.items()])
+    return rates

@@ -16,6 +16,7 @@ from unbroken.exact.model import Model
 from unbroken.exact.step import Step
 from unbroken.exact.summation import Bucket
 from unbroken.exact.tensors import Tensors, dense, tensor_digest
+from unbroken.exact.verdict import Losses
 
 _NO_DERIVATIVE = re.compile(r"derivative for .* is not implemented|NotImplementedError")
 _INSTANT = 1e-6
@@ -78,7 +79,7 @@ class Trial:
         step, start = Step(model, [self.bucket], 1), _own_time()
         outputs, storages = _watched_forward(step, layers, self._inputs)
         forward = _own_time() - start
-        kept = _copies(outputs)
+        kept = copies(outputs)
         seed_everything(self._index, model.device)
         gradients = tuple(
             _noise(t) if t is not None and t.requires_grad and place not in skipped else None
@@ -101,7 +102,7 @@ def other_forward(model: Model, index: int, inputs: Tensors) -> tuple[Tensors, s
     if data_order(model.job).micro_batches == 1:
         return (), ""
     step = Step(model, [], 1)
-    outputs = _copies(step.forward(range(index, index + 1), 1, inputs))
+    outputs = copies(step.forward(range(index, index + 1), 1, inputs))
     return outputs, _digest(outputs, step)
 
 
@@ -123,13 +124,17 @@ def _watched_forward(step: Step, layers: range, inputs: Tensors) -> tuple[Tensor
     return step.forward(layers, 0, inputs), storages  # torch.func cannot be watched.
 
 
-def _copies(outputs: Tensors) -> Tensors:
+def copies(outputs: Tensors) -> Tensors:
     return tuple(None if t is None else dense(t).clone().requires_grad_(t.requires_grad) for t in outputs)
 
 
 def _digest(results: Tensors, step: Step) -> str:
+    return outputs_digest(results, step.losses)
+
+
+def outputs_digest(results: Tensors, losses: Losses) -> str:
     hashes = {str(i): tensor_digest(t) for i, t in enumerate(results) if t is not None}
-    return combine(hashes | {"loss": repr(step.losses)})
+    return combine(hashes | {"loss": repr(losses)})
 
 
 def _noise(like: Tensor) -> Tensor:

@@ -32,6 +32,8 @@ class Tally(msgspec.Struct, frozen=True):
     trouble: Trouble | None
     data: int = 0
     """The `data_hash` of the micro-batches that were loaded."""
+    beyond_range: str = ""
+    """A warning, if a gradient had elements too small for the integer sum."""
 
 
 class Verdict(msgspec.Struct, frozen=True):

@@ -1,22 +1,24 @@
 """`unbroken reference`: trains in this process, and leaves the same record as a run."""
 
+import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
+
+import msgspec
 
 from unbroken import events
 from unbroken.errors import Refused
 from unbroken.exact.arithmetic import JobFile
-from unbroken.exact.calls import open_job
 from unbroken.exact.digests import model_hash
 from unbroken.exact.identity import Survey
-from unbroken.exact.kernels import probe_kernels
 from unbroken.exact.model import Model
-from unbroken.exact.probe import Samples, probe_layer
 from unbroken.exact.reference import build_whole, evaluate, train
-from unbroken.exact.survey import assemble, empty_model, sample_examples
-from unbroken.host.admission import claim_directory
-from unbroken.job import Job
+from unbroken.exact.survey import empty_model
+from unbroken.host.admission import claim_directory, memory_share
+from unbroken.host.children import NoAnswer, in_child
+from unbroken.host.surveyor import open_surveyed, survey
+from unbroken.host.zygote import warm_up
 from unbroken.saves import catalogue
 from unbroken.saves.logs import Evidence, evidence_log, highest_term, history_log, read_recorded
 from unbroken.saves.manifest import Manifest, folder, manifest_path
@@ -30,8 +32,8 @@ _FLUSH_SECONDS = 1.0
 
 def reference(file: JobFile, directory: str, show: Callable[[events.Event], None]) -> None:
     """Always starts from step 0: it is what resumed runs are checked against."""
-    job = open_job(file)
-    survey = survey_here(job, file)
+    survey = survey_in_child(file)
+    job = open_surveyed(file, survey, math.inf, memory_share(1), restarted=False)
     store = open_store(directory)
     with ExitStack() as held:
         claim_directory(store, directory, held, alone=True)
@@ -56,13 +58,18 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
 
         report(events.Started(time.time(), None, 0, None, job.steps))
         began = flushed = time.time()
+        warned = False
         model = empty_model(job)
+        model.related_inputs = survey.facts.related_inputs
         build_whole(model)
         evaluate_if_due(0)
         for step, before, after, v in train(model):
             recorded.check_verdict(v)
             recorded.check_hash(v.step, after)
             now = time.time()
+            if not warned and (warning := step.beyond_range()):
+                report(events.Warned(now, warning))
+                warned = True
             evidence.append(Evidence("reference", v.step, generation, before, after, step.examples, step.losses))
             figures = v.loss, v.grad_norm, v.count, model_hash(after), now - began
             report(events.Stepped(now, v.step, *figures, v.examples, data=v.data))
@@ -78,14 +85,18 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
         report(events.Finished(time.time(), job.steps, manifest.hash))
 
 
-def survey_here(job: Job, file: JobFile) -> Survey:
-    probes = []
-    outputs: Samples = ((), ())
-    for index in range(len(job.layers)):
-        probe, outputs = probe_layer(empty_model(job), index, outputs)
-        probes.append(probe)
-    model = empty_model(job)
-    return assemble(model, file, probes, probe_kernels(), dict(sample_examples(model)), footprint=0)
+def survey_in_child(file: JobFile) -> Survey:
+    """For a command that has no fork server, and has computed nothing yet. The job's code runs only in children."""
+
+    def produce() -> Iterator[Survey]:
+        yield survey(file, math.inf, memory_share(1))
+
+    warm_up()
+    try:
+        (answer,) = in_child(lambda: "the job file", produce, 1, math.inf)
+    except NoAnswer:
+        raise Refused(f"The job file {file.path} ended its process while it was loaded.") from None
+    return msgspec.msgpack.decode(answer, type=Survey)
 
 
 def _save(store: Store, model: Model, survey: Survey, generation: int) -> Manifest:

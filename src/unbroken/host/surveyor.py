@@ -1,39 +1,45 @@
 """Surveys a job in short-lived processes, so that no layer leans on another and no process holds two.
 
 Small layers from one builder take turns in one process. Faulting its pages in anew would cost more than they do.
+Then comparing.py checks that the layers compute by themselves what they do together in a plain loop.
 """
 
 import gc
 import math
-import os
 import resource
-import signal
-import sys
-import traceback
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 from itertools import islice
-from multiprocessing.connection import Connection, Pipe
 
 import msgspec
 import psutil
-import torch
 
-from unbroken.errors import JobFailed, Refused, UnbrokenError, error_for
+from unbroken.errors import JobFailed, Refused
 from unbroken.exact.arithmetic import JobFile
 from unbroken.exact.batches import data_order, held_out
 from unbroken.exact.calls import open_job
+from unbroken.exact.comparison import compare_with_probes, related_inputs, windows
 from unbroken.exact.identity import Survey, bits_differences, job_differences, sampled
 from unbroken.exact.kernels import probe_kernels
 from unbroken.exact.model import Model
 from unbroken.exact.probe import Probe, probe_layer, recipe
-from unbroken.exact.survey import SAMPLING_SECONDS, assemble, empty_model, sample_examples, source_digest
+from unbroken.exact.refusals import refuse_modes
+from unbroken.exact.schedulers import check_learning_rate, check_rate_after_passes, learning_rates
+from unbroken.exact.survey import (
+    SAMPLING_SECONDS,
+    assemble,
+    check_examples,
+    empty_model,
+    sample_examples,
+    source_digest,
+)
 from unbroken.host import compiler
 from unbroken.host.call_log import CallLog
+from unbroken.host.children import NoAnswer, in_child, limit_growth
 from unbroken.host.code import BLOCK, Block, map_code, resident_code
+from unbroken.host.comparing import Comparer
 from unbroken.host.forker import OtherData
-from unbroken.host.linux import die_with_parent
 from unbroken.job import Job
 from unbroken.wire import frames
 
@@ -41,14 +47,12 @@ _RUNTIME = 40 << 20
 """What a worker's sockets, threads and kernels add to the memory of a process that has loaded the job."""
 _RESERVED = 96 << 20
 """The same with the threads' stacks, which are mapped but hardly touched."""
-_ALLOCATION_FAILED = ("can't allocate memory", "std::bad_alloc")
-"""PyTorch raises these as RuntimeError."""
 _SMALL = 0.125
 """Of a worker's memory. A process that has grown by more takes no further layer."""
 _RESAMPLED = 8
 """A restarted worker loads one in so many of the survey's examples again."""
-_ITEM, _FAILURE = b"=", b"!"
-"""The first byte of each message from a child. An empty message is the end."""
+_WINDOW = 3
+"""The plain loop holds as many layers at a time as need one part in so many of a worker's free memory."""
 
 
 class _Probed(msgspec.Struct, frozen=True):
@@ -61,46 +65,52 @@ class _Probed(msgspec.Struct, frozen=True):
     compiler: bool
 
 
-class _Failure(msgspec.Struct, frozen=True):
-    message: str
-    status: int
-
-
 def survey(file: JobFile, patience: float, memory: int) -> Survey:
     """`patience` is how long one call into the user's code may take, and `memory` is what one worker may use."""
     log = CallLog()
     model = empty_model(open_job(file, threads=False), log.announce)
+    refuse_modes()
     loaded, compiles = psutil.Process().memory_info(), False
 
     def apart(what: Callable[[], str], produce: Callable[[], Iterator[object]], seconds: float) -> Iterator[bytes]:
-        return _apart(what, produce, file.arithmetic.threads, seconds, log)
+        return in_child(what, produce, file.arithmetic.threads, seconds, log)
 
+    comparer = Comparer(empty_model(model.job), file.arithmetic.threads, patience, 2 * memory + _RESERVED)
+    room = (memory - max(loaded.rss, _reserved(memory, loaded.data, loaded.vms))) // _WINDOW
     probes: list[Probe] = []
     last, code, most_code, libraries = None, frozenset[Block](), 0, loaded.shared
     while len(probes) < len(model.job.layers):
         alike = partial(_probe_alike, model, probes, last, memory)
-        for answer in apart(lambda: f"layer {len(probes)}", alike, patience):
-            last = msgspec.msgpack.decode(answer, type=_Probed)
-            probes.append(last.probe)
-            libraries = max(libraries, last.libraries)
-            code, most_code = code | last.code, max(most_code, len(last.code))
+        try:
+            for answer in apart(lambda: f"layer {len(probes)}", alike, patience):
+                last = msgspec.msgpack.decode(answer, type=_Probed)
+                probes.append(last.probe)
+                libraries = max(libraries, last.libraries)
+                code, most_code = code | last.code, max(most_code, len(last.code))
+        except JobFailed as error:
+            if probes and not isinstance(error, NoAnswer):  # It may have failed for want of an earlier layer.
+                *others, final = windows(model.job, probes, room)  # The layer that failed has no size yet.
+                comparer.compare([*others, [*final, len(probes)]])
+            raise
         if last and last.compiler and not compiles:
             compiler.load()  # Or each further process would.
             loaded, compiles = psutil.Process().memory_info(), True
     (kernels,) = apart(lambda: "PyTorch", lambda: iter([probe_kernels()]), patience)
-    examples: dict[int, str] = {}
-    with suppress(JobFailed):  # An example that hangs or crashes is left for its step to report.
-        for answer in apart(lambda: "the data set", lambda: sample_examples(model), 8 * SAMPLING_SECONDS):
-            examples.update([msgspec.msgpack.decode(answer, type=tuple[int, str])])
+    examples = _examples(model, file.arithmetic.threads, log)
+    plain = comparer.compare(windows(model.job, probes, room))
+    compare_with_probes(model.job, probes, plain)
+    check_learning_rate(model, rates := learning_rates(model))
+    check_rate_after_passes(rates, [record.rate for record in plain])
     resident = loaded.rss - loaded.shared + _RUNTIME + libraries + (len(code) - most_code) * BLOCK
     footprint = max(resident, _reserved(memory, loaded.data, loaded.vms))
-    surveyed = assemble(model, file, probes, msgspec.msgpack.decode(kernels), examples, footprint)
-    return msgspec.structs.replace(surveyed, code=code, compiler=compiles, call_times=log.close())
+    surveyed = assemble(model, file, probes, msgspec.msgpack.decode(kernels), examples, rates, footprint)
+    facts = msgspec.structs.replace(surveyed.facts, related_inputs=related_inputs(probes, plain))
+    return msgspec.structs.replace(surveyed, facts=facts, code=code, compiler=compiles, call_times=log.close())
 
 
 def _probe_alike(model: Model, probes: list[Probe], before: _Probed | None, memory: int) -> Iterator[_Probed]:
     """The layer after `probes`, and those that follow it from the same builder. They are added to `probes`."""
-    _limit_growth(2 * memory + _RESERVED)  # A layer that is far too big must not take the host down.
+    limit_growth(2 * memory + _RESERVED)  # A layer that is far too big must not take the host down.
     gc.freeze()  # So that collecting looks only at what the layers leave.
     builders, process, begin = model.job.layers, psutil.Process(), len(probes)
     most = _private(process) + _SMALL * memory
@@ -116,6 +126,23 @@ def _probe_alike(model: Model, probes: list[Probe], before: _Probed | None, memo
         code = frozenset() if known else resident_code()
         yield _Probed(probe, samples, process.memory_info().shared, code, compiler.is_needed())
         probes.append(probe)
+
+
+def _examples(model: Model, threads: int, log: CallLog) -> dict[int, str]:
+    """Hashes of sampled examples, which a second process checks. One that hangs or crashes is left for its step."""
+
+    def check() -> Iterator[None]:
+        check_examples(empty_model(model.job), examples)
+        yield None
+
+    examples: dict[int, str] = {}
+    patience = 8 * SAMPLING_SECONDS
+    with suppress(JobFailed):
+        for answer in in_child(lambda: "the data set", partial(sample_examples, model), threads, patience, log):
+            examples.update([msgspec.msgpack.decode(answer, type=tuple[int, str])])
+    with suppress(JobFailed):
+        list(in_child(lambda: "the data set", check, threads, patience))
+    return examples
 
 
 def _private(process: psutil.Process) -> int:
@@ -155,66 +182,3 @@ def _reserved(memory: int, data: int, addresses: int) -> int:
     )
     rooms = [limit - mapped - _RESERVED for limit, mapped in limits if limit != resource.RLIM_INFINITY]
     return memory - min([memory, *rooms])
-
-
-def _limit_growth(size: int) -> None:
-    soft, hard = resource.getrlimit(resource.RLIMIT_DATA)
-    limit = psutil.Process().memory_info().data + size
-    if soft == resource.RLIM_INFINITY or limit < soft:
-        resource.setrlimit(resource.RLIMIT_DATA, (limit, hard))
-
-
-def _apart(
-    what: Callable[[], str], produce: Callable[[], Iterator[object]], threads: int, patience: float, log: CallLog
-) -> Iterator[bytes]:
-    """What `produce` yields in a child process, encoded. `what` names the one that is due."""
-    (ours, theirs), parent = Pipe(duplex=False), os.getpid()
-    if (child := os.fork()) == 0:
-        die_with_parent(parent)
-        torch.set_num_threads(threads)
-        _produce(what, produce, theirs)
-    theirs.close()
-    try:
-        while log.wait(ours, patience):
-            if not (answer := ours.recv_bytes()):
-                return
-            if answer[:1] == _FAILURE:
-                failure = msgspec.msgpack.decode(answer[1:], type=_Failure)
-                raise error_for(failure.status, failure.message)
-            yield answer[1:]
-        raise JobFailed(
-            f"The job failed at step 1: {what()} gave no result in {patience:g} s. "
-            "If it needs longer, raise --call-timeout."
-        )
-    except EOFError:
-        raise JobFailed(f"The job failed at step 1: {what()} crashed its process, or ran out of memory.") from None
-    finally:
-        ours.close()
-        os.kill(child, signal.SIGKILL)
-        os.waitpid(child, 0)
-
-
-def _produce(what: Callable[[], str], produce: Callable[[], Iterator[object]], pipe: Connection) -> None:
-    try:
-        try:
-            for item in produce():
-                pipe.send_bytes(_ITEM + msgspec.msgpack.encode(item))
-            ending = b""
-        except Exception as error:
-            if isinstance(error, MemoryError) or any(text in str(error) for text in _ALLOCATION_FAILED):
-                remedy = "Raise --memory, split the layer, or lower micro_batch."
-                ending = _failure(Refused(f"A worker has too little memory even for {what()} alone. {remedy}"))
-            elif isinstance(error, UnbrokenError):
-                ending = _failure(error)
-            else:
-                raise
-        sys.stdout.flush()
-        pipe.send_bytes(ending)
-    except BaseException:
-        traceback.print_exc()
-    finally:
-        os._exit(0)
-
-
-def _failure(error: UnbrokenError) -> bytes:
-    return _FAILURE + msgspec.msgpack.encode(_Failure(str(error), error.status))

@@ -15,7 +15,7 @@ from unbroken.exact.reference import build_whole, train
 from unbroken.exact.step import Step
 from unbroken.exact.survey import empty_model
 from unbroken.exact.verdict import Verdict
-from unbroken.host.reference import survey_here
+from unbroken.host.reference import survey_in_child
 from unbroken.observe import history_checks
 from unbroken.observe.history import open_run
 from unbroken.saves.catalogue import check_save_exists, read_manifest, saved_steps
@@ -81,8 +81,8 @@ def _start(saves: list[int], number: int, from_save: int | None, once_saved: boo
 
 def _model(store: Store, run: RunRecord, file: JobFile, last: int, start: int) -> Model:
     """Another job or processor is refused, since its differences would look like corruption."""
+    survey, bits = survey_in_child(file), read_bits(store)
     job = open_job(file)
-    survey, bits = survey_here(job, file), read_bits(store)
     if differences := [*job_differences(run.job, survey.job), *(bits_differences(bits, survey.bits) if bits else ())]:
         raise Refused(f"The run cannot be replayed with {file.path} here: {differences[0]}.")
     build_whole(model := empty_model(dataclasses.replace(job, steps=last)))

@@ -1,0 +1,302 @@
+"""Jobs whose layers, loss, data set or schedule are tied together in ways that a plain loop allows.
+
+Those in `HARMFUL` would compute something else here, and those in `HARMLESS` look much the same but would not.
+"""
+
+import dataclasses
+import functools
+import itertools
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import numpy
+import torch
+from torch import Tensor, nn
+
+from unbroken import Job
+
+WIDTH = 4
+SHARED: dict[str, Any] = {}
+MASK = torch.arange(WIDTH)[:, None] % 2
+PRETRAINED = numpy.random.default_rng(0).normal(size=(WIDTH, WIDTH)).astype(numpy.float32)
+CALLS = itertools.count()
+START = torch.eye(WIDTH)
+ROWS = torch.randn(12, 2, WIDTH, generator=torch.Generator().manual_seed(0))
+Changes = dict[str, Any]
+
+
+class Layer(nn.Linear):
+    def __init__(self, compute: Callable[..., Any], dtype: torch.dtype = torch.float32) -> None:
+        super().__init__(WIDTH, WIDTH, dtype=dtype)
+        self.compute = compute
+
+    def forward(self, *inputs: Tensor) -> Any:
+        return self.compute(super().forward, *inputs)
+
+
+def layer(compute: Callable[..., Any], dtype: torch.dtype = torch.float32) -> Callable[[], nn.Module]:
+    """`compute` is given the layer's linear map, and its inputs."""
+    return partial(Layer, compute, dtype)
+
+
+def linear(change: Callable[[nn.Linear], object] = lambda _: None) -> nn.Module:
+    change(built := nn.Linear(WIDTH, WIDTH))
+    return built
+
+
+def hooked(hook: Callable[[Tensor], Tensor]) -> Callable[[], nn.Module]:
+    return partial(linear, lambda built: built.weight.register_hook(hook))
+
+
+def hooked_after(hook: Callable[[Tensor], object]) -> Callable[[], nn.Module]:
+    def change(weight: Tensor) -> None:
+        hook(weight.grad)
+
+    return partial(linear, lambda built: built.weight.register_post_accumulate_grad_hook(change))
+
+
+def squares(output: Tensor, target: Tensor) -> tuple[Tensor, int]:
+    return (output - target).abs().square().sum(), len(target)
+
+
+def leave(key: str, value: Callable[[Tensor], Tensor]) -> Callable[[], nn.Module]:
+    def compute(f: Callable[[Tensor], Tensor], x: Tensor) -> Tensor:
+        SHARED[key] = value(y := f(x))
+        return y
+
+    return layer(compute)
+
+
+def with_auxiliary(read: Callable[[], Any]) -> Callable[[Tensor, Tensor], tuple[Tensor, int]]:
+    return lambda output, target: (squares(output, target)[0] + read(), len(target))
+
+
+def relay(f: Callable[[Tensor], Tensor], x: Tensor) -> Tensor:
+    """Adds what the layer before left, and leaves something for the next."""
+    y, SHARED["relayed"] = f(x) + SHARED.get("relayed", 0), x.detach().mean()
+    return y
+
+
+def restart(f: Callable[[Tensor], Tensor], x: Tensor) -> Tensor:
+    SHARED.clear()
+    return f(x)
+
+
+class Gated(nn.Linear):
+    """What it reads has no effect until its gate has been trained."""
+
+    def __init__(self) -> None:
+        super().__init__(WIDTH, WIDTH)
+        self.gate = nn.Parameter(torch.zeros(()))
+
+    def forward(self, x: Tensor) -> Tensor:
+        return super().forward(x) + self.gate * SHARED.get("mask", 0)
+
+
+class Viewing(nn.Linear):
+    def __init__(self, used: bool) -> None:
+        super().__init__(WIDTH, WIDTH)
+        self.transposed, self.used = self.weight.detach().T, used
+
+    def forward(self, x: Tensor) -> Tensor:
+        return super().forward(x) + (x @ self.transposed if self.used else 0)
+
+
+class Caching(nn.Linear):
+    def forward(self, x: Tensor) -> Tensor:
+        return super().forward(x) / vars(self).setdefault("norm", self.weight.detach().norm())
+
+
+def mirrored() -> nn.Module:
+    pair = nn.Sequential(linear(), nn.Tanh(), linear())
+    pair[2].weight.data = pair[0].weight.data.T
+    return pair
+
+
+def in_columns() -> nn.Module:
+    """Two weights that interleave in one block of memory, and do not overlap."""
+    pair = nn.Sequential(linear(), nn.Tanh(), linear())
+    pair[0].weight.data, pair[2].weight.data = torch.randn(WIDTH, 2 * WIDTH).chunk(2, 1)
+    return pair
+
+
+def pretrained(built: nn.Linear) -> None:
+    built.weight.data = torch.from_numpy(PRETRAINED)
+
+
+class Augmented:
+    def __init__(self, cache_result: bool) -> None:
+        self.read = functools.cache(self.augment) if cache_result else self.augment
+
+    def __len__(self) -> int:
+        return len(ROWS)
+
+    def augment(self, index: int) -> tuple[Tensor, Tensor]:
+        return ROWS[index, 0] + (torch.randn(WIDTH) if index % 5 == 4 else 0), ROWS[index, 1]
+
+    def __getitem__(self, index: int) -> tuple[Tensor, Tensor]:
+        return self.read(index)
+
+
+def warming_loss(output: Tensor, target: Tensor) -> tuple[Tensor, int]:
+    SHARED["calls"] = SHARED.get("calls", 0) + 1
+    return squares(output, target)[0] * (1 + (SHARED["calls"] > 12)), len(target)
+
+
+@functools.cache
+def table(width: int) -> Tensor:
+    return torch.arange(width).cos()
+
+
+def slope(f: Callable[[Tensor], Tensor], h: Tensor, x: Tensor) -> Tensor:
+    return torch.autograd.grad((x * f(h)).sum(), x, create_graph=True)[0]
+
+
+def noisy_backward(f: Callable[[Tensor], Tensor], x: Tensor) -> Tensor:
+    (y := f(x)).register_hook(lambda gradient: gradient * torch.rand_like(gradient))
+    return y
+
+
+def leaves_gradient(f: Callable[[Tensor], Tensor], x: Tensor) -> Tensor:
+    (y := f(x)).register_hook(lambda gradient: SHARED.update(scale=1 + gradient.abs().mean().item() / 100))
+    return y
+
+
+def by_attribute(named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
+    return torch.optim.SGD([{"params": [p], "lr": getattr(p, "rate", 0.01)} for _, p in named])
+
+
+def skipping(dtype: torch.dtype) -> Changes:
+    """A skip connection that many layers use, whose gradient one graph sums in another order than several do."""
+    fork = layer(lambda f, x: (h := f(x.to(dtype)), h.T.T[:, :]), dtype)
+    use = layer(lambda f, h, skip: ((f(h) * skip).tanh() + skip / 3 + skip.sin(), skip), dtype)
+    return {"layers": [fork, *[use] * 5, layer(lambda f, h, skip: (y := f(h) + skip) - y.mean(0), dtype)]}
+
+
+def autocast(dtype: torch.dtype) -> Changes:
+    def compute(f: Callable[[Tensor], Tensor], h: Tensor, skip: Tensor) -> tuple[Tensor, Tensor]:
+        with torch.autocast("cpu", dtype):
+            return f(h + skip) * f(skip), skip
+
+    return {"layers": [FORK, *[layer(compute)] * 3, layer(lambda f, h, skip: f(h.float()) + skip)]}
+
+
+def left_on(mode: Callable[[], Any]) -> Changes:
+    SHARED["mode"] = mode()
+    SHARED["mode"].__enter__()
+    return {}
+
+
+FORK = layer(lambda f, x: (h := f(x), h))
+TIE = [[(0, "weight"), (2, "weight")]]
+masked = hooked(lambda gradient: gradient * MASK)
+leaves_mask = leave("mask", lambda y: y > 0)
+leaves_loss = leave("loss", lambda y: 1e-3 * y.square().sum())
+reads_mask = layer(lambda f, x: f(x) * SHARED.get("mask", 1))
+
+HARMFUL: dict[str, Callable[[], Changes]] = {
+    "a mask in a global": lambda: {"layers": [leaves_mask, *[nn.Tanh] * 9, reads_mask, linear]},
+    "a mask that must be there": lambda: {"layers": [leaves_mask, layer(lambda f, x: f(x) * SHARED["mask"]), linear]},
+    "a mask behind a gate at zero": lambda: {"layers": [leaves_mask, Gated, linear]},
+    "a global among like layers": lambda: {"layers": [layer(restart), *[layer(lambda f, x: relay(f, x))] * 4]},
+    "a global from a later builder": lambda: {"layers": [reads_mask, partial(linear, lambda _: SHARED.update(mask=2))]},
+    "an auxiliary loss": lambda: {
+        "layers": [linear, leaves_loss, nn.Tanh, linear],
+        "loss": with_auxiliary(lambda: SHARED.pop("loss", 0)),
+    },
+    "an auxiliary gradient": lambda: {
+        "layers": [linear, leave("loss", lambda y: 1e-2 * (y - y.detach()).sum()), nn.Tanh, linear],
+        "loss": with_auxiliary(lambda: SHARED.pop("loss", 0)),
+    },
+    "a global in the backward pass": lambda: {
+        "layers": [hooked(lambda gradient: gradient * SHARED.get("scale", 1)), layer(leaves_gradient), linear]
+    },
+    "a gradient through earlier layers": lambda: {
+        "layers": [layer(lambda f, x: (f(x.requires_grad_()).tanh(), x)), layer(slope)]
+    },
+    "a skip that is overwritten": lambda: {"layers": [FORK, layer(lambda f, h, skip: f(h.relu_()) + skip), linear]},
+    "a hook on one use of a tie": lambda: {"layers": [masked, nn.Tanh, linear], "tied": TIE},
+    "a hook on the second use of a tie": lambda: {"layers": [linear, nn.Tanh, masked], "tied": TIE},
+    "an attribute on one use of a tie": lambda: {
+        "layers": [partial(linear, lambda built: setattr(built.weight, "rate", 0.1)), nn.Tanh, linear],
+        "tied": TIE,
+        "optimizer": by_attribute,
+    },
+    "a hook that clips rarely": lambda: {"layers": [linear, hooked(lambda gradient: gradient.clamp(-1e4, 1e4))]},
+    "a hook that clips the sum": lambda: {"layers": [linear, hooked_after(lambda gradient: gradient.clamp_(-9, 9))]},
+    "a hook that halves the sum": lambda: {"layers": [linear, hooked_after(lambda gradient: gradient.div_(2))]},
+    "memory shared in a layer": lambda: {"layers": [linear, mirrored]},
+    "memory shared between layers": lambda: {"layers": [partial(linear, pretrained), nn.Tanh] * 2},
+    "a view of a weight": lambda: {"layers": [linear, partial(Viewing, used=True), linear]},
+    "a global that a weight was made from": lambda: {
+        "layers": [partial(linear, lambda built: setattr(built.weight, "data", START)), layer(lambda f, x: x @ START)]
+    },
+    "a target that is the input": lambda: {
+        "layers": [layer(lambda f, x: f(x.relu_())), linear],
+        "collate": lambda examples: (torch.stack([x for x, _ in examples]),) * 2,
+    },
+    "a step that the schedule leaves in a global": lambda: {
+        "layers": [linear, reads_mask, linear],
+        "learning_rate": lambda step: SHARED.update(mask=step + 2) or 0.01,
+    },
+    "a cached norm of a weight": lambda: {"layers": [linear, partial(Caching, WIDTH, WIDTH), linear]},
+    "a parameter outside the layers": lambda: {
+        "optimizer": lambda named: torch.optim.SGD([*(p for _, p in named), nn.Parameter(torch.ones(1))])
+    },
+    "a loss that counts": lambda: {"loss": warming_loss},
+    "a cached augmentation": lambda: {"dataset": Augmented(cache_result=True)},
+    "a rate that counts": lambda: {"learning_rate": lambda _: 0.1 ** (next(CALLS) // 9 + 2)},
+    "a rate that reads a layer's global": lambda: {
+        "layers": [leaves_mask, linear],
+        "learning_rate": lambda _: 0.01 / (1 + len(SHARED)),
+    },
+    "autocast left on": lambda: left_on(lambda: torch.autocast("cpu")),
+    "no_grad left on": lambda: left_on(torch.no_grad),
+}
+HARMLESS: dict[str, Callable[[], Changes]] = {
+    "a table in a global cache": lambda: {"layers": [layer(lambda f, x: f(x) * table(x.shape[1]))] * 5},
+    "a global that nobody reads": lambda: {"layers": [leaves_loss, leaves_mask, linear]},
+    "one tensor twice": lambda: {"layers": [FORK, layer(lambda f, h, skip: f(h.relu()) + skip), linear]},
+    "in place first": lambda: {"layers": [linear, partial(nn.ReLU, inplace=True), nn.Dropout, linear]},
+    "in place on what autograd saved": lambda: {"layers": [linear, nn.Tanh, layer(lambda f, x: f(x.mul_(2)))]},
+    "a mask on a gradient": lambda: {"layers": [masked, hooked_after(lambda gradient: gradient.mul_(MASK))]},
+    "a mask on both uses of a tie": lambda: {"layers": [masked, nn.Tanh, masked], "tied": TIE},
+    "a random backward pass": lambda: {"layers": [linear, layer(noisy_backward), linear]},
+    "weights that interleave": lambda: {"layers": [linear, in_columns]},
+    "a weight from an array": lambda: {"layers": [partial(linear, pretrained), linear]},
+    "a view that nobody reads": lambda: {"layers": [linear, partial(Viewing, used=False)]},
+    "an augmentation": lambda: {"dataset": Augmented(cache_result=False)},
+    **{
+        f"a long skip in {name}": partial(skipping, getattr(torch, name))
+        for name in ("float32", "float64", "bfloat16", "float16", "complex64")
+    },
+    "autocast within layers": partial(autocast, torch.bfloat16),
+}
+
+LATE: dict[str, Callable[[], Changes]] = {
+    "a skip that is overwritten later": lambda: {
+        "layers": [FORK, layer(lambda f, h, skip: f(h.relu_() if len(h) == 1 else h) + skip), linear]
+    },
+    "a gradient through earlier layers later": lambda: {
+        "layers": [
+            layer(lambda f, x: (f(x.requires_grad_()).tanh(), x)),
+            layer(lambda f, h, x: slope(f, h, x) if len(h) == 1 else f(h)),
+        ]
+    },
+}
+"""They go wrong only in the short micro-batch that ends a step."""
+
+
+def job(case: str, steps: int = 10) -> Job:
+    usual = Job(
+        layers=[linear, nn.Tanh, linear],
+        dataset=[(x, y) for x, y in ROWS],
+        loss=squares,
+        optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.01),
+        global_batch=5,
+        micro_batch=2,
+        steps=steps,
+        shuffle=False,
+    )
+    return dataclasses.replace(usual, **(HARMFUL | HARMLESS | LATE)[case]())
