@@ -1,0 +1,143 @@
+"""Runs one generated job in every way, and judges what happened."""
+
+import math
+import re
+import tempfile
+from collections.abc import Iterator
+from dataclasses import dataclass
+from enum import StrEnum
+from functools import partial
+from pathlib import Path
+
+import safetensors.torch
+import torch
+
+import unbroken as package
+from tests.harness import Bits, bits_of
+from tests.job_fuzzer import plain_loop
+from tests.job_fuzzer.commands import Result, in_new_process, unbroken
+from tests.job_fuzzer.generator import Case, Layout
+from tests.plain import Curve
+
+_NAMES_A_CAUSE = re.compile(r"layer \d|tied weight|data set|collate|loss|optimizer|learning_rate|lr_scheduler", re.I)
+_OUR_FRAME = f'File "{Path(package.__file__).parent}/'
+
+
+class Outcome(StrEnum):
+    TRAINED = "trained"
+    REFUSED = "refused"
+    STOPPED = "stopped"
+    FALSE_ALARM = "FALSE ALARM"
+    BITS_DIFFER = "BITS DIFFER"
+    NOT_THE_PLAIN_LOOP = "NOT THE PLAIN LOOP"
+    BAD_EXIT = "BAD EXIT"
+    """A hang, a crash, our own traceback, or a message that names no cause."""
+    INVALID_JOB = "INVALID JOB"
+    """The plain loop cannot train it, which is a mistake of the generator."""
+
+
+@dataclass(frozen=True)
+class Judgement:
+    outcome: Outcome
+    detail: str = ""
+    error: float = 0.0
+    """The largest difference from the plain loop, as a share of its tolerance."""
+
+    @property
+    def passed(self) -> bool:
+        return self.outcome in (Outcome.TRAINED, Outcome.REFUSED, Outcome.STOPPED)
+
+
+def judge(case: Case) -> Judgement:
+    with tempfile.TemporaryDirectory(prefix="job-fuzzer-") as name:
+        folder = Path(name)
+        (folder / "job.py").write_text(case.source)
+        results = dict(_train_in_every_way(case, folder))
+        if problem := _judge_exits(case, results):
+            return problem
+        ended = [result for result in results.values() if result.status != 0]
+        # Only `run` checks during training. So the reference may go on with a trap that a run has reported.
+        finished = [way for way in ("pipeline", "resumed", "reference") if way in results and not results[way].status]
+        if any(results[way].status for way in results if way != "reference") and "reference" in finished:
+            finished.remove("reference")
+        judgement = _judge_training(case, folder, results, finished) if finished else Judgement(Outcome.TRAINED)
+        if ended and judgement.passed:
+            return Judgement(Outcome.REFUSED if ended[0].status == 2 else Outcome.STOPPED, ended[0].errors.strip())
+        return judgement
+
+
+def _train_in_every_way(case: Case, folder: Path) -> Iterator[tuple[str, Result]]:
+    def run(directory: str, layout: Layout, steps: int) -> Result:
+        stages, replicas = layout
+        flags = f"--workers {stages * replicas} --stages {stages} --max-stages {stages} --set steps={steps}"
+        return unbroken("run", job, "--dir", folder / directory, "--json", "--dashboard", "off", *flags.split())
+
+    job = folder / "job.py"
+    yield "reference", unbroken("reference", job, "--dir", folder / "reference", "--json")
+    yield "pipeline", (pipeline := run("pipeline", case.pipeline, case.steps))
+    if pipeline.status and not pipeline.events:  # The checks before step 1 do not depend on the layout.
+        return
+    yield "before the resume", (before := run("resumed", case.before_resume, case.resume_step))
+    if before.status == 0:
+        after = run("resumed", case.after_resume, case.steps)
+        yield "resumed", Result(after.status, before.events + after.events, after.errors)
+
+
+def _judge_exits(case: Case, results: dict[str, Result]) -> Judgement | None:
+    for way, result in results.items():
+        told = f"{way}: exit status {result.status}: {result.errors.strip()}"
+        message = result.errors.rpartition("unbroken: ")[2]
+        if result.status not in (0, 1, 2) or _OUR_FRAME in result.errors:
+            return Judgement(Outcome.BAD_EXIT, told)
+        if result.status == 1 and not _NAMES_A_CAUSE.search(message):
+            return Judgement(Outcome.BAD_EXIT, told)
+        if result.status and case.trap is None:
+            return Judgement(Outcome.FALSE_ALARM, told)
+    return None
+
+
+def _judge_training(case: Case, folder: Path, results: dict[str, Result], finished: list[str]) -> Judgement:
+    """Every way of training that finished must be right, even if another way was stopped."""
+    try:
+        bits = {way: bits_of(results[way].events) for way in finished}
+    except AssertionError as error:
+        return Judgement(Outcome.BITS_DIFFER, str(error))
+    first = finished[0]
+    for way in finished:
+        for step in range(1, case.steps + 1):
+            if step not in bits[way] or bits[way][step] != bits[first][step]:
+                detail = f"step {step}: {way} has {bits[way].get(step)}, and {first} has {bits[first].get(step)}"
+                return Judgement(Outcome.BITS_DIFFER, detail)
+    plain = in_new_process(partial(plain_loop.train, folder / "job.py", folder / "plain.pt"))
+    if plain.status != 0:
+        return Judgement(Outcome.INVALID_JOB, plain.errors)
+    if (export := unbroken("export", folder / first, folder / "export")).status != 0:
+        return Judgement(Outcome.BAD_EXIT, f"export: {export.errors}")
+    curve, initial, final = torch.load(folder / "plain.pt")
+    weights = safetensors.torch.load_file(folder / "export" / "model.safetensors")
+    errors = [*_curve_errors(case, bits[first], curve), *_weight_errors(case, weights, initial, final)]
+    if beyond := [detail for error, detail in errors if not error <= 1]:
+        return Judgement(Outcome.NOT_THE_PLAIN_LOOP, f"{first}: {beyond[0]}")
+    return Judgement(Outcome.TRAINED, error=max(error for error, _ in errors))
+
+
+def _curve_errors(case: Case, bits: Bits, curve: Curve) -> Iterator[tuple[float, str]]:
+    """Rounding errors add up, so the tolerances grow with the step."""
+    tolerances = (1e-2, 5e-2, 1e-12) if case.low_precision else (1e-5, 1e-4, 1e-12)
+    for step, expected in enumerate(curve, 1):
+        for what, tolerance, ours, theirs in zip(("loss", "norm", "count"), tolerances, bits[step], expected):  # noqa: B905
+            error = abs(ours - theirs) / max(abs(theirs), 1e-3) / (tolerance * (1 + step / 10))
+            yield error, f"the {what} of step {step} is {ours}, and {theirs} in the plain loop"
+
+
+def _weight_errors(
+    case: Case, weights: dict[str, torch.Tensor], initial: dict[str, torch.Tensor], final: dict[str, torch.Tensor]
+) -> Iterator[tuple[float, str]]:
+    """Each parameter's error is held against how far training moved it, and against its own rounding."""
+    for name, expected in final.items():
+        error, moved, size = (
+            t.abs().double().norm().item() for t in (weights[name] - expected, expected - initial[name], expected)
+        )
+        rounding = torch.finfo(expected.dtype).eps * math.sqrt(case.steps) * size
+        tolerance = (0.25 if case.low_precision else 2e-3) * moved + rounding + 1e-12
+        yield error / tolerance, f"{name} ends {error:.3g} from the plain loop's, which moved it by {moved:.3g}"
