@@ -6,7 +6,7 @@ BENCH ?= desk
 # Three tests for every eight cores. Each starts up to a dozen processes, but mostly waits, and must pass on two cores.
 JOBS ?= $(shell echo $$(( ($$(nproc) * 3 + 5) / 8 )))
 
-.PHONY: setup demo bench report bench-setup storm crowd simulate slurm test lint format
+.PHONY: setup demo bench report bench-setup storm crowd simulate fuzz slurm test lint format
 
 setup: $(READY)
 
@@ -45,6 +45,9 @@ simulate: $(READY)
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 6000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 8000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 10000000000
+
+fuzz: $(READY)
+	$(BIN)/python -m tests.job_fuzzer --jobs 2000
 
 # As root, with Debian's slurmctld, slurmd, slurm-client, munge and iproute2. Slurm sees only loopback, and ends with the test.
 # It needs an address other than 127.0.0.1 to look names up.

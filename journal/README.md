@@ -47,6 +47,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | checks | |
 |---|---|
 | [simulation.md](simulation.md) | Whole runs in one thread, with faults drawn from a seed. |
+| [job-fuzzer.md](job-fuzzer.md) | Generated jobs, with and without traps, against layouts, a resume and the plain loop. |
 | [planted-bugs.md](planted-bugs.md) | The bugs that each check is shown to catch. |
 | [chaos.md](chaos.md) | A thousand faults against real processes. |
 | [audit.md](audit.md) | The promises checked from outside, on 16 machines. |
@@ -66,7 +67,6 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 - **512 and 1,000 hosts on today's code.** The relays and the new order of passes have not run on more than 67 machines. The [large runs](../benchmarks/README.md#results-on-larkspur) came before them.
 - **`unbroken plan`** is 22 to 37% too hopeful on separate AMD hosts, where passes take longer than the survey says ([planner.md](planner.md)).
 - **A starved coordinator** keeps its office, though another host is idle ([relays.md](relays.md#on-a-real-network)).
-- **Odd jobs.** Each reading of `exact/` has found another kind of job that was neither exact nor refused. A fuzzer of jobs would be the next check ([tidying.md](tidying.md#wrong-guesses)).
 - **Reports of an eviction** can be late if the coordinator freezes too, or false if it is cut off. A new one may miss a stalled newcomer, or [a worker that nobody awake knows of](simulation.md#the-last-runs) ([failover.md](failover.md#a-quiet-worker-and-a-new-coordinator)).
 - **Descriptors.** A worker in a larger pool holds more of them, and the storm's check cannot tell that from a leak ([chaos.md](chaos.md#still-open)).
 - **The simulation** has its own model of `worker/seat.py` and `worker/trainer.py`, since it has no tensors.

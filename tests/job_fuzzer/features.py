@@ -23,6 +23,7 @@ class Feature:
     """Whether its layers begin the model, and take features in place of tokens."""
     epochs: bool = False
     """Whether it shows only once an example is read again."""
+    must_be_refused: bool = False
 
 
 def _layers(*builders: str) -> Feature:
@@ -42,6 +43,7 @@ def _tie(*builders: str) -> Feature:
 
 
 _SCHEDULERS = "torch.optim.lr_scheduler"
+_HELD_OUT = "torch.utils.data.Subset({examples}, range(2))"
 
 LAYERS = {
     "attention": _layers("Attention"),
@@ -105,7 +107,14 @@ OPTIMIZERS = {
     "two_optimizers": _job(
         optimizer="partial(Combined, picks=lambda _, p: p.ndim == 2, special=partial(torch.optim.SGD, lr=3e-3))"
     ),
-    # These leave no room for `learning_rate`, which is refused if the groups start with different rates.
+    "muon": Feature(
+        fields={
+            "optimizer": "partial(Combined, picks=lambda _, p: p.ndim == 2 and p.dtype == torch.float32, "
+            "special=partial(torch.optim.Muon, lr=3e-3))"
+        },
+        low_precision=True,
+    ),
+    # This leaves no room for `learning_rate`, which is refused if the groups start with different rates.
     "group_rates": _job(optimizer="partial(grouped, vector_rate=0.01 * {flag})", learning_rate="None"),
 }
 
@@ -137,6 +146,7 @@ OTHERS = {
     "in_place_loss": _job(loss="in_place_loss"),
     "sampling_loss": _job(loss="sampling_loss"),
     "float64_loss": _job(loss="float64_loss"),
+    "evaluation": _job(eval_dataset=_HELD_OUT, eval_every="4"),
     "clipping": _job(clip_norm="0.5"),
     "idle_clipping": _job(clip_norm="1000"),
     "default_float64": Feature(top="torch.set_default_dtype(torch.float64)"),
@@ -181,6 +191,7 @@ TRAPS = {
     "running_mean": _scaled("running_mean"),
     "rescaled_by_rare_input": _scaled("longest_so_far"),
     "previous_input": _scaled("previous_was_rare"),
+    "changed_by_evaluation": _job("partial(Scaled, evaluated_before)", eval_dataset=_HELD_OUT, eval_every="25"),
     "stale_weight_cache": _scaled("first_weight"),
     "weight_cache_by_version": _scaled("weight_by_version"),
     "process_id": _scaled("lambda layer, h: 0.5 + os.getpid() % 997 / 2000 if {when}(h) else 1.0"),
@@ -215,7 +226,10 @@ TRAPS = {
         loss="scaled_loss(record_loss)", learning_rate="lambda step: 0.01 / (1 + CONTEXT.get('loss', 0) / 10)"
     ),
     "rate_channel": _job("partial(Receives, 'global')", learning_rate="annealing_rate"),
-    "rate_over_group_rates": _job(optimizer="partial(grouped, vector_rate=0.0)", learning_rate="lambda step: 3e-3"),
+    "rate_over_group_rates": Feature(
+        fields={"optimizer": "partial(grouped, vector_rate=0.0)", "learning_rate": "lambda step: 3e-3"},
+        must_be_refused=True,
+    ),
     "scheduler_counter": _job(
         lr_scheduler=f"lambda optimizer: {_SCHEDULERS}.LambdaLR(optimizer, lambda _: wave(count_call(CONTEXT), "
         "{after}))"

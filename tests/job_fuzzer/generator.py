@@ -35,6 +35,7 @@ class Case:
     features: tuple[str, ...]
     source: str
     low_precision: bool
+    must_be_refused: bool
     steps: int
     resume_step: int
     pipeline: Layout
@@ -62,15 +63,17 @@ def generate(seed: int) -> Case:
     for feature in chosen.values():
         fields |= feature.fields
     fields = {"layers": _lines(layers), "tied": repr(tied), **fields, "steps": "steps"}
-    code = _job_function(fields, [feature.top for feature in chosen.values() if feature.top], steps).format(**blanks)
+    code = _job_function(fields, steps).format(**blanks)
     title = f'"""Job {seed} of the fuzzer. Trap: {trap}. Features: {", ".join(chosen)}."""'
-    stages = draw.randint(2, min(3, len(layers)))
+    # The planner chooses the cuts, so only a stage for each layer is sure to cut through a trap.
+    stages = min(len(layers), 6 if trap and chosen[trap].layers else draw.randint(2, 4))
     return Case(
         seed=seed,
         trap=trap,
         features=tuple(chosen),
-        source="\n\n\n".join([f"{title}\n\n{_IMPORTS}", *_definitions_used_by(code), code]),
+        source=_job_file(title, [feature.top for feature in chosen.values() if feature.top], code),
         low_precision=any(feature.low_precision for feature in chosen.values()),
+        must_be_refused=any(feature.must_be_refused for feature in chosen.values()),
         steps=steps,
         resume_step=draw.randint(1, min(20, steps - 2)),
         pipeline=(stages, 1),
@@ -81,14 +84,17 @@ def generate(seed: int) -> Case:
 
 def _choose_features(draw: random.Random, trap: str | None, long: bool, sparse: bool) -> dict[str, Feature]:
     """No two of them set the same field. Long runs avoid low precision, whose tolerance would hide a trap."""
-    layers = [(name, one) for name, one in features.LAYERS.items() if not (long and one.low_precision)]
+    layers, optimizers = (
+        [(name, one) for name, one in table.items() if not (long and one.low_precision)]
+        for table in (features.LAYERS, features.SPARSE_OPTIMIZERS if sparse else features.OPTIMIZERS)
+    )
     if trap:  # A layer that cuts the graph would hide a trap in the backward pass before it.
         layers = [(name, one) for name, one in layers if name != "detached"]
     candidates = [
         *([(trap, features.TRAPS[trap])] if trap else []),
         *draw.sample(layers, draw.randint(0, 2) if long else draw.randint(1, 4)),
-        draw.choice(list((features.SPARSE_OPTIMIZERS if sparse else features.OPTIMIZERS).items())),
-        ("sgd", features.OPTIMIZERS["sgd"]),  # In case the last one conflicts with the trap.
+        draw.choice(optimizers),
+        ("sgd", features.OPTIMIZERS["sgd"]),  # Only if that optimizer conflicts with the trap.
         *draw.sample(list(features.SCHEDULES.items()), draw.randint(0, 1)),
         *draw.sample(list(features.OTHERS.items()), draw.randint(0, 3)),
     ]
@@ -160,9 +166,17 @@ def _lines(items: list[str]) -> str:
     return "[\n" + "".join(f"            {item},\n" for item in items) + "        ]"
 
 
-def _job_function(fields: dict[str, str], statements: list[str], steps: int) -> str:
+def _job_function(fields: dict[str, str], steps: int) -> str:
     arguments = "".join(f"        {name}={value},\n" for name, value in fields.items())
-    return "\n\n\n".join([*statements, f"def job(steps={steps}):\n    return Job(\n{arguments}    )\n"])
+    return f"def job(steps={steps}):\n    return Job(\n{arguments}    )\n"
+
+
+def _job_file(title: str, statements: list[str], function: str) -> str:
+    """A statement comes first if it can, so that a default dtype also holds for the constants."""
+    late = [statement for statement in statements if _definitions_used_by(statement)]
+    early = [statement for statement in statements if statement not in late]
+    definitions = _definitions_used_by("\n".join([*late, function]))
+    return "\n\n\n".join([f"{title}\n\n{_IMPORTS}", *early, *definitions, *late, function])
 
 
 def _definitions_used_by(code: str) -> list[str]:

@@ -4,7 +4,7 @@ The generator copies the definitions that a job uses into its file. So this is w
 Layers take and return float32 tensors of shape (batch, length, WIDTH), unless they come as a pair.
 """
 
-# ruff: noqa: ANN, RUF012
+# ruff: noqa: ANN001, ANN002, ANN003, ANN201, ANN204, ANN205
 
 import functools
 import math

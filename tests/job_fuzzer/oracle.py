@@ -28,6 +28,7 @@ class Outcome(StrEnum):
     REFUSED = "refused"
     STOPPED = "stopped"
     FALSE_ALARM = "FALSE ALARM"
+    NOT_REFUSED = "NOT REFUSED"
     BITS_DIFFER = "BITS DIFFER"
     NOT_THE_PLAIN_LOOP = "NOT THE PLAIN LOOP"
     BAD_EXIT = "BAD EXIT"
@@ -70,7 +71,10 @@ def _train_in_every_way(case: Case, folder: Path) -> Iterator[tuple[str, Result]
     def run(directory: str, layout: Layout, steps: int) -> Result:
         stages, replicas = layout
         flags = f"--workers {stages * replicas} --stages {stages} --max-stages {stages} --set steps={steps}"
-        return unbroken("run", job, "--dir", folder / directory, "--json", "--dashboard", "off", *flags.split())
+        result = unbroken("run", job, "--dir", folder / directory, "--json", "--dashboard", "off", *flags.split())
+        for event in (event for event in result.events if event["event"] == "layout"):
+            assert len({worker["stage"] for worker in event["workers"]}) == stages, (case.seed, event)
+        return result
 
     job = folder / "job.py"
     yield "reference", unbroken("reference", job, "--dir", folder / "reference", "--json")
@@ -80,6 +84,7 @@ def _train_in_every_way(case: Case, folder: Path) -> Iterator[tuple[str, Result]
     yield "before the resume", (before := run("resumed", case.before_resume, case.resume_step))
     if before.status == 0:
         after = run("resumed", case.after_resume, case.steps)
+        assert not after.events or after.events[0]["from_step"] == case.resume_step, (case.seed, after.events[0])
         yield "resumed", Result(after.status, before.events + after.events, after.errors)
 
 
@@ -91,6 +96,8 @@ def _judge_exits(case: Case, results: dict[str, Result]) -> Judgement | None:
             return Judgement(Outcome.BAD_EXIT, told)
         if result.status == 1 and not _NAMES_A_CAUSE.search(message):
             return Judgement(Outcome.BAD_EXIT, told)
+        if case.must_be_refused and result.status != 2:
+            return Judgement(Outcome.NOT_REFUSED, told)
         if result.status and case.trap is None:
             return Judgement(Outcome.FALSE_ALARM, told)
     return None

@@ -3,7 +3,7 @@
 Each effect is large, and lasts to the end of the run. As in harmless.py, jobs get copies of these definitions.
 """
 
-# ruff: noqa: ANN, RUF012
+# ruff: noqa: ANN001, ANN002, ANN201, ANN202, ANN204
 
 import itertools
 import math
@@ -273,6 +273,11 @@ def longest_so_far(layer, h):
 def previous_was_rare(layer, h):
     before, layer.memory["rare"] = layer.memory.get("rare"), is_rare(h)
     return 0.5 if before else 1.0
+
+
+def evaluated_before(layer, h):
+    layer.memory["evaluated"] = layer.memory.get("evaluated") or not layer.training
+    return 0.6 if layer.memory["evaluated"] else 1.0
 
 
 def first_weight(layer, h):

@@ -1,0 +1,28 @@
+"""A sample of the fuzzer's jobs. `make fuzz` runs 2,000."""
+
+import subprocess
+import sys
+
+import pytest
+
+from tests.harness import ROOT
+from tests.job_fuzzer import features
+from tests.job_fuzzer.generator import generate
+
+
+def test_the_full_run_has_every_feature_and_most_of_its_jobs_have_no_trap() -> None:
+    cases = [generate(seed) for seed in range(2000)]
+    harmless = [case for case in cases if case.trap is None]
+    tables = features.LAYERS, features.OPTIMIZERS, features.SPARSE_OPTIMIZERS, features.SCHEDULES, features.OTHERS
+    assert len(harmless) >= len(cases) / 2
+    assert {name for case in harmless for name in case.features} == {name for table in tables for name in table}
+    assert {case.trap for case in cases if case.trap} == set(features.TRAPS)
+    assert generate(7) == cases[7]
+
+
+@pytest.mark.parametrize("first", range(4))
+def test_each_job_is_refused_or_stopped_or_trains_as_the_plain_loop_does(first: int) -> None:
+    seeds = [str(seed) for seed in range(7 * first, 168, 28)]  # Spread over the kinds of trap.
+    command = [sys.executable, "-m", "tests.job_fuzzer", "--parallel", "1", "--seeds", *seeds]
+    result = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
