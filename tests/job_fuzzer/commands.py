@@ -22,7 +22,7 @@ import psutil
 
 from tests.harness import PATIENCE, Event
 from unbroken.cli.main import main
-from unbroken.host import forker, reference, supervisor, zygote  # noqa: F401 (imported once for all commands)
+from unbroken.host import compiler, forker, reference, supervisor, zygote  # noqa: F401 (imported once for all commands)
 from unbroken.host.linux import die_with_parent
 
 
@@ -32,6 +32,12 @@ class Result:
     """None if the process hung."""
     events: list[Event]
     errors: str
+
+
+def warm_up() -> None:
+    """Call once, before any command."""
+    zygote.warm_up()
+    compiler.do_without = lambda: None  # It is done. A second time would import the compiler after all.
 
 
 def unbroken(*words: object) -> Result:
