@@ -1,0 +1,72 @@
+# A fuzzer of jobs
+
+Each reading of `exact/` had found another job that was neither exact nor refused, and an independent audit found about a dozen more.
+So `tests/job_fuzzer/` generates small jobs and judges each one by running it. Its author did not write the checks that it tests.
+
+```sh
+make fuzz                                                    # 2,000 jobs, about 6 core-seconds each
+python -m tests.job_fuzzer --seeds 115 --write build/fuzz    # one job again, and its stand-alone file
+python -m tests.job_fuzzer --jobs 2000 --only auxiliary_loss --verbose
+```
+
+## The jobs
+
+A seed picks some of 82 harmless features (`harmless.py`), and two seeds in five add one of 71 traps (`traps.py`).
+`features.py` lists both. Many harmless features look like traps: caches, counters, linear hooks, and aliases that nobody writes to.
+Many traps come in variants that act at once, only after 8 to 40 calls, or only on long inputs, which the first steps lack.
+A job with a trap runs for 170 steps, and a rare input is in at least one micro-batch in seven. So every trap is within what the
+spot checks promise to find. Editing `features.py` or the generator changes which job a seed gives.
+
+## The oracle
+
+Each job goes through `reference`, a run of 2 to 6 stages, and a run with 2 or 3 replicas that is resumed in new processes.
+
+- A job with no trap must finish in all three.
+- A job with a trap may be refused, or be stopped with a message that names a cause. Our own traceback is always a failure.
+- All that finish must have equal bits at every step. If one run is stopped and another finishes, the second must still be right.
+  Only `reference` is excused then, since it has no spot checks.
+- They must also match a plain loop: the loss to 1e-5 and the gradient norm to 1e-4, times 1 + step/10, and each
+  final parameter to 0.2% of how far it moved. Jobs with 16-bit arithmetic get 1%, 5% and 25%. Of the traps, only autocast
+  at the top of the file gets those. The jobs that trained used at most 16% of their tolerance.
+
+## What it found
+
+| | `31758e7`, seeds 0 to 354 | first versions of the preflight comparison and the spot checks, seeds 0 to 539 |
+|---|---|---|
+| no trap, trained | 150 | 324 |
+| no trap, false alarm | 0 | 0 |
+| trap, refused | 27 | 161 |
+| trap, stopped | 1 | 44 |
+| trap, trained rightly | 9 | 7 |
+| **trap, bits depend on the layout or the resume** | **31** | 0 |
+| **trap, equal bits but not the plain loop** | **28** | **4** |
+| **`learning_rate` over different group rates, not refused** | **2** | 0 |
+
+The first column leaves out 105 jobs that use `lr_scheduler`, which `31758e7` lacks, and two that a mistake in the generator
+had made invalid. Of the 61 traps that remained, 39 gave a wrong result in silence, among them every kind that the audit had reported.
+
+The four in the second column are of two kinds. Both start late, so the preflight misses them, and both give the same bits in a
+fresh process, so the spot checks miss them:
+
+- A layer leaves an auxiliary loss in a global, on rare inputs only (seeds 115 and 291). In another stage, the loss never sees it.
+- An optimizer looks across parameters, but only after some updates (seeds 151 and 506).
+
+## Choices
+
+| question | chosen | rejected |
+|---|---|---|
+| how to run a command | The real `main()` in a fork of a process that has imported PyTorch. The host forks its fork server too. A short job takes 4 to 8 core-seconds in all. | A new Python for each: 4.6 core-seconds for one `run` of 60 steps. Training in the test's process would not show what a new process forgets. |
+| what a job is | Source text, made of copies of the definitions that it uses. The file that failed is the bug report. | One job file that takes the seed: every failure would need the generator to be understood. |
+| random draws | The plain loop seeds each call as Unbroken does, so dropout and augmentation are compared at full precision. | Leaving those jobs out of the comparison. |
+
+## Wrong guesses
+
+- **Two or three stages will cut through a trap.** The planner put both halves of a channel between layers in one stage, and
+  the job passed at `31758e7`. A job with a trap in its layers now gets a stage for each layer, up to six.
+- **Comparing with the plain loop is enough.** It overwrites every group's rate just as `31758e7` did. That job is now marked as one that must be refused.
+- **Warming up twice is harmless.** The second `compiler.do_without()` imported the compiler after all, and a job took 15 core-seconds.
+
+## Not covered
+
+Faults during a run, `torch.compile`, GPUs, more than one thread, two traps in one job, and traps that are rarer or
+shorter than the spot checks promise to find. The fuzzer combines the traps that somebody thought of, and invents none.
