@@ -40,6 +40,7 @@ def remedy(failure: Event, directory: Path, first_wrong: int) -> int:
         ("global", ["--workers", 1], "layer 1 (Mixer)", START),
         ("data set", ["--workers", 2], "or the data set", START),
         ("auxiliary loss", ["--workers", 3, "--stages", 3], "layer 2 (Mixer)", START),
+        ("common norm", ["--workers", 1], "depends on other parameters", 121),
         ("optimizer", ["--workers", 2], "the update of layer", 121),
     ],
 )

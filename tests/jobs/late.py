@@ -75,12 +75,24 @@ class Forgetful(torch.optim.SGD):
         super().step()
 
 
+class Normalising(torch.optim.SGD):
+    """After a warm-up, it divides all its gradients by their common norm."""
+
+    def step(self) -> None:
+        (group,) = self.param_groups
+        group["updates"] = group.get("updates", 0) + 1
+        norm = sum(parameter.grad.square().sum() for parameter in group["params"]).sqrt()
+        for parameter in group["params"] if group["updates"] > 120 else ():
+            parameter.grad.div_(norm)
+        super().step()
+
+
 def loss(output: Tensor, target: Tensor) -> tuple[Tensor, int]:
     return (output - target).square().sum() + (PENALTIES.pop() if PENALTIES else 0), len(target)
 
 
 def job(steps: int = 600, trap: str = "", start: int = 150) -> Job:
-    kind = Forgetful if trap == "optimizer" else torch.optim.SGD
+    kind = {"optimizer": Forgetful, "common norm": Normalising}.get(trap, torch.optim.SGD)
     return Job(
         layers=[partial(Mixer, trap if index == 1 or trap == "host" else "") for index in range(3)],
         dataset=Rows(start, trap),

@@ -76,13 +76,14 @@ def _is_plain(value: object) -> bool:
 
 def _depends_on_others(model: Model, part: Part, sparse: bool) -> bool:
     """Each parameter gets a twin, so that even a part with one parameter has others."""
-    results = set()
-    for others in (1.0, -30.0):
-        twinned = miniature(model, part, copies=2)
-        for turn in range(3):
-            _update(model, twinned, turn, sparse, [1.0] * len(part.trainables) + [others] * len(part.trainables))
-        results.add(tuple(tensor_digest(t.parameter) for t in twinned.trainables[: len(part.trainables)]))
-    return len(results) > 1
+    count, end = len(part.trainables), time.monotonic() + _LONG_TRIAL_SECONDS / 2
+    twinned = {others: miniature(model, part, copies=2) for others in (1.0, -30.0)}
+    for turn in range(3 if is_stock(twinned[1.0].optimizer) else _LONG_TRIAL):
+        for others, one in twinned.items():
+            _update(model, one, turn, sparse, [1.0] * count + [others] * count)
+        if turn >= 2 and time.monotonic() > end:
+            break
+    return len({tuple(tensor_digest(t.parameter) for t in one.trainables[:count]) for one in twinned.values()}) > 1
 
 
 def _forgets(model: Model, part: Part, sparse: bool) -> bool:

@@ -1,11 +1,17 @@
 """Computes a worker's sample again, from newly built layers, and says what differs."""
 
 import time
+from contextlib import suppress
+from copy import deepcopy
 
-from unbroken.errors import UnbrokenError
+import torch
+from torch import nn
+
+from unbroken.errors import JobFailed, UnbrokenError
 from unbroken.exact.digests import combine
 from unbroken.exact.facts import Facts
 from unbroken.exact.model import Model, describe_part
+from unbroken.exact.parts import Part
 from unbroken.exact.samples import Named, PassSample, Sample, Sampler, UpdateSample, tensors_of
 from unbroken.exact.side_effects import SharedState
 from unbroken.exact.state import State
@@ -19,6 +25,10 @@ _REUSE = 4
 
 class CorruptSample(UnbrokenError):
     """The sample's weights are not the agreed ones. The worker's own check of its state deals with that."""
+
+
+class Inexact(UnbrokenError):
+    """The fault is certainly the job's, and not a machine's. The message has the remedy."""
 
 
 class Recomputer:
@@ -62,7 +72,7 @@ class Recomputer:
         for name, agreed in sample.weights.items():
             part = self._model.parts[name]
             part.load_weights(weights)
-            if combine({key: tensor_digest(p) for key, p in part.parameters.items()}) != agreed:
+            if _weights_hash(part) != agreed:
                 raise CorruptSample
 
     def _passes(self, sample: PassSample, tensors: Named) -> str:
@@ -88,23 +98,44 @@ class Recomputer:
         return f"{what} in {model.name(index)}{neighbours}, at step {sample.step}, on micro-batch {micro_batch}"
 
     def _update(self, sample: UpdateSample, tensors: Named) -> str:
-        """In a model of its own, so that the optimizer is as new as after a resume."""
+        part = self._updated(sample, tensors)
+        what = f"the update of {describe_part(sample.part)} by the optimizer {type(part.optimizer).__name__}"
+        if part.digests().state != sample.after:
+            return f"{what} and its learning rate, at step {sample.verdict.step}"
+        if type(part.optimizer).__module__.startswith("torch.optim."):
+            return ""
+        with suppress(JobFailed):  # An optimizer need not cope with a parameter that is added behind its back.
+            if len({_weights_hash(self._updated(sample, tensors, twin)) for twin in (1.0, -30.0)}) > 1:
+                raise Inexact(
+                    f"{what} depends on other parameters, at step {sample.verdict.step}. Those may be on other "
+                    "workers. Use a per-parameter optimizer, and clip_norm for clipping."
+                )
+        return ""
+
+    def _updated(self, sample: UpdateSample, tensors: Named, twin: float = 0.0) -> Part:
+        """In a model of its own, so that the optimizer is as new as after a resume.
+
+        With `twin`, the optimizer also gets a copy of a parameter, whose gradient has that value everywhere.
+        """
         model = Model(self._model.job, self._model.calls, self._model.device)
         model.build(int(sample.part.partition(".")[0]), at_start=False)
         part = model.parts[sample.part]
         part.load(_state(tensors))
         if part.digests().state != sample.before:
             raise CorruptSample
+        for group in part.optimizer.param_groups if twin and part.optimizer else ():
+            for original in group["params"][:1]:
+                assert part.optimizer is not None
+                group["params"].append(copy := nn.Parameter(original.detach().clone()))
+                part.optimizer.state[copy] = deepcopy(part.optimizer.state.get(original, {}))
+                copy.grad = torch.full_like(copy, twin)
         bucket = Bucket([part], self._facts.order.micro_batches, model.device)
         step = Step(model, [bucket], sample.verdict.step)
         for slot, totals, scale in zip(bucket.slots, tensors_of("sum", tensors), sample.scales, strict=True):
             assert totals is not None
             slot.adopt(totals, *scale)
         step.apply(sample.verdict, only=[sample.part])
-        if part.digests().state == sample.after:
-            return ""
-        name = model.name(int(sample.part)) if sample.part.isdigit() else describe_part(sample.part)
-        return f"the update of {name} by the optimizer and its learning rate, at step {sample.verdict.step}"
+        return part
 
     def _build(self, index: int) -> None:
         others = self._model.layers.keys() - {index}
@@ -116,3 +147,7 @@ class Recomputer:
 
 def _state(tensors: Named) -> State:
     return {name: tensor for name, tensor in tensors.items() if tensor is not None}
+
+
+def _weights_hash(part: Part) -> str:
+    return combine({name: tensor_digest(parameter) for name, parameter in part.parameters.items()})

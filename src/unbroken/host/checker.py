@@ -16,7 +16,7 @@ from unbroken.errors import UnbrokenError
 from unbroken.exact.digests import keyed
 from unbroken.exact.facts import Facts
 from unbroken.exact.model import Model
-from unbroken.exact.recompute import CorruptSample, Recomputer
+from unbroken.exact.recompute import Inexact, Recomputer
 from unbroken.exact.samples import Named, PassSample, Sample
 from unbroken.exact.side_effects import later_results
 from unbroken.exact.survey import empty_model
@@ -25,7 +25,6 @@ from unbroken.job import Job
 from unbroken.wire import frames
 from unbroken.wire import messages as m
 from unbroken.wire.descriptors import receive_with_file, send_with_file
-from unbroken.wire.frames import Malformed
 from unbroken.wire.sample_files import read_samples
 from unbroken.wire.sockets import encode
 
@@ -50,12 +49,10 @@ def check_samples(load: Callable[[], Job], facts: Facts, memory: int, host: sock
         check = (
             partial(_read_by_later_layers, model, recomputer) if request.trace_side_effects else recomputer.difference
         )
-        difference, checked, error_text = _check(check, recomputer, file, model.device)
+        answer = _check(check, recomputer, file, model.device)
         new = tuple(map(keyed, recomputer.side_effects - known))[:_MOST_SIDE_EFFECTS]
         seconds = loading + recomputer.setup_seconds
-        answer = m.SpotCheckResult(
-            request.id, difference, checked, error_text, seconds, new, request.trace_side_effects
-        )
+        answer = msgspec.structs.replace(answer, id=request.id, setup_seconds=seconds, side_effects=new)
         if not (new and send_with_file(host, answer, file)):
             host.send(encode(answer))
         os.close(file)
@@ -76,7 +73,10 @@ def _read_by_later_layers(model: Model, recomputer: Recomputer, sample: Sample, 
         name, forms, data, results = first
         alone = _in_a_fork(lambda: later(frames.unpack(forms, data, model.device)), dict[str, object])
         if reader := next((layer for layer in alone or () if alone[layer] != results[layer]), None):
-            return f"{name} passes a value to {reader} outside its outputs, at step {sample.step}"
+            raise Inexact(
+                f"{name} passes a value to {reader} outside its outputs, at step {sample.step}. Another stage cannot "
+                "see a global. Return the value as one more output."
+            )
     return ""
 
 
@@ -98,19 +98,19 @@ def _in_a_fork(compute: Callable[[], object], kind: Any) -> Any:
 
 def _check(
     check: Callable[[Sample, Named], str], recomputer: Recomputer, file: int, device: torch.device
-) -> tuple[str, bool, str]:
-    """The first difference, whether every sample was computed, and the last error. An error may be a passing one."""
-    checked, error_text = True, ""
+) -> m.SpotCheckResult:
+    """An error in the user's code may be a passing one, so it only leaves its sample unchecked."""
+    result = m.SpotCheckResult(0)
     try:
         for sample, tensors in read_samples(file, device):
             try:
                 if difference := check(sample, tensors):
-                    return difference, True, ""
-            except CorruptSample:
-                checked = False
+                    return m.SpotCheckResult(0, difference)
+            except Inexact as error:
+                return m.SpotCheckResult(0, str(error), certain=True)
             except UnbrokenError as error:
-                checked, error_text = False, str(error)[-2000:]
-    except (MemoryError, RuntimeError, OSError, Malformed) as error:  # PyTorch and mmap report a lack of memory so.
+                result = m.SpotCheckResult(0, checked=False, error=str(error)[-2000:])
+    except (MemoryError, RuntimeError, OSError, frames.Malformed) as error:  # PyTorch and mmap report no memory so.
         recomputer.drop_layers()
-        checked, error_text = False, (str(error) or "It ran out of memory.")[-2000:]
-    return "", checked, error_text
+        result = m.SpotCheckResult(0, checked=False, error=str(error)[-2000:] or "It ran out of memory.")
+    return result

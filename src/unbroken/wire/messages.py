@@ -395,8 +395,8 @@ class SpotCheckResult(_Message, frozen=True):
     """What the checker has spent on loading the job and building layers."""
     side_effects: tuple[int, ...] = ()
     """Hashes of the kinds of write to shared state that are new to the checker. With any, the file comes back too."""
-    traced: bool = False
-    """Whether it answers a request to trace side effects."""
+    certain: bool = False
+    """The fault is the job's, and `difference` says what it is and what to do, in whole sentences."""
 
 
 class Hurry(_Message, frozen=True):

@@ -223,7 +223,8 @@ class SpotChecks:
                 self._mail.send(generation, peer, (_ANSWER,), note=note)
             return
         if answer.difference:
-            self._object(answer, [(self._mail.me, answer.difference)])
+            unexplained = _explanation(self._mail.me, [(self._mail.me, answer.difference)], "")
+            self.mismatch = self.mismatch or (answer.difference if answer.certain else unexplained)
         self._checks.pop(answer.id, None)
 
     def _take_letter(self, generation: int, sender: str, key: Key, letter: Letter) -> None:
@@ -250,8 +251,8 @@ class SpotChecks:
         if check is None or check.peers[:1] != [peer]:
             return None
         del check.peers[0]
-        if answer.traced and answer.difference:
-            self._object(answer, [])
+        if answer.certain:
+            self.mismatch = self.mismatch or answer.difference
         elif answer.difference:
             check.objections.append((peer, answer.difference))
         undecided = not answer.checked or (answer.difference and len(check.objections) == 1)
@@ -288,10 +289,6 @@ class SpotChecks:
         if check.file is not None:
             os.close(check.file)
         del self._checks[number]
-
-    def _object(self, answer: m.SpotCheckResult, objections: list[tuple[str, str]]) -> None:
-        side_effect = f"{answer.difference}. Another stage cannot see a global. Return the value as one more output."
-        self.mismatch = self.mismatch or (side_effect if answer.traced else _explanation(self._mail.me, objections, ""))
 
     def _drop_arriving(self, sender: str) -> None:
         if (file := self._arriving.pop(sender, None)) is not None:
