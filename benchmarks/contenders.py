@@ -57,7 +57,10 @@ def time_once(contender: Contender, trial: Trial, layer_seconds: Sequence[float]
     if watched.status or not sound:
         print(f"{contender.name} ({describe(contender)}) failed. The peers' logs are in build/logs.", flush=True)
         return None
-    return timing(watched, trial.warm_up, ideal, trial.setting.workers, trial.slowdown)
+    timed = timing(watched, trial.warm_up, ideal, trial.setting.workers, trial.slowdown)
+    if timed.trained < trial.setting.workers:
+        print(f"Warning: only {timed.trained} of {contender.name}'s {trial.setting.workers} workers trained.")
+    return timed
 
 
 def _run_peer(peer: Peer, trial: Trial, layer_seconds: Sequence[float]) -> Watched:

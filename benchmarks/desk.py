@@ -13,7 +13,8 @@ from pathlib import Path
 
 from contenders import Contender, Variant, describe, time_once, variant
 from goodput import Trial, add_trial_flags, chosen_trial
-from ideal import OUR_PRODUCTS, measure_ideal
+from ideal import measure_ideal
+from machine import choose_gemm, chosen_gemm
 from peers.brief import SCHEDULES
 from peers.commands import PEERS, Peer, time_layers
 from results import add_run, publish
@@ -31,20 +32,18 @@ def race_schedules(names: Sequence[str], trial: Trial, layer_seconds: Sequence[f
 
 def alternate(contenders: Sequence[Contender], trial: Trial, seconds: Sequence[float], flags: Namespace) -> dict:
     runs = {contender.name: {"as": describe(contender)} for contender in contenders}
-    ideals, ours, size, failures = [], [], flags.ideal_micro_batch, 0
+    ideals, size, failures = [], flags.ideal_micro_batch, 0
     for turn in range(flags.rounds):
         ideal = measure_ideal(trial.setting, trial.cores, flags.ideal_seconds, size)
         ideals, size = [*ideals, ideal.total], ideal.micro_batch
         print(f"round {turn + 1}: the ideal is {ideal.total:,.0f} tokens/s at micro-batch {size}", flush=True)
-        if flags.both_ideals:
-            ours.append(measure_ideal(trial.setting, trial.cores, flags.ideal_seconds, size, OUR_PRODUCTS).total)
         first = turn % len(contenders)  # So that nobody always runs just after the same other.
         for contender in [*contenders[first:], *contenders[:first]]:
             if timed := time_once(contender, trial, seconds, ideal.total):
                 add_run(runs[contender.name], asdict(timed))
                 print(f"round {turn + 1}: {contender.name} reaches {timed.share:.1%}", flush=True)
             failures += timed is None
-    return {"ideal": ideals, "ideal_ours": ours, "ideal_micro_batch": size, "failures": failures, "runs": runs}
+    return {"ideal": ideals, "ideal_micro_batch": size, "gemm": chosen_gemm(), "failures": failures, "runs": runs}
 
 
 def add_contender_flags(parser: ArgumentParser) -> None:
@@ -72,8 +71,8 @@ def main() -> None:
     add = parser.add_argument
     add("--rounds", type=int, default=3, help="runs of each (default: 3)")
     add("--schedules", type=_names, default=list(SCHEDULES), help=f"to race for the peers: {','.join(SCHEDULES)}")
-    add("--both-ideals", action="store_true", help="also measure an ideal that has our matrix product")
     flags = parser.parse_args()
+    choose_gemm(flags.gemm)
     trial = chosen_trial(flags)
     seconds = time_layers(trial.setting, trial.cores[0]) if flags.peers else []
     racing = len(flags.schedules) > 1 and set(flags.peers) - {"torchft-flat"}

@@ -14,7 +14,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from ideal import measure_ideal
-from machine import UNBROKEN, commit, processor, started
+from machine import UNBROKEN, choose_gemm, commit, processor, started
 from settings import ROOT, Setting, add_setting_flags, chosen_cores, chosen_setting
 from timing import Slowdown, Watched, timing, watch
 
@@ -88,6 +88,7 @@ def main() -> None:
     parser.add_argument("--tree", default=str(ROOT), help="the folder or git revision to time (default: this one)")
     parser.add_argument("--ideal", type=float, help="tokens a second, or 0 for none (default: measure it first)")
     flags, others = parser.parse_known_args()
+    choose_gemm(flags.gemm)
     trial, tree, ideal = chosen_trial(flags), source_tree(flags.tree), flags.ideal
     if ideal is None:
         ideal = measure_ideal(trial.setting, trial.cores, flags.ideal_seconds).total

@@ -14,11 +14,8 @@ from dataclasses import asdict, dataclass
 from subprocess import Popen
 
 import psutil
-from machine import TUNING, peak_memory, processor, started
+from machine import TUNING, choose_gemm, peak_memory, processor, started
 from settings import ROOT, Setting, add_setting_flags, chosen_cores, chosen_setting
-
-OUR_PRODUCTS = {"IDEAL_PRODUCTS": "ours"}
-"""The variables that give the ideal our matrix product."""
 
 
 @dataclass(frozen=True)
@@ -82,6 +79,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=10.0, help="to measure the best size (default: 10)")
     parser.add_argument("--micro-batch", type=int, help="skip the search, and take this size")
     flags = parser.parse_args()
+    choose_gemm(flags.gemm)
     ideal = measure_ideal(chosen_setting(flags), chosen_cores(flags), flags.seconds, flags.micro_batch)
     print(json.dumps({"host": socket.gethostname(), "processor": processor()} | asdict(ideal)))
 

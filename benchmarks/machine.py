@@ -14,16 +14,30 @@ from settings import ROOT
 
 UNBROKEN = (sys.executable, "-m", "unbroken")
 
-# Plain PyTorch and the peers get one thread each, and a malloc that keeps what is freed. By default it gives the
-# memory back after each backward pass, and the next forward pass faults it all in again. It uses huge pages, as ours.
+# The ideal and the peers get the thread and allocator settings of Unbroken's workers (unbroken/host/forker.py).
+# With its defaults, malloc returns memory after each backward pass, and the next forward pass faults it in again.
 TUNING = {
     "OMP_NUM_THREADS": "1",
     "MKL_NUM_THREADS": "1",
     "OPENBLAS_NUM_THREADS": "1",
     "MALLOC_TRIM_THRESHOLD_": str(2 << 30),
     "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_ARENA_MAX": "1",
     "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
 }
+
+
+def choose_gemm(choice: str | None) -> None:
+    """For every process that we start from now on: Unbroken, the ideal and the peers all read this variable."""
+    if choice:
+        os.environ["UNBROKEN_PRODUCTS"] = choice
+
+
+def chosen_gemm() -> str:
+    """`own` or `stock`: what a baseline really gets on this machine, found by asking one."""
+    code = "import plain; plain.products.install(); print(plain.gemm())"
+    words = [sys.executable, "-c", code]
+    return subprocess.check_output(words, env=environment(TUNING), cwd=ROOT / "benchmarks", text=True).strip()
 
 
 def environment(variables: Mapping[str, str]) -> dict[str, str]:

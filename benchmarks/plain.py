@@ -4,6 +4,7 @@ ideal.py starts it, sends it lines of "MICRO_BATCH SECONDS", and reads a line of
 PLAIN_MEMORY is the bytes that it may use, if there is a limit.
 """
 
+import gc
 import os
 import select
 import sys
@@ -32,6 +33,22 @@ class Chain(nn.Sequential):
             output = layer(*values)
             values = output if isinstance(output, tuple) else (output,)
         return output
+
+
+def load_like_for_like(path: str, arguments: Sequence[str]) -> Job:
+    """Loads a job for a baseline, and gives this process each speed-up of Unbroken's that a plain loop could have too.
+
+    Every baseline starts here. UNBROKEN_PRODUCTS chooses the GEMM, as it does for Unbroken.
+    """
+    products.install()
+    job = load_job(Path(path), arguments)
+    gc.freeze()
+    return job
+
+
+def gemm() -> str:
+    """Which GEMM this process really has."""
+    return "own" if products.describe() else "stock"
 
 
 def build(job: Job) -> Chain:
@@ -153,9 +170,7 @@ def fits(job: Job, memory: int) -> bool:
 
 def main() -> None:
     answers, sys.stdout = sys.stdout, sys.stderr  # A job may print.
-    if os.environ.get("IDEAL_PRODUCTS") == "ours":  # A second, stricter ideal: see README.md.
-        products.install()
-    job = load_job(Path(sys.argv[1]), sys.argv[3::2])
+    job = load_like_for_like(sys.argv[1], sys.argv[3::2])
     memory = os.environ.get("PLAIN_MEMORY")
     loop = LayerLoop(job) if memory and not fits(job, int(memory)) else Loop(job)
     print(job.global_batch, file=answers, flush=True)

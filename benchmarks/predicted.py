@@ -16,7 +16,7 @@ import tempfile
 from dataclasses import replace
 from typing import Any, NamedTuple
 
-from ideal import OUR_PRODUCTS, measure_ideal
+from ideal import measure_ideal
 from machine import UNBROKEN
 from settings import SETTINGS
 
@@ -72,7 +72,7 @@ def calm_steps(events: list[dict[str, Any]], workers: int) -> list[float]:
 
 def predict(run: Recorded) -> float:
     setting = replace(SETTINGS[run.setting], workers=run.workers).having(*run.arguments)
-    here = measure_ideal(setting, [max(os.sched_getaffinity(0))], 3, run.ideal_micro_batch, OUR_PRODUCTS).total
+    here = measure_ideal(setting, [max(os.sched_getaffinity(0))], 3, run.ideal_micro_batch).total
     with tempfile.NamedTemporaryFile("w", suffix=".toml") as hardware:
         print(f"[hardware]\nmemory = 3.6e9\nspeed = {run.ideal / run.workers / here}", file=hardware, flush=True)
         pool = f"--workers={run.workers}", f"--hosts={run.hosts}", f"--hardware={hardware.name}"

@@ -43,6 +43,12 @@ SETTINGS = {
     "convnet": Setting("examples/convnet.py", (), workers=12, stages=4, save_every="10"),
     "gru": Setting("examples/gru.py", (), workers=12, stages=4, save_every="10"),
 }
+SETTINGS |= {
+    "local-12": SETTINGS["desk"],
+    "cluster-64": SETTINGS["rack"],
+    "short-64": Setting("examples/gpt.py", _gpt(24, 64, 768, 8, width=192), workers=64, stages=4, save_every="60s"),
+    "cluster-512": SETTINGS["larkspur"],
+}
 
 
 def add_setting_flags(parser: ArgumentParser) -> None:
@@ -52,6 +58,7 @@ def add_setting_flags(parser: ArgumentParser) -> None:
     add("--workers", type=int, help="in place of the setting's")
     add("--stages", type=int, help="in place of the setting's")
     add("--save-every", help="in place of the setting's")
+    add("--gemm", choices=("own", "stock"), help="for all sides alike (default: the one that Unbroken picks)")
     add("--cores", type=core_list, metavar="0-11,14", help="(default: the last ones that we may use, one for a worker)")
 
 

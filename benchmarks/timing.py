@@ -14,6 +14,8 @@ from typing import IO, Any
 from machine import peak_memory, pin, started
 
 Event = dict[str, Any]
+_REPORT_SPREAD = 2.0
+"""Seconds within which all workers of a peer report the same update. A restart takes longer."""
 
 
 @dataclass(frozen=True)
@@ -54,6 +56,8 @@ class Timing:
     peak_mib: int
     """Of the largest worker."""
     last_loss: float
+    trained: float
+    """How many workers took part in a timed step, on average."""
     slowed_share: float | None
     """Over the slowed steps, but for the first five."""
     step_seconds: list[float]
@@ -103,6 +107,27 @@ def first_reports(events: Sequence[Event]) -> list[Event]:
     return list(steps.values())
 
 
+def mean_trained(events: Sequence[Event], warm_up: int) -> float:
+    """How many workers took part in a step after the warm-up, on average over time.
+
+    Each worker of a peer reports every update for which it computed gradients. For Unbroken it is the layout's size.
+    """
+    reports: dict[int, list[Event]] = {}
+    for event in (event for event in events if event["event"] == "trained"):
+        reports.setdefault(event["step"], []).append(event)
+    layouts, steps = [event for event in events if event["event"] == "layout"], first_reports(events)
+
+    def workers(step: Event) -> int:
+        if reports:  # A step that is repeated after a restart counts only the first time.
+            return sum(abs(report["time"] - step["time"]) < _REPORT_SPREAD for report in reports[step["step"]])
+        return next(len(layout["workers"]) for layout in reversed(layouts) if layout["time"] <= step["time"])
+
+    # The last step is left out, since the run may be ended before all workers have reported it.
+    pairs = list(pairwise(steps[warm_up - 1 : -1])) or [(steps[0] | {"time": 0}, steps[-1])]
+    spans = [later["time"] - earlier["time"] for earlier, later in pairs]
+    return round(statistics.fmean([workers(later) for _, later in pairs], spans), 2)
+
+
 def timing(watched: Watched, warm_up: int, ideal: float | None, workers: int, slowdown: Slowdown | None) -> Timing:
     steps = first_reports(watched.events)
     timed = steps[warm_up:]
@@ -120,6 +145,7 @@ def timing(watched: Watched, warm_up: int, ideal: float | None, workers: int, sl
         first_step=round(steps[0]["time"] - watched.start, 2),
         peak_mib=max(watched.peak_memory, default=0) >> 20,
         last_loss=round(steps[-1]["loss"], 3),
+        trained=mean_trained(watched.events, warm_up),
         slowed_share=slowed and round(slowed, 4),
         step_seconds=[round(span, 3) for span in seconds],
         slowed_shares=[

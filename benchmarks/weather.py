@@ -19,13 +19,13 @@ from typing import Any
 from contenders import Variant, describe
 from desk import add_contender_flags, chosen_contenders
 from ideal import measure_ideal
-from machine import UNBROKEN, log_file
+from machine import UNBROKEN, choose_gemm, chosen_gemm, log_file
 from peers.brief import SCHEDULES
 from peers.commands import Peer, time_layers
 from peers.ordeal import Stuck, weather
 from results import add_run, publish
 from settings import DEADLINE, Setting, add_setting_flags, chosen_cores, chosen_setting, core_list
-from timing import Event, Watched, first_reports, watch
+from timing import Event, Watched, first_reports, mean_trained, watch
 
 from unbroken.chaos.analysis import Step, Timeline
 from unbroken.chaos.faults import read_faults, storm
@@ -72,7 +72,7 @@ def storm_unbroken(variant: Variant, setting: Setting, seed: int, flags: Namespa
     figures = _figures(verdict["goodput"], verdict["mean_hosts"], seconds, sum(verdict["faults"].values()), lost)
     strikes = decode_log((directory / FAULT_LOG).read_bytes())
     figures |= beside(steps, first_reports(control.result().events), strikes, setting.workers) if control else {}
-    return figures | between_faults(steps, strikes)
+    return figures | between_faults(steps, strikes) | {"trained": mean_trained(watched.events, 1)}
 
 
 def beside(steps: Sequence[Event], calm: Sequence[Event], strikes: Sequence[Strike], hosts: int) -> Figures:
@@ -101,12 +101,12 @@ def storm_peer(
     hosts = setting.workers
     faults = read_faults(flags.faults, hosts) if flags.faults else storm(seed, hosts, flags.gap, DEADLINE)
     try:
-        timeline, losses, strikes = weather(peer, setting, layers, faults, seed, seconds)
+        timeline, losses, strikes, trained = weather(peer, setting, layers, faults, seed, seconds)
     except Stuck as stuck:
         print(f"{peer.name} is stuck: {stuck}. Its logs are in build/logs.")
         return None
     lost = [(loss.kind, loss.seconds) for loss in losses]
-    return _figures(timeline.goodput(), timeline.mean_capacity(), seconds, len(strikes), lost)
+    return _figures(timeline.goodput(), timeline.mean_capacity(), seconds, len(strikes), lost) | {"trained": trained}
 
 
 def _figures(goodput: float, hosts: float, seconds: float, faults: int, lost: Iterable[tuple[str, float]]) -> Figures:
@@ -138,7 +138,7 @@ def compare(flags: Namespace, scratch: Path) -> dict[str, Any]:
                 seconds = seconds or figures["seconds"]
                 share = figures["goodput"] / (ideal.total * figures["hosts"] / setting.workers)
                 add_run(runs[each.name], {"share": round(share, 4)} | figures)
-    return {"ideal": ideals, "ideal_micro_batch": size, "failures": failures, "runs": runs}
+    return {"ideal": ideals, "ideal_micro_batch": size, "gemm": chosen_gemm(), "failures": failures, "runs": runs}
 
 
 def main() -> None:
@@ -156,6 +156,7 @@ def main() -> None:
     add("--schedule", choices=SCHEDULES, default="1f1b", help="the peers'; desk.py finds the best (default: 1f1b)")
     add("--ideal-seconds", type=float, default=10.0, help="to measure the ideal (default: 10)")
     flags = parser.parse_args()
+    choose_gemm(flags.gemm)
     with tempfile.TemporaryDirectory(prefix="unbroken-bench-") as scratch:
         record = compare(flags, Path(scratch))
     faults = Path(flags.faults).stem if flags.faults else f"storm-{flags.gap:g}s"

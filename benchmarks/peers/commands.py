@@ -79,7 +79,8 @@ def commands(peer: Peer, told: Brief, workers: int, address: str, spread: bool) 
         else:
             alone = ["RANK=0", "WORLD_SIZE=1", f"MASTER_PORT={ports[group]}"]
             hosts.append([*where, *alone, *_python(*program)])
-    beacon = _python("peers.services", "lighthouse", address, lighthouse)
+    least_groups = 1 if spread else workers // stages  # With no faults, no group need ever be left behind.
+    beacon = _python("peers.services", "lighthouse", address, lighthouse, least_groups)
     return Commands([beacon, *services] if stages > 1 else [beacon], hosts)
 
 

@@ -3,12 +3,11 @@
 import json
 import sys
 import time
-from pathlib import Path
 
 import torch
-from plain import build, load
+from plain import build, load, load_like_for_like
 
-from unbroken.job import Job, load_job
+from unbroken.job import Job
 
 
 def layer_seconds(job: Job) -> list[float]:
@@ -28,4 +27,4 @@ def layer_seconds(job: Job) -> list[float]:
 
 
 if __name__ == "__main__":
-    print(json.dumps(layer_seconds(load_job(Path(sys.argv[1]), sys.argv[3::2]))))
+    print(json.dumps(layer_seconds(load_like_for_like(sys.argv[1], sys.argv[3::2]))))

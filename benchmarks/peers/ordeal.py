@@ -10,7 +10,7 @@ from pathlib import Path
 
 from machine import log_file
 from settings import DEADLINE, Setting
-from timing import Event
+from timing import Event, mean_trained
 
 from peers.commands import Peer, brief, commands
 from peers.fleet import PeerFleet
@@ -33,8 +33,8 @@ class Stuck(Exception):
 
 def weather(
     peer: Peer, setting: Setting, layer_seconds: Sequence[float], faults: Iterable[Fault], seed: int, seconds: float
-) -> tuple[Timeline, list[Loss], list[Strike]]:
-    """For that long after step 1, and on to the next new step."""
+) -> tuple[Timeline, list[Loss], list[Strike], float]:
+    """For that long after step 1, and on to the next new step. The last result is how many workers trained."""
     name, hosts = f"storm-{peer.name}-{seed}", setting.workers
     with ExitStack() as held:
         directory = held.enter_context(tempfile.TemporaryDirectory(prefix="unbroken-bench-"))
@@ -48,7 +48,7 @@ def weather(
     Path(log.name).with_suffix(".faults.jsonl").write_bytes(encode_log(striker.log))
     steps = [Step(event["time"], event["step"], event["count"]) for event in events if event["event"] == "step"]
     timeline = Timeline(steps, striker.log, hosts)
-    return timeline, timeline.losses(_returns(events, striker.log)), striker.log
+    return timeline, timeline.losses(_returns(events, striker.log)), striker.log, mean_trained(events, 1)
 
 
 def _endure(

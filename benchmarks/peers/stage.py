@@ -1,22 +1,21 @@
 """One worker's part of a peer's model: its passes through torch.distributed.pipelining, and its update."""
 
+import os
 from collections.abc import Mapping
-from pathlib import Path
 from typing import Any
 
 import torch
-from plain import Chain, build, load
+from plain import Chain, build, gemm, load, load_like_for_like
 from torch import Tensor, distributed
 from torch.distributed import ProcessGroup, pipelining
 
-from peers.brief import Brief
+from peers.brief import Brief, report
 from unbroken.exact.batches import data_order
-from unbroken.job import load_job
 
 
 class Stage:
     def __init__(self, brief: Brief, pipeline: ProcessGroup) -> None:
-        self.job = job = load_job(Path(brief.job), brief.arguments)
+        self.job = job = load_like_for_like(brief.job, brief.arguments)
         if job.global_batch % job.micro_batch or (job.tied and brief.stages > 1):
             raise SystemExit("The peers take neither a short last micro-batch nor weights tied across stages.")
         self._brief, self._pipeline, self._order = brief, pipeline, data_order(job)
@@ -31,11 +30,13 @@ class Stage:
         """Every gradient, then the loss and the count, so that one all-reduce takes them all."""
         self._schedules: dict[int, Any] = {}
         self._losses: list[tuple[float, float]] = []
+        self._micro_batches = 0
 
     def accumulate(self, step: int, replica: int, replicas: int) -> None:
         """The global batch is the same however many replicas there are."""
         total = self._order.micro_batches
         share = range(total * replica // replicas, total * (replica + 1) // replicas)
+        self._micro_batches = len(share)
         self.sums.zero_()
         for parameter, part in zip(self._trained.values(), self.sums[:-2].split(self._sizes), strict=True):
             parameter.grad = part.as_strided(parameter.shape, parameter.stride())
@@ -60,6 +61,8 @@ class Stage:
         for group in self._optimizer.param_groups if self.job.learning_rate else ():
             group["lr"] = self.job.learning_rate(step - 1)
         self._optimizer.step()
+        if self._micro_batches:
+            report("trained", step=step, pid=os.getpid(), micro_batches=self._micro_batches, gemm=gemm())
         return loss / count, count
 
     def state(self) -> dict[str, Tensor]:
