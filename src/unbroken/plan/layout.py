@@ -7,7 +7,7 @@ from typing import Literal
 
 import msgspec
 
-Schedule = Literal["gpipe", "1f1b", "interleaved", "zb-h1", "zb-v"]
+Schedule = Literal["gpipe", "1f1b", "interleaved", "zb-h1", "zb-v", "two-way"]
 Routes = Sequence[Sequence[str]]
 """For each span, the worker that takes each micro-batch."""
 Quotas = tuple[tuple[int, ...], ...]
@@ -50,6 +50,8 @@ class Layout(msgspec.Struct, frozen=True):
 
     def routes(self) -> Routes:
         owners = [self.owners(stage) for stage in range(len(self.pools))]
+        if self.schedule == "two-way":
+            return [*owners, *(self.owners(span.stage, returning=True) for span in self.spans[len(owners) :])]
         return [owners[span.stage] for span in self.spans]
 
     def neighbours(self, worker: str, routes: Routes, beside: int = 1) -> set[str]:
@@ -82,10 +84,10 @@ class Layout(msgspec.Struct, frozen=True):
         stages = {span.stage for span in self.spans if any(index in span.layers for index in layers)}
         return tuple(worker for stage in sorted(stages) for worker in self.pools[stage])
 
-    def owners(self, stage: int) -> list[str]:
-        """The worker that takes each micro-batch in a stage."""
+    def owners(self, stage: int, returning: bool = False) -> list[str]:
+        """The worker that takes each micro-batch in a pool, or in its second chunk of a two-way pipeline."""
         pipelines = max(map(len, self.pools))
-        return [self.pools[stage][place] for place in deal(self.quotas[stage], pipelines)]
+        return [self.pools[stage][place] for place in deal(self.quotas[stage], pipelines, returning)]
 
 
 def share_out(micro_batches: int, speeds: Sequence[float]) -> tuple[int, ...]:
@@ -101,15 +103,17 @@ def share_out(micro_batches: int, speeds: Sequence[float]) -> tuple[int, ...]:
     return tuple(quotas)
 
 
-def deal(quotas: Sequence[int], pipelines: int) -> list[int]:
+def deal(quotas: Sequence[int], pipelines: int, returning: bool = False) -> list[int]:
     """For each micro-batch, the place in the pool of the worker that takes it.
 
     All pools put the micro-batches in the same order, and each worker takes the next stretch. So it has only two or
-    three neighbours in the next pool, and other quotas leave it nearly the same ones.
+    three neighbours in the next pool, and other quotas leave it nearly the same ones. On the way back up a two-way
+    pipeline, the order starts in its middle, so each half of a pool takes the micro-batches that the other half had.
     """
     places = [-1] * sum(quotas)
     takers = (place for place, quota in enumerate(quotas) for _ in range(quota))
-    for micro_batch, place in zip(_dealing_order(len(places), pipelines), takers, strict=True):
+    order, start = _dealing_order(len(places), pipelines), len(places) // 2 * returning
+    for micro_batch, place in zip([*order[start:], *order[:start]], takers, strict=True):
         places[micro_batch] = place
     return places
 
