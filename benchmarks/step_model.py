@@ -8,6 +8,7 @@ Use it to rank designs. journal/schedules.md says how far it is from real hosts.
 
 import heapq
 import math
+import os
 import random
 import statistics
 from argparse import ArgumentParser
@@ -19,6 +20,7 @@ from itertools import count, pairwise
 
 from unbroken.exact.facts import Cost, Facts, LayerFacts
 from unbroken.exact.order import DataOrder
+from unbroken.plan import errands as offloading
 from unbroken.plan.cuts import proportional_cuts
 from unbroken.plan.drafts import stage_of_span
 from unbroken.plan.errands import Errands, Pace, mates_of
@@ -65,15 +67,15 @@ class Variant:
     """Hosts' speeds are uniform within so much of the usual."""
     drift: float = 0.1
     """The standard deviation of a host's speed over time."""
-    per_mb: float = 0.006
-    per_message: float = 0.0005
+    per_mb: float = 0.005
+    per_message: float = 0.0007
     """What each end of a message spends."""
     sum_bytes: float = 8.5
     """Sent for each parameter in an all-reduce."""
     tilt: float = 0.0
     """The first stage has this share more capacity than the mean, and the last so much less."""
-    fixed: bool = True
-    """Whether quotas allow for the all-reduce and the update, which take a slow host longer."""
+    constants: str = ""
+    """Assignments to the constants of plan/errands.py, such as "_LEAD=1.2"."""
 
 
 class Host:
@@ -115,6 +117,8 @@ class Step:
             now, _, worker, action = heapq.heappop(self.events)
             action(worker, now)
         assert all(agenda.finished for agenda in self.agendas.values())
+        for errands in self.errands.values():
+            errands.finish()
         return max(host.free for host in self.hosts.values())
 
     def wake(self, worker: str, now: float) -> None:
@@ -220,6 +224,7 @@ def pools_of(hosts: list[Host], variant: Variant) -> list[list[Host]]:
 
 def share(load: Workload, variant: Variant, seed: int, steps: int = 5) -> tuple[float, Counter]:
     draw, facts = random.Random(seed), facts_of(load)
+    exec(variant.constants, vars(offloading))
     speeds = [draw.uniform(1 - variant.spread, 1 + variant.spread) for _ in range(load.workers)]
     hosts = {f"w{n}": Host(f"w{n}", speed, draw, variant.drift) for n, speed in enumerate(speeds)}
     pools = pools_of(list(hosts.values()), variant)
@@ -254,9 +259,10 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=4)
     flags = parser.parse_args()
     load = WORKLOADS[flags.workload]
-    with ProcessPoolExecutor(4) as processes:
-        for text in flags.variants:
-            results = list(processes.map(partial(share, load, eval(f"Variant({text})")), range(flags.seeds)))
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0)), max_tasks_per_child=1) as processes:
+        variants = {text: partial(share, load, eval(f"Variant({text})")) for text in flags.variants}
+        runs = {text: processes.map(run, range(flags.seeds)) for text, run in variants.items()}
+        for text, results in ((text, list(results)) for text, results in runs.items()):
             shares, each = [result[0] for result in results], 6 * load.workers
             counts = {name: round(number / each, 1) for name, number in results[0][1].items()}
             print(f"{statistics.fmean(shares):.3f} ({min(shares):.3f}-{max(shares):.3f}) {text} {counts}", flush=True)

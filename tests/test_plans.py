@@ -44,7 +44,7 @@ def any_layout(draw: random.Random) -> Layout:
     """Also such as no planner would choose."""
     stages, batches, schedule = draw.randint(1, 4), draw.randint(1, 16), draw.choice(get_args(Schedule))
     spans = []
-    for index in range(stages * draw.randint(1, 3)):
+    for index in range(stages * (2 if schedule == "two-way" else draw.randint(1, 3))):
         window = batches if schedule == "gpipe" else draw.randint(1, 4)
         spans.append(Span(index, index + 1, stage_of_span(index, stages), window, draw.choice([0, 1, 5])))
     pools = tuple(tuple(f"{stage}.{place}" for place in range(draw.randint(1, 6))) for stage in range(stages))
@@ -157,7 +157,7 @@ def test_a_plan_is_whole_and_fits_as_workers_come_and_go(seed: int, schedule: Sc
         layout, memories = plan.layout, {worker.id: worker.memory for worker in workers}
         assert [index for span in layout.spans for index in span.layers] == list(range(len(facts.layers)))
         assert all(span.layers for span in layout.spans)
-        assert least <= len(layout.pools) <= (wishes.max_stages or len(facts.layers))
+        assert least <= layout.stages <= (wishes.max_stages or len(facts.layers))
         assert set(Counter(layout.workers).values()) == {1} and set(layout.workers) <= memories.keys()
         for stage, pool in enumerate(layout.pools):
             assert sum(layout.quotas[stage]) == facts.order.micro_batches

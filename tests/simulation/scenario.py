@@ -3,14 +3,15 @@
 import random
 from dataclasses import dataclass, replace
 from functools import cache
-from typing import get_args
 
 from tests.simulation.symbols import Shape
 from unbroken.plan.costs import Costs
-from unbroken.plan.layout import Schedule
 from unbroken.plan.wishes import Wishes
 from unbroken.wire.settings import FAN_IN, Cadence
 
+_FIRST_SCHEDULES = ("gpipe", "1f1b", "interleaved", "zb-h1", "zb-v")
+"""Later schedules have seeds of their own, so that no seed changes its meaning."""
+TWO_WAY = range(30 * 10**9, 31 * 10**9)
 HARMLESS = (
     *("kill_coordinator", "freeze_coordinator", "jump_clock", "store_away", "slow_store", "flaky_store"),
     *("etcd_away", "empty_etcd", "slow_worker"),
@@ -126,6 +127,9 @@ def workers_for(seed: int) -> int:
 
 def scenario_for(seed: int, draw: random.Random) -> Scenario:
     scenario = _steady(seed, draw)
+    if seed in TWO_WAY:
+        scenario = _restless(scenario, draw) if seed % 2 and sum(scenario.hosts) < 100 else scenario
+        return replace(scenario, wishes=Wishes(scenario.wishes.stages, scenario.wishes.max_stages, "two-way"))
     if seed in RELAYED:
         return _relayed(seed, scenario, draw)
     return _restless(scenario, draw) if seed in RESTLESS and sum(scenario.hosts) < 100 else scenario
@@ -155,7 +159,7 @@ def _restless(steady: Scenario, draw: random.Random) -> Scenario:
     """Errands need a worker that is behind, and that has several micro-batches to spare."""
     workers, old = sum(steady.hosts), steady.shape
     shape = replace(old, micro_batches=draw.choice((12, 20)) if workers < 12 else 3 * workers)
-    wishes = Wishes(min(draw.choice((1, 2, 3, 3, 3, 3)), workers // 2), None, draw.choice(get_args(Schedule)))
+    wishes = Wishes(min(draw.choice((1, 2, 3, 3, 3, 3)), workers // 2), None, draw.choice(_FIRST_SCHEDULES))
     window = shape.micro_batches if wishes.schedule == "gpipe" else 1
     work = shape.micro_batches * sum(layer.seconds for layer in shape.facts(1).layers)
     return replace(

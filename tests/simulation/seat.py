@@ -81,7 +81,7 @@ class Seat:
         yield from self._exchange(turn, self.attempt.step)
         if left := [key for key in self._mail.letters if isinstance(key[0], int) and key[0] <= turn.number]:
             raise Violation("memory", f"{worker.name} never took the letters {left}")
-        return errands.busy
+        return errands.finish()
 
     def _work_off(self, agenda: Agenda, attempt: Attempt, post: Post, repairing: bool) -> Activity[None]:
         worker, generation = self._worker, post.turn.generation

@@ -8,11 +8,35 @@ from collections.abc import Mapping
 import msgspec
 
 from unbroken.exact.facts import Facts, LayerFacts
+from unbroken.plan.drafts import REMOTE_BYTES_PER_SECOND, traffic
+from unbroken.plan.layout import Layout
+from unbroken.wire.messages import Vote
 
 _STEPS, _SECONDS = 2, 0.6
 """Both must have been seen. Any later, and a wrong time would already have been taken for a pool's speed."""
 _TRUST_IN_ALIKE_HOSTS = 0.5
 """When a whole pool is slower than the survey says, how much of that is put down to its layers and not its hosts."""
+_SLOWEST_LINK, _FASTEST_LINK = 10e6, 600e6
+"""Bytes a second. Even on the best network, a worker spends as much on a byte as it does within a host."""
+
+
+def measured_link(facts: Facts, layout: Layout, votes: Mapping[str, Vote]) -> float:
+    """The rate at which a worker sends or receives, in bytes a second, from one step on several machines.
+
+    Either the network takes processor time from the passes, or its bandwidth holds up the all-reduce. A pool's last
+    worker to finish waits for nothing but the network.
+    """
+    processor, wire = [], []
+    for stage, pool in enumerate(layout.pools):
+        passes, sums = traffic(facts, layout, stage)
+        if passes + sums:
+            processor += [votes[worker].preempted / (2 * (passes + sums)) for worker in pool]
+        if sums:
+            wire.append(min(votes[worker].all_reduce for worker in pool) / (2 * sums))
+    if not any(processor + wire):
+        return REMOTE_BYTES_PER_SECOND
+    seconds = max(statistics.median(processor) + 1 / _FASTEST_LINK, statistics.median(wire or [0]))
+    return max(1 / seconds, _SLOWEST_LINK)
 
 
 class Calibration:

@@ -9,7 +9,7 @@ from functools import cache, partial
 import msgspec
 
 from unbroken import events
-from unbroken.coordinator.calibration import Calibration
+from unbroken.coordinator.calibration import Calibration, measured_link
 from unbroken.coordinator.charter import Charter
 from unbroken.coordinator.lobby import Lobby, pay_for_a_halt
 from unbroken.coordinator.recovery import current_parts
@@ -19,6 +19,7 @@ from unbroken.coordinator.roster import Roster
 from unbroken.coordinator.school import School
 from unbroken.coordinator.speeds import Speeds
 from unbroken.plan.costs import Costs, halt_seconds
+from unbroken.plan.drafts import REMOTE_BYTES_PER_SECOND
 from unbroken.plan.layout import Layout, Quotas, share_out
 from unbroken.plan.planner import VERY_SLOW, Candidate, Planner
 from unbroken.wire import messages as m
@@ -164,9 +165,12 @@ class Placement:
         busy, times = {w: vote.busy for w, vote in votes.items()}, {w: vote.layer_seconds for w, vote in votes.items()}
         self._timed = {worker: self._roster.live[worker].peer.host for worker in votes}
         local = len({_machine(self._roster.live[worker].peer) for worker in votes}) == 1
+        if not (local or self.calibration.over):  # What the network takes is priced by the byte, and not by the layer.
+            times = {w: {i: s * _own_share(votes[w]) for i, s in own.items()} for w, own in times.items()}
         if facts := self.calibration.observe(times, max(busy.values()), local):
+            link = REMOTE_BYTES_PER_SECOND if local else measured_link(facts, self.layout, votes)
             self.speeds = Speeds(facts, self._charter.deadline, self._hunch)
-            self._facts, self.planner, self._stale = facts, Planner(facts, self._charter.wishes), True
+            self._facts, self.planner, self._stale = facts, Planner(facts, self._charter.wishes, link), True
             self._searched = ()
         change = self.speeds.observe(self.layout, busy, self._roster.now, local)
         shifted = change > 0 and self._has_shifted(self._considered)
@@ -307,6 +311,11 @@ class Placement:
     def _candidate(self, worker: str, parts: frozenset[str] = frozenset()) -> Candidate:
         peer = self._roster.live[worker].peer
         return Candidate(worker, peer.memory, parts, self.speeds.of(worker), _machine(peer))
+
+
+def _own_share(vote: m.Vote) -> float:
+    """The share of its passes' time in which the worker had a core."""
+    return max(1 - vote.preempted / vote.busy, 0.5) if vote.busy else 1.0
 
 
 def _machine(peer: m.Peer) -> str:

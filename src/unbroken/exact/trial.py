@@ -143,7 +143,11 @@ def _noise(like: Tensor) -> Tensor:
 
 def _own_time() -> float:
     """A clock that stands still while this thread waits for a core, so that other programs do not move a cut."""
+    return time.perf_counter() - preempted_seconds()
+
+
+def preempted_seconds() -> float:
+    """For how long this thread has waited for a core so far. 0 where Linux does not count that."""
     with suppress(OSError), open("/proc/thread-self/schedstat", "rb") as numbers:
-        queued = int(numbers.read().split()[1]) / 1e9
-        return time.perf_counter() - queued
-    return time.perf_counter()
+        return int(numbers.read().split()[1]) / 1e9
+    return 0.0

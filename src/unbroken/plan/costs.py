@@ -41,6 +41,8 @@ class Costs:
     def __init__(self, facts: Facts) -> None:
         self._facts, layers = facts, facts.layers
         self.seconds = _sums([layer.seconds for layer in layers])
+        self.forward = _sums([layer.forward for layer in layers])
+        self.deferrable = _sums([layer.deferrable for layer in layers])
         self.activations = _sums([layer.activations * _ACTIVATION_SLACK for layer in layers])
         """For each micro-batch in a window."""
         self._outputs = [0, *(layer.output for layer in layers)]
@@ -76,7 +78,7 @@ class Costs:
         """What a worker of this stage needs. With more, it also keeps copies for saves and repairs in memory."""
         quota = max(layout.quotas[stage])
         return int(
-            self.worker_memory((s.start, s.stop, min(s.window, quota)) for s in layout.spans if s.stage == stage)
+            self.worker_memory((s.start, s.stop, min(s.in_flight, quota)) for s in layout.spans if s.stage == stage)
         )
 
     def loading_memory(self, held: Iterable[str], missing: Collection[str]) -> int:
@@ -88,7 +90,7 @@ class Costs:
     def stage_activations(self, layout: Layout, stage: int) -> int:
         """Those of the stage's full windows, with no slack."""
         quota, spans = min(layout.quotas[stage]), (span for span in layout.spans if span.stage == stage)
-        return int(sum(min(s.window, quota) * self.activations[s.start, s.stop] for s in spans) / _ACTIVATION_SLACK)
+        return int(sum(min(s.in_flight, quota) * self.activations[s.start, s.stop] for s in spans) / _ACTIVATION_SLACK)
 
     def repair_memory(self, layout: Layout, stage: int) -> int:
         """What it takes to repair a step: all that was sent, totals apart from sums, and windows filled twice."""

@@ -9,27 +9,32 @@ from itertools import chain, pairwise
 from unbroken.exact.facts import Facts
 from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout, Schedule, Span, share_out
+from unbroken.plan.wishes import Wishes
 
 # Measured on the settings of benchmarks/README.md. journal/planner.md has the figures.
 _PASS_SECONDS = 0.0003
 _LOCAL_BYTES_PER_SECOND = 600e6
 REMOTE_BYTES_PER_SECOND = 150e6
-"""What sending or receiving costs a worker."""
+"""What sending or receiving costs a worker, until a run has measured it."""
+_MESSAGE_BYTES = 100e3
+"""A message costs as much as so many bytes more."""
+_SUM_BYTES = 8.5
+"""Sent for each parameter in an all-reduce between hosts, both ways together. Within a host it is 12."""
 _BUBBLE = 1.4
 """How much longer a bubble takes because passes waver."""
-_WAVERING = 0.6
+_WAVERING = 0.4
 """How far a separate host strays from its pace in one micro-batch, as a share of that. It adds up as a random walk."""
 _UPDATE_BYTES_PER_SECOND = 350e6
 """Of the sum, for clearing it, the norm, the update and the hashes."""
 _BULK_UPDATE_BYTES_PER_SECOND, _BULK_LOCAL_BYTES_PER_SECOND = 1200e6, 1500e6
 """The same for the bulk of large parts. Between hosts, bulk is no faster."""
-_SPLIT_GAIN, _WOVEN_SPLIT_GAIN = 0.1, 0.35
-"""The share of the bubble that split passes remove, less what they cost, with one span a stage and with several."""
-_DEFERRABLE = 0.12
-"""The share of the work that has to be deferrable for that."""
+_DRAIN_COVER = float(__import__("os").environ.get("X_COVER", 1.5))
+"""Enough weight gradients are put off to fill so many times the pipeline's drain."""
+_SPLIT_GAIN = 0.7
+"""The share of the drain that they can fill at best, since passes waver."""
 _WINDOWS = ((2.0, 1.0), (1.4, 1.02), (1.0, 1.07), (0.5, 1.8), (0.0, math.inf))
 """Windows, as multiples of the least that keeps all later workers busy, and how much longer each makes a step."""
-_WIDE_WINDOWS = ((4.0, 0.93), (3.0, 0.95))
+_WIDE_WINDOWS = ((4.0, 0.96), (3.0, 0.97))
 """On separate hosts with one span a stage. A neighbour is often late, and only running ahead gives other work."""
 
 
@@ -91,103 +96,150 @@ def stage_of_span(span: int, stages: int) -> int:
     return stages - 1 - place if lap % 2 else place
 
 
+def traffic(facts: Facts, layout: Layout, stage: int) -> tuple[float, float]:
+    """The bytes that a worker of this pool sends to other hosts in a step: for its passes, and in the all-reduce.
+
+    It receives as many.
+    """
+    workers, passes, sums = len(layout.pools[stage]), 0.0, 0.0
+    for before, after in pairwise(layout.spans):
+        if before.stage != after.stage or layout.schedule == "two-way":
+            passes += (facts.layers[before.stop - 1].output + _MESSAGE_BYTES) * (before.stage, after.stage).count(stage)
+    for span in (span for span in layout.spans if span.stage == stage):
+        sums += _all_reduce_bytes(sum(facts.layers[index].cost.sum for index in span.layers), workers, _SUM_BYTES)
+    return passes * facts.order.micro_batches / workers, sums
+
+
+def _all_reduce_bytes(size: float, workers: int, per_parameter: float) -> float:
+    """`size` is that of the integer sums, which have 8 bytes for each parameter."""
+    messages = 2 * min(workers - 1, 2 * math.sqrt(workers))
+    return size / 8 * per_parameter * (1 - 1 / workers) + messages * _MESSAGE_BYTES * bool(size)
+
+
 class Forecast:
-    def __init__(self, facts: Facts, costs: Costs, schedule: Schedule | None, local: bool) -> None:
-        """No `schedule` leaves the choice open. `local` says that all workers share one host."""
-        self._facts, self._costs, self._schedule = facts, costs, schedule
-        self._batches = facts.order.micro_batches
-        self._rate = _LOCAL_BYTES_PER_SECOND if local else REMOTE_BYTES_PER_SECOND
-        bulk_rate = _BULK_LOCAL_BYTES_PER_SECOND if local else REMOTE_BYTES_PER_SECOND
+    def __init__(self, facts: Facts, costs: Costs, wishes: Wishes, local: bool, link: float) -> None:
+        """`local` says that all workers share one machine. Otherwise they send and receive at `link` bytes a second."""
+        self._facts, self._costs, self._least_stages = facts, costs, wishes.stages
+        schedule = self._schedule = None if wishes.schedule == "auto" else wishes.schedule
+        self._batches, self._local = facts.order.micro_batches, local
+        self._rate = _LOCAL_BYTES_PER_SECOND if local else link
         self._wavering = 0.0 if local else _WAVERING
         self._wide = () if local or schedule == "gpipe" else _WIDE_WINDOWS
         self._seconds: list[list[float]] = costs.seconds.tolist()
+        self._forward: list[list[float]] = costs.forward.tolist()
         small = costs.sums - costs.bulk
         updates = small / _UPDATE_BYTES_PER_SECOND + costs.bulk / _BULK_UPDATE_BYTES_PER_SECOND
         self._updates: list[list[float]] = updates.tolist()
-        self._sendings: list[list[float]] = (small / self._rate + costs.bulk / bulk_rate).tolist()
+        cheaper = _LOCAL_BYTES_PER_SECOND / _BULK_LOCAL_BYTES_PER_SECOND if local else 1
+        self._sums: list[list[float]] = (small + costs.bulk * cheaper).tolist()
         deferrable = sum(layer.deferrable for layer in facts.layers) / max(self._seconds[0][-1], 1e-12)
-        self._split = schedule in ("zb-h1", "zb-v") or (schedule is None and deferrable > 0.05)
-        self._deferral = min(deferrable / _DEFERRABLE, 1.0) if self._split else 0.0
+        self._split = schedule in ("zb-h1", "zb-v", "two-way") or (schedule is None and deferrable > 0.05)
+        self._deferrable: list[list[float]] = (costs.deferrable * self._split).tolist()
+
+    def is_two_way(self, draft: Draft) -> bool:
+        """A V with fewer pools than --stages meets that flag only if micro-batches change workers at its turn."""
+        pools = len(draft.pools)
+        wanted = self._schedule == "two-way" or pools < self._least_stages
+        return wanted and len(draft.stages) == 2 * pools and all(len(pool.workers) > 1 for pool in draft.pools)
 
     def loads(self, draft: Draft) -> tuple[list[float], list[float]]:
-        """For each stage, the seconds that it is busy in a step, and those of its longest span."""
-        count, stages = len(draft.pools), draft.stages
-        work, longest, updates, sendings = ([0.0] * count for _ in range(4))
+        """For each stage, the seconds that it is busy in a step. For each span, those of one micro-batch."""
+        count, stages, two_way = len(draft.pools), draft.stages, self.is_two_way(draft)
+        work, once, spans = [0.0] * count, [0.0] * count, []
         for span, (start, stop) in enumerate(pairwise(draft.cuts)):
-            stage, seconds = stages[span], self._seconds[start][stop] + 2 * _PASS_SECONDS
+            stage, workers = stages[span], len(draft.pools[stages[span]].workers)
+            spans.append(self._seconds[start][stop] + 2 * _PASS_SECONDS)
+            sent = _all_reduce_bytes(self._sums[start][stop], workers, 12 if self._local else _SUM_BYTES)
+            once[stage] += self._updates[start][stop] + 2 * sent / self._rate
+            if span and (two_way or stages[span - 1] != stage):
+                crossing = 2 * (self._facts.layers[start - 1].output + _MESSAGE_BYTES) / self._rate
+                spans[span] += crossing
+                spans[span - 1] += crossing
+        for stage, seconds in zip(stages, spans, strict=True):
             work[stage] += seconds
-            longest[stage] = max(longest[stage], seconds)
-            updates[stage] += self._updates[start][stop]
-            sendings[stage] += self._sendings[start][stop]
-            if span and stages[span - 1] != stage:
-                crossing = 2 * self._facts.layers[start - 1].output / self._rate
-                work[stage] += crossing
-                work[stages[span - 1]] += crossing
-        loads = []
-        for stage, pool in enumerate(draft.pools):
-            exchange = 3 * (1 - 1 / len(pool.workers)) * sendings[stage]
-            loads.append(work[stage] * pool.turns + (updates[stage] + exchange) / pool.slowest)
-        return loads, longest
+        return [w * pool.turns + o / pool.slowest for w, o, pool in zip(work, once, draft.pools, strict=True)], spans
 
     def seconds(self, draft: Draft) -> float:
-        """Of a step. Infinite if the draft does not fit the workers' memory."""
+        """Of a step. Infinite if the draft does not fit the workers' memory, or has too few stages."""
         fit = self._fit(draft)
         return self.unbounded_seconds(draft) * min(fit[1], len(draft.pools)) if fit else math.inf
 
     def unbounded_seconds(self, draft: Draft) -> float:
         """The busiest stage's load, the bubble while the pipeline fills and drains, and the wait for the slowest."""
-        loads, longest = self.loads(draft)
-        paces = [
-            seconds * len(pool.workers) / pool.capacity for seconds, pool in zip(longest, draft.pools, strict=True)
-        ]
-        gain = _WOVEN_SPLIT_GAIN if len(draft.stages) > len(draft.pools) else _SPLIT_GAIN
+        (loads, spans), count, ends = self.loads(draft), len(draft.pools), list(pairwise(draft.cuts))
+        longest, fill, put_off = [0.0] * count, [0.0] * count, [0.0] * count
+        for span, (stage, (start, stop)) in enumerate(zip(draft.stages, ends, strict=True)):
+            pool = draft.pools[stage]
+            slowness = len(pool.workers) / pool.capacity
+            put_off[stage] += self._deferrable[start][stop] * pool.turns
+            if spans[span] * slowness > longest[stage]:
+                longest[stage] = spans[span] * slowness
+                fill[stage] = slowness * (self._forward[start][stop] + (spans[span] - self._seconds[start][stop]) / 2)
         widest = max(len(pool.workers) for pool in draft.pools)
         # A small pool needs several turns to give each worker of a large one its first micro-batch.
-        ramp = max(pace * (widest / len(pool.workers) - 1) for pace, pool in zip(paces, draft.pools, strict=True))
-        bubbles = ((sum(paces) - pace + ramp / 2) * (1 - gain * self._deferral) for pace in paces)
-        # Each stage waits for the others' passes, so one that is nearly the busiest may be the last to end.
-        last = max(load + _BUBBLE * bubble for load, bubble in zip(loads, bubbles, strict=True))
+        ramp = max(pace * (widest / len(pool.workers) - 1) for pace, pool in zip(longest, draft.pools, strict=True))
+        last, all_longest, all_fill = 0.0, sum(longest), sum(fill)
+        for stage, load in enumerate(loads):
+            # Each stage waits for the others' passes, so one that is nearly the busiest may be the last to end.
+            filling = all_fill - fill[stage]
+            draining = all_longest - longest[stage] - filling
+            bubble = filling + draining - _SPLIT_GAIN * min(draining, put_off[stage] / _DRAIN_COVER) + ramp / 2
+            last = max(last, load + _BUBBLE * bubble)
         # A little of the other stages' loads counts too: they delay the busiest whenever they jitter.
         delay: float = (math.fsum((load / max(loads)) ** 24 for load in loads) ** (1 / 96) - 1) * max(loads)
-        return max(last + delay + self._straggling(draft), self._seconds[0][-1])
+        return max(last + delay + self._straggling(draft), sum(spans))
 
     def _straggling(self, draft: Draft) -> float:
         """The worst of n random walks is about the root of 2 ln n deviations out."""
         workers = sum(len(pool.workers) for pool in draft.pools)
         passes = self._batches * self._seconds[0][-1] / sum(pool.capacity for pool in draft.pools)
-        turns = max(self._batches * len(draft.pools) / workers, 1)
+        turns = max(self._batches * min(len(draft.stages), 2 * len(draft.pools)) / workers, 1)
         return self._wavering * passes * math.sqrt(2 * math.log(workers) / turns)
 
     def layout(self, draft: Draft) -> Layout:
         fit = self._fit(draft)
         assert fit is not None
-        spans, count = [], len(draft.pools)
-        for index, ((start, stop), window) in enumerate(zip(pairwise(draft.cuts), fit[0], strict=True)):
-            measured = any(layer.deferrable for layer in self._facts.layers[start:stop])
-            worthwhile = self._split and (measured or self._schedule is not None)  # A wish outranks a noisy survey.
-            # A split pass costs more than a whole one, so there are only enough to fill the time of the drain.
-            spans.append(Span(start, stop, draft.stages[index], window, min(index, count - 1) if worthwhile else 0))
-        names: Sequence[Schedule] = ("zb-h1", "zb-v") if any(span.split for span in spans) else ("1f1b", "interleaved")
-        schedule = "gpipe" if self._schedule == "gpipe" else names[len(spans) > count]
+        windows, splits = fit[0], self._splits(draft)
+        if not self._fits(draft, [window + max(window, split) for window, split in zip(windows, splits, strict=True)]):
+            splits = list(map(min, windows, splits))  # More would take the room that a repair needs.
+        places = zip(pairwise(draft.cuts), draft.stages, windows, splits, strict=True)
+        spans = tuple(Span(*ends, stage, window, split) for ends, stage, window, split in places)
+        names: Sequence[Schedule] = ("zb-h1", "zb-v") if any(splits) else ("1f1b", "interleaved")
+        schedule = "gpipe" if self._schedule == "gpipe" else names[len(spans) > len(draft.pools)]
         pools = tuple(tuple(worker.id for worker in pool.workers) for pool in draft.pools)
-        return Layout(tuple(spans), pools, tuple(pool.quotas for pool in draft.pools), schedule)
+        quotas = tuple(pool.quotas for pool in draft.pools)
+        return Layout(spans, pools, quotas, "two-way" if self.is_two_way(draft) else schedule)
+
+    def _splits(self, draft: Draft) -> list[int]:
+        """For each span, how many of a worker's last backward passes put their weight gradients off."""
+        splits, count = [], len(draft.pools)
+        for index, (start, stop) in enumerate(pairwise(draft.cuts)):
+            deferrable, depth = self._deferrable[start][stop], min(index, count - 1)
+            drain = depth * (self._seconds[start][stop] - self._forward[start][stop] - deferrable)
+            laps = len(draft.stages) // count
+            # A wish outranks a noisy survey.
+            wanted = (
+                _DRAIN_COVER * drain / deferrable / laps if deferrable else depth * self._split * bool(self._schedule)
+            )
+            splits.append(min(math.ceil(wanted), max(draft.pools[draft.stages[index]].quotas)))
+        return splits
 
     def _fit(self, draft: Draft) -> tuple[list[int], float] | None:
         """The widest windows that fit every worker's memory, and their price."""
+        if len(draft.pools) < self._least_stages and not self.is_two_way(draft):
+            return None
         sizes = [len(draft.pools[stage].workers) for stage in draft.stages]
-        quotas = [max(pool.quotas) for pool in draft.pools]
-        ends = list(pairwise(draft.cuts))
-        wide = self._wide if 1 < len(ends) == len(draft.pools) else ()
+        later = [sum(sizes[span + 1 :]) / size for span, size in enumerate(sizes)]
+        wide = self._wide if 1 < len(sizes) == len(draft.pools) else ()
         for width, price in (*wide, *_WINDOWS):
             fills = 2 if (width, price) in wide else 1  # They must not take the room that a repair needs.
-            windows, later = [], 0
-            held: list[list[tuple[int, int, int]]] = [[] for _ in draft.pools]
-            for span in reversed(range(len(ends))):
-                stage = draft.stages[span]
-                window = self._batches if self._schedule == "gpipe" else 1 + math.ceil(width * later / sizes[span])
-                windows.append(window)
-                held[stage].append((*ends[span], fills * min(window, quotas[stage])))
-                later += sizes[span]
-            if all(self._costs.worker_memory(own) <= pool.memory for own, pool in zip(held, draft.pools, strict=True)):
-                return windows[::-1], price
+            windows = [self._batches if self._schedule == "gpipe" else 1 + math.ceil(width * n) for n in later]
+            if self._fits(draft, windows, fills):
+                return windows, price
         return None
+
+    def _fits(self, draft: Draft, windows: Sequence[int], fills: int = 1) -> bool:
+        held: list[list[tuple[int, int, int]]] = [[] for _ in draft.pools]
+        for stage, ends, window in zip(draft.stages, pairwise(draft.cuts), windows, strict=True):
+            held[stage].append((*ends, fills * min(window, max(draft.pools[stage].quotas))))
+        return all(self._costs.worker_memory(own) <= pool.memory for own, pool in zip(held, draft.pools, strict=True))

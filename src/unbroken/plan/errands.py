@@ -4,8 +4,9 @@ An errand is one micro-batch in one span, once all that its passes need is here:
 back. The giver forgets its forward pass, as if it had been lost, and the mate runs both passes, as in a repair. The
 result returns through the giver, so no other worker need know. journal/errands.md has the designs that lost to this.
 
-A worker's sums are final only when no errand can come any more. So mates tell each other which spans they may still
-hand over, along with how much they have left to do.
+Load reports cost processor time, so a worker sends none until it finds that its step is taking longer than usual. It
+then asks its mates for help. A mate that is ahead offers to take some chunks' micro-batches, and its sums for those chunks
+are final only once the worker that asked has said that no more will come.
 """
 
 import math
@@ -19,7 +20,7 @@ from unbroken.plan.butterfly import hops
 from unbroken.plan.layout import Layout
 from unbroken.plan.schedule import Agenda, Kind, Pass
 
-_LEAD = 1.3
+_LEAD = 1.15
 """A giver must have so many times its mate's work left. A forward pass is wasted, and speeds do not last."""
 _LEAST_SECONDS = 0.02
 """Less is not worth a letter."""
@@ -27,6 +28,10 @@ _KEPT = 1
 """Passes that a mate could run at once, which a giver keeps for itself."""
 _NEWS, _LATE_NEWS = 0.125, 0.2
 """Mates are told when our work left has fallen by this share of the step's, or by this share of itself."""
+_LATE, _EARLIEST = 1.03, 0.4
+"""A worker asks for help if its passes will take so many times their usual time, once this share of them is done."""
+_ASKED = 7
+"""The most mates that it asks."""
 _MEMORY = 0.4
 """Of a step's work, over which a worker's pace is averaged. With less, errands go to whoever was just lucky."""
 
@@ -45,6 +50,8 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
     """The spans of which it may still hand over some."""
     given: tuple[tuple[int, int], ...]
     """New errands for this mate, each a span and a micro-batch."""
+    offered: frozenset[int]
+    """The spans of which it takes errands from this mate."""
 
 
 def mates_of(layout: Layout, worker: str) -> list[str]:
@@ -65,6 +72,8 @@ class Pace:
         self.each = sum(map(self.of_errand, self._work)) or 1e-9
         self._horizon = _MEMORY * self.each * facts.order.micro_batches / len(layout.pools[stage])
         self._seconds = self._done = 0.0
+        self.usual = 0.0
+        """Seconds that a step's passes have taken of late. Quotas make that about the same for all of a pool."""
 
     @property
     def factor(self) -> float | None:
@@ -87,14 +96,19 @@ class Pace:
 
 @dataclass
 class _Mate:
-    open: frozenset[int]
+    open: frozenset[int] = frozenset()
     left: float = math.inf
     """As it last said. We do not count the time since, as it may have spent that waiting."""
     each: float | None = None
     capacity: int = 0
+    takes: frozenset[int] = frozenset()
+    offered: frozenset[int] = frozenset()
+    """The spans for which it has offered to help us, and those for which we have offered to help it."""
     given: int = 0
     untold: tuple[tuple[int, int], ...] = ()
     """How many errands we gave it, and those of which it has yet to hear."""
+    told_open: frozenset[int] = frozenset()
+    told_left: float = math.inf
 
 
 class Errands:
@@ -105,15 +119,25 @@ class Errands:
         self.givers: dict[tuple[int, int], str] = {}
         """Of the errands that we took, by span and micro-batch."""
         self._turn, self._agenda, self._pace, self._capacity = turn, agenda, pace, capacity
-        self._open = frozenset(agenda.spans)
-        self._mates = {mate: _Mate(self._open) for mate in mates}
-        self._planned = self._left_when_told = pace.left(agenda)
+        self._mates = {mate: _Mate() for mate in mates}
+        self._asked: Sequence[str] = ()
+        self._involved: dict[str, _Mate] = {}
+        """The mates that we have asked, or that have asked us."""
+        self._final: set[int] = set()
+        self._planned = pace.left(agenda)
         self._work = self._seconds = 0.0
 
     @property
     def busy(self) -> float:
         """The seconds that our own quota took, or would have taken."""
         return self._seconds * self._planned / self._work if self._work else self._seconds
+
+    def finish(self) -> float:
+        """Returns `busy`. A worker that needed help asks early in its next step too."""
+        needed = any(mate.given for mate in self._involved.values())
+        usual = (self._pace.usual + self.busy) / 2 if self._pace.usual else self.busy
+        self._pace.usual = min(usual, self._pace.usual or self._seconds) if needed else usual
+        return self.busy
 
     def giver_of(self, one: Pass) -> str | None:
         """The mate for whom we run this pass, if it is part of an errand."""
@@ -122,33 +146,46 @@ class Errands:
     def ran(self, one: Pass, split: bool, seconds: float) -> None:
         self._work += self._pace.ran(one, split, seconds)
         self._seconds += seconds
+        if self._asked or not self._mates or self._work < _EARLIEST * self._planned:
+            return
+        left = (self._pace.factor or 0.0) * self._pace.left(self._agenda)
+        if self._seconds + left > _LATE * self._pace.usual + _LEAST_SECONDS and left > 2 * _LEAST_SECONDS:
+            names = list(self._mates)
+            start = (self._turn * _ASKED + one.micro_batch) % len(names)
+            self._asked = [*names[start:], *names[:start]][:_ASKED]
+            self._involved |= {name: self._mates[name] for name in self._asked}
 
     def hear(self, name: str, standing: Standing) -> None:
         if standing.turn == self._turn:
-            mate = self._mates[name]
+            mate = self._involved[name] = self._mates[name]
             mate.open, mate.left, mate.each = standing.open, standing.left, standing.each
-            mate.capacity = standing.capacity
+            mate.capacity, mate.takes = standing.capacity, standing.offered
             for span, micro_batch in standing.given:
                 self.givers[span, micro_batch] = name
                 self._agenda.adopt(span, micro_batch)
 
     def has_finished(self, span: int) -> bool:
         """Whether our sums for it are final: we have no pass left, and no mate can still hand us one."""
-        return self._agenda.has_finished(span) and not any(span in mate.open for mate in self._mates.values())
+        done = span not in self._final and self._agenda.has_finished(span)
+        if done and not any(span in mate.open & mate.offered for mate in self._involved.values()):
+            self._final.add(span)
+        return span in self._final
 
     def choose(self, arrived: Container[Pass]) -> tuple[str, Pass] | None:
         """A pass to hand over, and to whom."""
+        willing = {name: m for name, m in self._involved.items() if m.takes and m.each and m.given < m.capacity}
+        if not willing:
+            return None
         factor = self._pace.factor or 0.0
-        willing = [name for name, mate in self._mates.items() if mate.each and mate.given < mate.capacity]
-        left = factor * self._pace.left(self._agenda) if willing else 0.0
-        if all(_LEAD * self._mates[name].left >= left for name in willing):
+        left = factor * self._pace.left(self._agenda)
+        if all(_LEAD * mate.left >= left for mate in willing.values()):
             return None
-        spare = reversed(self._agenda.spare(arrived)[_KEPT:])
-        if (one := next((one for one in spare if one.span in self._open), None)) is None:
-            return None
-        seconds, name = min((self._seconds_with(one, name), name) for name in willing)
-        margin = max(factor * self._pace.of_errand(one.span) / 2, _LEAST_SECONDS)
-        return (name, one) if _LEAD * seconds + margin < left else None
+        for one in reversed(self._agenda.spare(arrived)[_KEPT:]):
+            if takers := [name for name, mate in willing.items() if one.span in mate.takes & mate.told_open]:
+                seconds, name = min((self._seconds_with(one, name), name) for name in takers)
+                margin = max(factor * self._pace.of_errand(one.span) / 2, _LEAST_SECONDS)
+                return (name, one) if _LEAD * seconds + margin < left else None
+        return None
 
     def hand_over(self, name: str, one: Pass) -> None:
         self._agenda.give_up(one)
@@ -158,18 +195,30 @@ class Errands:
 
     def standings(self) -> dict[str, Standing]:
         """What to tell whom now."""
-        factor, left = self._pace.factor, self._pace.left(self._agenda)
-        still = frozenset(span for span in self._open if self._agenda.own_left(span) > 1)
-        fall = self._left_when_told - left
-        fallen = fall > min(_NEWS * self._planned, _LATE_NEWS * left) and fall * (factor or 0) > _LEAST_SECONDS
-        due = still != self._open or fallen or fall < 0  # If it has risen, other givers must not pick us too.
-        self._open, self._left_when_told = still, left if due else self._left_when_told
-        seconds, each = left * (factor or 0), factor * self._pace.each if factor else None
+        if not self._involved:
+            return {}
+        factor = self._pace.factor or 0.0
+        left, each = factor * self._pace.left(self._agenda), factor * self._pace.each or None
+        still = frozenset(span for span in self._agenda.spans if self._agenda.own_left(span) > 1)
         told = {}
-        for name, mate in self._mates.items():
-            if due or mate.untold:
-                told[name], mate.untold = Standing(self._turn, seconds, each, self._capacity, still, mate.untold), ()
+        for name, mate in self._involved.items():
+            open_to_it = still if name in self._asked else frozenset()
+            helping = self._is_worth_offering(mate, left)
+            if helping or mate.untold or open_to_it != mate.told_open:
+                mate.offered |= mate.open - self._final if helping else frozenset()
+                told[name] = Standing(self._turn, left, each, self._capacity, open_to_it, mate.untold, mate.offered)
+                mate.untold, mate.told_open, mate.told_left = (), open_to_it, left
         return told
+
+    def _is_worth_offering(self, mate: _Mate, left: float) -> bool:
+        """Whether a mate that has asked should hear how much we have left."""
+        if not (self._capacity and self._pace.factor and mate.open - self._final):
+            return False
+        if not mate.offered:
+            return _LEAD * left + self._pace.factor * self._pace.each < mate.left
+        fall = mate.told_left - left
+        news = min(_NEWS * self._planned * self._pace.factor, _LATE_NEWS * left)
+        return fall < -_LEAST_SECONDS or fall > max(news, _LEAST_SECONDS, self._pace.factor * self._pace.each / 2)
 
     def _seconds_with(self, one: Pass, name: str) -> float:
         """What a mate would have left to do with this errand."""

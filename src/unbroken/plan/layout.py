@@ -27,6 +27,11 @@ class Span(msgspec.Struct, frozen=True, array_like=True):
     """How many of a worker's last backward passes through them are split in two."""
 
     @property
+    def in_flight(self) -> int:
+        """The most micro-batches with memory in use. One whose weight gradients are put off still counts."""
+        return max(self.window, self.split)
+
+    @property
     def layers(self) -> range:
         return range(self.start, self.stop)
 
@@ -43,6 +48,11 @@ class Layout(msgspec.Struct, frozen=True):
     @property
     def workers(self) -> list[str]:
         return [worker for pool in self.pools for worker in pool]
+
+    @property
+    def stages(self) -> int:
+        """How many different workers a micro-batch passes through."""
+        return len(self.spans if self.schedule == "two-way" else self.pools)
 
     @property
     def cuts(self) -> tuple[int, ...]:

@@ -11,7 +11,7 @@ from unbroken.errors import Refused
 from unbroken.exact.facts import Facts, layer_name
 from unbroken.plan.costs import Costs
 from unbroken.plan.cuts import balanced_cuts, pool_sizes, proportional_cuts, smallest_pool
-from unbroken.plan.drafts import Candidate, Draft, Forecast, Pool
+from unbroken.plan.drafts import REMOTE_BYTES_PER_SECOND, Candidate, Draft, Forecast, Pool
 from unbroken.plan.layout import Layout
 from unbroken.plan.price import LONE_HOLDER, Price, move_size
 from unbroken.plan.wishes import Wishes
@@ -20,6 +20,8 @@ __all__ = ["VERY_SLOW", "Candidate", "Plan", "Planner"]
 
 VERY_SLOW = 0.3
 """A worker at this share of the usual speed, or less, may be left out."""
+_MANY_MACHINES, _FEWER_GAIN = 16, 0.15
+"""On more machines than this, workers are left out if that takes this share off a step."""
 _FINALISTS = 3
 _ROUNDS = 8
 """So many of the cheapest guesses are improved, by so many moves at most."""
@@ -33,14 +35,15 @@ class Plan:
 
 
 class Planner:
-    def __init__(self, facts: Facts, wishes: Wishes) -> None:
+    def __init__(self, facts: Facts, wishes: Wishes, link: float = REMOTE_BYTES_PER_SECOND) -> None:
+        """`link` is the rate at which a worker sends to other machines or receives from them, in bytes a second."""
         self._facts = facts
         self._wishes = wishes
         self._costs = Costs(facts)
         self._batches = facts.order.micro_batches
         self._schedule = None if wishes.schedule == "auto" else wishes.schedule
         self._most = min(wishes.max_stages or len(facts.layers), len(facts.layers))
-        self._forecasts = {local: Forecast(facts, self._costs, self._schedule, local) for local in (False, True)}
+        self._forecasts = {local: Forecast(facts, self._costs, wishes, local, link) for local in (False, True)}
         self._cuts = cache(self._balanced_cuts)
 
     def check(self, memory: int) -> None:
@@ -78,6 +81,12 @@ class Planner:
         In a `hurry`, no other number of stages or spans is tried if the previous one will do.
         """
         best = self._best(workers, previous, hurry)
+        if not hurry and self._is_bound_by_messages(best, workers):
+            fastest = sorted(workers, key=lambda worker: (-worker.speed, not worker.parts))[: len(workers) // 2]
+            if len(self.usable(fastest)) == len(fastest):
+                fewer = self.plan(fastest, previous)
+                if fewer.seconds < (1 - _FEWER_GAIN) * best.seconds:
+                    return fewer
         # Even with no micro-batch, a worker has to exchange and update, so a very slow one holds up the rest.
         rest = [worker for worker in workers if worker.speed > VERY_SLOW]
         if len(rest) < len(workers) and len(self.usable(rest)) == len(rest) > 0:
@@ -85,13 +94,24 @@ class Planner:
             return min(options, key=lambda p: p.seconds * (1 + LONE_HOLDER * (min(map(len, p.layout.pools)) == 1)))
         return best
 
+    def _is_bound_by_messages(self, plan: Plan, workers: Sequence[Candidate]) -> bool:
+        """Whether so little of a step on many machines is computing that half of the workers may be faster."""
+        passes = self._batches * self._costs.seconds[0, -1] / sum(worker.speed for worker in workers)
+        return len({worker.host for worker in workers}) > _MANY_MACHINES and bool(4 * passes < plan.seconds)
+
     def _best(self, workers: Sequence[Candidate], previous: Layout | None, hurry: bool) -> Plan:
         forecast = self._forecast(workers)
         price = Price(self._facts, self._costs, forecast, workers)
         kept = self._adapted(previous, workers) if previous else None
         finalists = [kept] if kept and price(kept) < math.inf else []
         if not (finalists and hurry):
-            finalists += sorted(self._guesses(workers, previous), key=price)[:_FINALISTS]
+            guesses = sorted(self._guesses(workers, previous), key=price)
+            asked = [
+                d for d in guesses if self._schedule == "two-way" and forecast.is_two_way(d) and price(d) < math.inf
+            ]
+            if asked and not all(map(forecast.is_two_way, finalists)):
+                finalists = []
+            finalists += (asked or guesses)[:_FINALISTS]
         best = min((self._improved(draft, forecast, price) for draft in finalists), key=price)
         return Plan(forecast.layout(best), forecast.seconds(best))
 
@@ -115,6 +135,7 @@ class Planner:
         """For a few numbers of stages from the least that fits: even and balanced pools, with one to four laps."""
         count, memory, layers = len(workers), min(worker.memory for worker in workers), self._facts.layers
         least, seconds = self.least_stages(memory) or 1, [layer.seconds for layer in layers]
+        yield from self._two_way_guesses(workers, previous)
         for stages in range(least, min(self._most, count, least + 2 + least // 2) + 1):
             cuts = self._cuts(stages, count, memory, stages) or self._cuts(stages, count, memory, 1)
             if cuts is None:
@@ -131,11 +152,23 @@ class Planner:
             if 1 in laps or all(self._forecast(workers).seconds(draft) == math.inf for draft in woven):
                 yield self._seated(cuts, sizes, workers, previous)
 
+    def _two_way_guesses(self, workers: Sequence[Candidate], previous: Layout | None) -> Iterator[Draft]:
+        """Unasked, only between machines, where it costs fewer messages than a V, and only if it cuts the model."""
+        asked, seconds = self._schedule == "two-way", [layer.seconds for layer in self._facts.layers]
+        least = self._wishes.stages
+        if not asked and (self._schedule or len({worker.host for worker in workers}) == 1):
+            return
+        fewest = max(math.ceil(least / 2), 1 if asked else 2)
+        for pools in range(fewest, min(self._most, len(workers)) // 2 + 1):
+            if pools < (2 * max(least, self.least_stages(min(w.memory for w in workers)) or 1) if asked else least):
+                sizes = [(len(workers) + stage) // pools for stage in range(pools)]
+                yield self._seated(proportional_cuts(seconds, sizes, 2), sizes, workers, previous)
+
     def _adapted(self, previous: Layout, workers: Sequence[Candidate]) -> Draft | None:
         """The previous layout without those who have gone, and with each newcomer where it helps most."""
         unplaced = {worker.id: worker for worker in workers}
         pools = [[unplaced.pop(w) for w in pool if w in unplaced] for pool in previous.pools]
-        if not self._wishes.stages <= len(pools) <= min(self._most, len(workers)):
+        if not self._wishes.stages <= previous.stages <= min(self._most, len(workers)):
             return None
         work = [sum(self._facts.layers[i].seconds for i in previous.layers_of(s)) for s in range(len(pools))]
         needs = [set(map(str, previous.layers_of(stage))) for stage in range(len(pools))]

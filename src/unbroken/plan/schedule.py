@@ -9,6 +9,8 @@ forward passes come first: nobody else can run them, while backward passes that 
     1f1b         one span a stage, and a window that lasts until a micro-batch is back from the last stage
     interleaved  several spans a stage, laid down the stages and back up in a V
     zb-h1, zb-v  1f1b and interleaved, with the last backward passes split and their second halves put off
+    two-way      two pipelines in opposite directions, as in Chimera and DualPipe: each pool holds one stage of each, so
+                 this is zb-v on half as many pools, in which a micro-batch changes workers at the turn
 
 It cannot deadlock. A window is the lowest micro-batches of a lane that are unfinished, and those go forward in any
 order. So the lowest of all always finds room. `timeline` checks that for any layout.
@@ -80,7 +82,7 @@ class Agenda:
         self._spans, self._pipelines = len(layout.spans), max(map(len, layout.pools))
         self._head_start = sum(layout.quotas[0]) + 2 * self._spans if len(own) == 1 else 0
         """Of forward passes, in ticks. With one lane it outlasts the step."""
-        self._room = sum(lane.window for lane in own)
+        self._room = sum(max(lane.window, lane.split) for lane in own)
         self._halves = deque(halves)
         self._errands: list[Pass] = []
         """The forward passes of micro-batches that mates have handed to us."""

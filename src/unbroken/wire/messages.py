@@ -282,6 +282,10 @@ class Vote(_Message, frozen=True):
     """See `Attempt.balance`. Modulo 2**64."""
     held_out: Losses = {}
     layer_seconds: dict[int, float] = {}
+    preempted: float = 0.0
+    """Seconds for which it waited for a core. On a host with none to spare, that is what the network takes."""
+    all_reduce: float = 0.0
+    """Seconds from the end of its last pass until it had the summed gradients."""
 
 
 class Done(_Message, frozen=True):

@@ -116,7 +116,7 @@ class Seat:
             if rest := post.rest_of_errand(self.attempt.done):
                 self.attempt.run(*rest, None)
             raise
-        return errands.busy
+        return errands.finish()
 
     def _work_off(self, agenda: Agenda, attempt: Attempt, post: Post, trace: Trace) -> None:
         """Each share's exchange starts when its passes are done, and goes on between the others."""

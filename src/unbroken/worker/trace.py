@@ -23,6 +23,11 @@ class Trace:
         """A stretch may lie within another."""
         self._stretches.append(Stretch(activity, name or activity, start, seconds))
 
+    def since_last(self, activity: Activity) -> float:
+        """Seconds since the latest stretch of this kind ended, or 0."""
+        ends = (one.start + one.seconds for one in reversed(self._stretches) if one.activity == activity)
+        return (now := time.time()) - next(ends, now)
+
     def take(self) -> tuple[Stretch, ...]:
         stretches, self._stretches = self._stretches, []
         return tuple(stretches)

@@ -14,6 +14,7 @@ from unbroken.exact.facts import BUILDING, Facts
 from unbroken.exact.model import Model
 from unbroken.exact.state import State
 from unbroken.exact.step import Step
+from unbroken.exact.trial import preempted_seconds
 from unbroken.exact.verdict import Losses, Tally, Verdict
 from unbroken.job import Job
 from unbroken.saves.logs import Evidence
@@ -142,11 +143,13 @@ class Trainer:
             self._mail.watch(task.turn.generation, seat.peers())
         number = self._replica.holding.step + 1
         sampler = self._spot_checks.sampler(number, seat.layout.layers_of(seat.stage))
+        preempted = preempted_seconds() if task.timed else 0.0
         try:
             busy = seat.compute(task.turn, number, task.regrid, self._trace, sampler)
         finally:
             self._attempt = seat.attempt  # Also after a fault, so that the step can be repaired.
         assert self._attempt is not None
+        network = (preempted_seconds() - preempted, self._trace.since_last("compute")) if task.timed else ()
         held_out = self._evaluate(seat, task) if task.evaluate else {}
         with self._trace("commit", "check"):
             tally = self._attempt.step.tally()
@@ -155,7 +158,7 @@ class Trainer:
             self._spot_checks.submit(self._attempt.step, self._replica, task.turn.generation, seat.peers)
         self._voted_at = time.time()
         times = self._attempt.step.layer_seconds() if task.timed else {}
-        return m.Vote(tally, busy, self._attempt.balance % 2**64, held_out, times)
+        return m.Vote(tally, busy, self._attempt.balance % 2**64, held_out, times, *network)
 
     def _evaluate(self, seat: Seat, task: Compute) -> Losses:
         assert self._facts.held_out is not None
