@@ -5,8 +5,8 @@ back. The giver forgets its forward pass, as if it had been lost, and the mate r
 result returns through the giver, so no other worker need know. journal/errands.md has the designs that lost to this.
 
 Load reports cost processor time, so a worker sends none until it finds that its step is taking longer than usual. It
-then asks its mates for help. A mate that is ahead offers to take some chunks' micro-batches, and its sums for those chunks
-are final only once the worker that asked has said that no more will come.
+then asks its mates for help. A mate that is ahead offers to take some chunks' micro-batches, and its sums for those
+chunks are final only once the worker that asked has said that no more will come.
 """
 
 import math
