@@ -4,7 +4,6 @@ import time
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cache
 from typing import Any
 
 import numpy
@@ -17,6 +16,7 @@ from unbroken.errors import CallRaised, Refused
 from unbroken.exact.digests import combine, digest, keyed
 from unbroken.exact.model import Model
 from unbroken.exact.order import DataOrder, HeldOut
+from unbroken.exact.related_inputs import UNRELATED, Relations, batch_relations
 from unbroken.exact.tensors import tensor_digest
 from unbroken.job import Job
 
@@ -32,6 +32,8 @@ class Batch:
     examples: tuple[int, ...]
     hash: int = 0
     """Of the inputs and the target, so that a resume can tell whether the data set has been edited."""
+    relations: Relations = UNRELATED
+    """Which inputs shared memory with each other or with the target, before they were copied."""
 
 
 def data_order(job: Job) -> DataOrder:
@@ -81,12 +83,18 @@ def _collate(
 
     def copy(tensor: Tensor) -> Tensor:
         """A layer that works in place must not change the data set."""
-        return tensor.detach().to(model.device, copy=True)
+        originals.append(tensor)
+        if not (keep_aliases and id(tensor) in copies):
+            copies[id(tensor)] = tensor.detach().to(model.device, copy=True)
+        return copies[id(tensor)]
 
-    inputs, target = tree_map_only(Tensor, cache(copy) if keep_aliases else copy, tuple(collated))
+    originals, copies = list[Tensor](), dict[int, Tensor]()
+    inputs, target = tree_map_only(Tensor, copy, tuple(collated))
+    relations = batch_relations([copies[id(t)] for t in originals] if keep_aliases else originals, inputs)
     # A list with no tensor in it, such as one of strings, is a single argument.
     several = isinstance(inputs, tuple | list) and any(isinstance(item, Tensor) for item in inputs)
-    return Batch(tuple(inputs) if several else (inputs,), target, tuple(indices), _batch_hash(collated, *key))
+    arguments = tuple(inputs) if several else (inputs,)
+    return Batch(arguments, target, tuple(indices), _batch_hash(collated, *key), relations)
 
 
 def _batch_hash(collated: object, *key: int | str) -> int:

@@ -9,7 +9,7 @@ import torch
 
 from unbroken.errors import Refused
 from unbroken.exact import refusals
-from unbroken.exact.facts import RelatedInputs, layer_name
+from unbroken.exact.facts import InputUses, layer_name
 from unbroken.exact.plain_loop import Record, Window
 from unbroken.exact.probe import EXAMINED, Probe
 from unbroken.exact.sketches import Sketch, distance
@@ -78,12 +78,12 @@ def compare_with_probes(job: Job, probes: Sequence[Probe], plain: Sequence[Recor
             return  # From here on the inputs differ, perhaps only by rounding.
 
 
-def related_inputs(probes: Sequence[Probe], plain: Sequence[Record]) -> dict[int, RelatedInputs]:
+def allowed_uses(probes: Sequence[Probe], plain: Sequence[Record]) -> dict[int, InputUses]:
     """For the layers that have any. A repeat that was left out has those of the layer before it."""
-    found = {index: related for record in plain for index, related in record.related.items()}
+    found = {index: frozenset(uses) for record in plain for index, uses in record.uses.items()}
     for index in range(1, len(probes)) if found else ():
         found.setdefault(index, found[index - 1])
-    return {index: related for index, related in found.items() if related.shared or related.upstream}
+    return {index: uses for index, uses in found.items() if uses}
 
 
 def _of_optimizers(plain: Record, alone: Record) -> Iterator[_Difference]:

@@ -12,6 +12,7 @@ from torch import nn
 from unbroken.exact.batches import load_held_out
 from unbroken.exact.model import Model
 from unbroken.exact.outputs import checked_loss, checked_outputs
+from unbroken.exact.related_inputs import UNRELATED, Guard, without_relations
 from unbroken.exact.tensors import Tensors, dense
 from unbroken.exact.verdict import Losses
 
@@ -21,16 +22,21 @@ class Evaluation:
         """The model holds the state after `step`."""
         self.losses: Losses = {}
         self._model, self._step = model, step
+        self._guard = None if model.allowed_uses is None else Guard(model.allowed_uses)
 
     def forward(self, layers: range, micro_batch: int, inputs: Tensors = ()) -> Tensors:
         """As in a step, each layer gets copies of its inputs, so it cannot tell whether a cut lies next to it."""
-        model, last = self._model, len(self._model.job.layers) - 1
+        model, guard, last = self._model, self._guard, len(self._model.job.layers) - 1
         when = f"in the evaluation of step {self._step}"
         where = f"{when}, on micro-batch {micro_batch}"
         batch = load_held_out(model, micro_batch, when) if layers[0] == 0 or layers[-1] == last else None
         for index in layers:
             name, module = model.name(index), model.layers[index]
+            relations = batch.relations if batch and index == 0 else UNRELATED
+            if guard and len(inputs) > 1:
+                inputs, relations = without_relations(inputs)
             arguments = batch.inputs if batch and index == 0 else [t if t is None else t.clone() for t in inputs]
+            watch = guard.watch(index, name, where, relations, arguments, inputs) if relations and guard else None
             with model.calls(f"the forward pass of {name}", where, "evaluate", index, micro_batch), _eval_mode(module):
                 output = module(*arguments)
             if batch and index == last:
@@ -38,8 +44,12 @@ class Evaluation:
                     result = model.job.loss(output, batch.target)
                 loss, count = checked_loss(result)
                 self.losses[micro_batch] = loss.item(), count
-                return ()
-            inputs = tuple(t if t is None else dense(t) for t in checked_outputs(output, name))
+                output = ()
+            if watch:
+                watch.finish()
+            outputs = checked_outputs(output, name)
+            passed = guard.with_relations(outputs, module, watch) if guard else outputs
+            inputs = tuple(t if t is None else dense(t) for t in passed)
         return inputs
 
 

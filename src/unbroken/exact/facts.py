@@ -1,6 +1,7 @@
 """What is known about a job without its tensors. The planner and the coordinator see nothing else."""
 
 from collections.abc import Iterable
+from enum import StrEnum
 
 import msgspec
 
@@ -58,13 +59,20 @@ class LayerFacts(msgspec.Struct, frozen=True):
         return self.forward + self.backward
 
 
-class RelatedInputs(msgspec.Struct, frozen=True):
-    """Positions among a layer's inputs, as they would be in a plain loop. See related_inputs.py."""
+class InputUse(StrEnum):
+    """What a layer may do to an input that, in a plain loop, reaches beyond that input. See related_inputs.py."""
 
-    shared: frozenset[int]
-    """Those that share memory with another."""
-    upstream: frozenset[int]
-    """Those from which another was computed."""
+    CHANGED = "changed"
+    """It gave the input other values, in place."""
+    WRITTEN = "written"
+    """Autograd recorded an operation in place, whether or not that changed a value."""
+    DIFFERENTIATED = "differentiated"
+    HOOKED = "hooked"
+    """Its hook changed the input's gradient."""
+
+
+InputUses = frozenset[tuple[int, InputUse]]
+"""Each with the position of the input."""
 
 
 class Facts(msgspec.Struct, frozen=True):
@@ -78,8 +86,8 @@ class Facts(msgspec.Struct, frozen=True):
     footprint: int
     """Bytes that a process uses before it holds any layer."""
     held_out: HeldOut | None = None
-    related_inputs: dict[int, RelatedInputs] = {}
-    """For the layers that have any."""
+    allowed_uses: dict[int, InputUses] = {}
+    """By layer: the uses of related inputs that the preflight saw, and that gave the plain loop's results."""
 
     def parts(self, layers: tuple[int, ...] | None = None) -> list[str]:
         """The parts of the model that these layers need: one for each layer, and one for each tied weight.

@@ -11,7 +11,7 @@ from unbroken.errors import JobFailed, Refused
 from unbroken.exact.calls import Calls
 from unbroken.exact.digests import Digests
 from unbroken.exact.extra_state import ExtraState
-from unbroken.exact.facts import BUILDING, RelatedInputs, layer_name
+from unbroken.exact.facts import BUILDING, InputUses, layer_name
 from unbroken.exact.parts import Part, Trainable
 from unbroken.exact.scheduler_state import Scheduler
 from unbroken.exact.state import State
@@ -30,8 +30,8 @@ class Model:
         self.device = device
         self.layers: dict[int, nn.Module] = {}
         self.parts: dict[str, Part] = {}
-        self.related_inputs: Mapping[int, RelatedInputs] = {}
-        """What `Step` watches for, by layer. A model that is trained takes it from the preflight."""
+        self.allowed_uses: Mapping[int, InputUses] | None = None
+        """A model that is trained takes this from the preflight, and its passes are then guarded: related_inputs.py."""
         self._ties = tie_names(job)
 
     def name(self, index: int) -> str:

@@ -23,12 +23,12 @@ from torch.utils._pytree import tree_leaves
 
 from unbroken.errors import JobFailed
 from unbroken.exact.batches import Batch, data_order, load_batch
-from unbroken.exact.facts import RelatedInputs
+from unbroken.exact.facts import InputUse
 from unbroken.exact.hooks import check_hooks
 from unbroken.exact.model import Model, tie_names
 from unbroken.exact.optimizers import describe_optimizer, rehearse_update
 from unbroken.exact.outputs import checked_loss, checked_outputs
-from unbroken.exact.related_inputs import find_related, watching
+from unbroken.exact.related_inputs import UNRELATED, Guard, Watch
 from unbroken.exact.schedulers import check_against_one_optimizer, rate_at
 from unbroken.exact.shared_memory import SharedMemory
 from unbroken.exact.sketches import Sketch, sketch, total
@@ -66,8 +66,8 @@ class Record(msgspec.Struct):
     """By layer and tied weight: the optimizer that the weight has there."""
     kinds: dict[int, str] = {}
     """The class of each layer."""
-    related: dict[int, RelatedInputs] = {}
-    """By layer, without the inputs that it wrote or differentiated here, where the comparison judges the result."""
+    uses: dict[int, set[tuple[int, InputUse]]] = {}
+    """By layer: what it did to related inputs here, where the comparison judges the result."""
     rate: float | None = None
     """What `learning_rate(0)` gave between the turns."""
     failure: tuple[int, str] | None = None
@@ -133,6 +133,8 @@ class _Chain:
         self._record.optimizers = {key: one for index in window for key, one in _tie_optimizers(model, index).items()}
         self._scale = 1.0
         """Of the gradients. A factor that is no power of two makes each of them round differently."""
+        self._relations = UNRELATED
+        """Of the next layer's inputs."""
 
     def run(self, turn: int, passing: Tensors) -> Tensors:
         """One micro-batch, forward and backward. Returns the window's outputs, with no graph."""
@@ -143,6 +145,7 @@ class _Chain:
         if self._window[0] == 0 or self._window[-1] == last:
             batch = load_batch(model, data_order(model.job), 1, micro_batch, keep_aliases=True)
         passing = _restarted(passing, with_graph=True)
+        self._relations = batch.relations if batch and self._window[0] == 0 else Guard({}).relations(passing)
         for index in self._window:
             self.inputs[index, turn] = copies(passing)
             if self._variant.copy_inputs:
@@ -175,18 +178,21 @@ class _Chain:
         model, key = self._model, (1, _micro_batch(self._model.job, turn))
         arguments = batch.inputs if index == 0 and batch else inputs
         same_layout = _lie_like_copies([t for t in tree_leaves(arguments) if isinstance(t, Tensor)])
-        related = self._record.related.get(index) or find_related(inputs)
-        call = model.calls(f"the forward pass of {model.name(index)}", "at step 1", "forward", index, *key)
-        with call, watching(related, inputs) as (written, differentiated):
+        uses = self._record.uses.setdefault(index, set())
+        watch = Watch(self._relations, arguments, lambda *use: uses.add(use), ()) if self._relations else None
+        with model.calls(f"the forward pass of {model.name(index)}", "at step 1", "forward", index, *key):
             output = model.layers[index](*arguments)
-        self._record.related[index] = RelatedInputs(related.shared - written, related.upstream - differentiated)
         if index == len(model.job.layers) - 1 and batch:
             with model.calls("the loss", "at step 1", "loss", *key):
                 loss, count = checked_loss(model.job.loss(output, batch.target))
             self._record.forwards[index, turn] = _described((), {key[1]: (loss.item(), count)}, same_layout)
-            return (loss,)
-        outputs = checked_outputs(output, model.name(index))
-        self._record.forwards[index, turn] = _described(outputs, {}, same_layout)
+            outputs: Tensors = (loss,)
+        else:
+            outputs = checked_outputs(output, model.name(index))
+            self._record.forwards[index, turn] = _described(outputs, {}, same_layout)
+        if watch:
+            watch.finish()
+        self._relations = Guard({}).relations(outputs, model.layers[index], watch)
         return outputs
 
 

@@ -6,7 +6,7 @@
 import dataclasses
 import gc
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
 from types import SimpleNamespace
@@ -77,7 +77,29 @@ class SharedMemory:
         return [built.name for built in self._built if numpy.shares_memory(built.addresses, addresses)]
 
 
-def overlap(one: Tensor, other: Tensor) -> bool:
+def overlapping_pairs(ones: Mapping[int, Tensor], others: Mapping[int, Tensor]) -> set[tuple[int, int]]:
+    """The keys of the pairs that have an element in the same memory."""
+    blocks = [(key, tensor, block) for key, tensor in others.items() if (block := storage_addresses(tensor))]
+    return {
+        (key, other_key)
+        for key, one in ones.items()
+        if (own := storage_addresses(one))
+        for other_key, other, block in blocks
+        if own.start < block.stop and block.start < own.stop and (one is other or _overlap(one, other))
+    }
+
+
+def storage_addresses(tensor: Tensor) -> range:
+    """These are much quicker to compare than the addresses of the elements. Empty if the tensor is."""
+    try:
+        storage = tensor.untyped_storage()
+        start = storage.data_ptr()
+    except RuntimeError:  # Sparse and wrapped tensors have no one block.
+        return range(0)
+    return range(start, start + storage.nbytes() if tensor.numel() else start)
+
+
+def _overlap(one: Tensor, other: Tensor) -> bool:
     first, second = _addresses(one), _addresses(other)
     return first is not None and second is not None and numpy.shares_memory(first, second)
 

@@ -11,7 +11,7 @@ import statistics
 import time
 from collections import defaultdict
 from collections.abc import Container, Sequence
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
 
 import torch
@@ -21,7 +21,7 @@ from unbroken.exact import grid
 from unbroken.exact.batches import Batch, data_order, load_batch
 from unbroken.exact.model import Model, describe_part
 from unbroken.exact.outputs import checked_loss, checked_outputs
-from unbroken.exact.related_inputs import guarding
+from unbroken.exact.related_inputs import UNRELATED, Guard, without_relations
 from unbroken.exact.samples import Recording, Sampler
 from unbroken.exact.split import Postponed, backward, first_half
 from unbroken.exact.summation import Bucket, Slot
@@ -49,6 +49,7 @@ class Step:
         self.buckets = buckets
         self.sampler = sampler
         self._model = model
+        self._guard = None if model.allowed_uses is None else Guard(model.allowed_uses)
         self._order = data_order(model.job)
         self._last = len(model.job.layers) - 1
         self._slots = {slot.trainable.parameter: slot for bucket in buckets for slot in bucket.slots}
@@ -171,15 +172,19 @@ class Step:
 
     def _forward(self, index: int, micro_batch: int, inputs: Tensors, batch: Batch | None) -> Tensors:
         model, where, key = self._model, self._where(micro_batch), (self.number, micro_batch)
+        guard, relations = self._guard, UNRELATED
+        if guard and len(inputs) > 1:
+            inputs, relations = without_relations(inputs)
         # The leaves cut the graph, and collect the inputs' gradients. The layer gets copies, which it may overwrite.
         leaves = tuple(None if t is None else dense(t).requires_grad_(t.requires_grad) for t in inputs)
         arguments = tuple(None if leaf is None else leaf.clone() for leaf in leaves)
         if index == 0 and batch is not None:
             arguments, self.examples[micro_batch] = batch.inputs, batch.examples
-            self._batch_hashes[micro_batch] = batch.hash
-        related = model.related_inputs.get(index)
-        guard = guarding(related, arguments, self._names[index], where) if related else nullcontext()
-        with guard, model.calls(f"the forward pass of {self._names[index]}", where, "forward", index, *key):
+            self._batch_hashes[micro_batch], relations = batch.hash, batch.relations
+        watch = None
+        if relations and guard:
+            watch = guard.watch(index, self._names[index], where, relations, arguments, leaves)
+        with model.calls(f"the forward pass of {self._names[index]}", where, "forward", index, *key):
             output = model.layers[index](*arguments)
         first = output[0] if isinstance(output, tuple) and output else output
         if isinstance(first, Tensor) and first.is_floating_point():
@@ -190,11 +195,13 @@ class Step:
             loss, count = checked_loss(result)
             self.losses[micro_batch] = (loss.item(), count)
             output = loss
+        if watch:
+            watch.finish()
         outputs = checked_outputs(output, self._names[index])
         self._graphs[index, micro_batch] = _Graph(leaves, outputs)
         if self.sampler and (recording := self.sampler.begin(index, micro_batch)):
             recording.forward(leaves, outputs, is_loss=index == self._last)
-        return outputs
+        return guard.with_relations(outputs, model.layers[index], watch) if guard else outputs
 
     def _backward(self, index: int, micro_batch: int, gradients: Tensors, split: bool) -> Tensors:
         graph = self._graphs.pop((index, micro_batch))

@@ -60,7 +60,7 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
         began = flushed = time.time()
         warned = False
         model = empty_model(job)
-        model.related_inputs = survey.facts.related_inputs
+        model.allowed_uses = survey.facts.allowed_uses
         build_whole(model)
         evaluate_if_due(0)
         for step, before, after, v in train(model):

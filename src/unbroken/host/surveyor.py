@@ -19,7 +19,7 @@ from unbroken.errors import JobFailed, Refused
 from unbroken.exact.arithmetic import JobFile
 from unbroken.exact.batches import data_order, held_out
 from unbroken.exact.calls import open_job
-from unbroken.exact.comparison import compare_with_probes, related_inputs, windows
+from unbroken.exact.comparison import allowed_uses, compare_with_probes, windows
 from unbroken.exact.identity import Survey, bits_differences, job_differences, sampled
 from unbroken.exact.kernels import probe_kernels
 from unbroken.exact.model import Model
@@ -104,7 +104,7 @@ def survey(file: JobFile, patience: float, memory: int) -> Survey:
     resident = loaded.rss - loaded.shared + _RUNTIME + libraries + (len(code) - most_code) * BLOCK
     footprint = max(resident, _reserved(memory, loaded.data, loaded.vms))
     surveyed = assemble(model, file, probes, msgspec.msgpack.decode(kernels), examples, rates, footprint)
-    facts = msgspec.structs.replace(surveyed.facts, related_inputs=related_inputs(probes, plain))
+    facts = msgspec.structs.replace(surveyed.facts, allowed_uses=allowed_uses(probes, plain))
     return msgspec.structs.replace(surveyed, facts=facts, code=code, compiler=compiles, call_times=log.close())
 
 

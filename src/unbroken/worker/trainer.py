@@ -65,7 +65,7 @@ class Trainer:
         device = torch.get_default_device()
         self._model = Model(job, Calls(job.seed, device, self._announce), device)
         self._model.calls.retries_loads = False
-        self._model.related_inputs = facts.related_inputs
+        self._model.allowed_uses = facts.allowed_uses
         self._replica = Replica(self._model, facts)
         self._task = Task(m.Turn(0, 0))
         self._seat: Seat | None = None

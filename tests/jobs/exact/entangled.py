@@ -188,7 +188,36 @@ def left_on(mode: Callable[[], Any]) -> Changes:
     return {}
 
 
+class ReturnsBuffer(nn.Linear):
+    def __init__(self, *sizes: int) -> None:
+        super().__init__(*sizes)
+        self.register_buffer("default", torch.ones(1, WIDTH))
+
+    def forward(self, x: Tensor) -> Tensor:
+        return self.default if len(x) == 1 else super().forward(x)
+
+
+def always(use: Callable[[Tensor], object]) -> Callable[[], nn.Module]:
+    """A layer that does something to its first input, and then merges it with the second."""
+    return layer(lambda f, h, skip: (use(h), f(h) + skip)[1])
+
+
+def rarely(use: Callable[[Tensor], object]) -> Callable[[], nn.Module]:
+    return always(lambda h: len(h) == 1 and use(h))
+
+
+def hooks(hook: Callable[[Tensor], Tensor | None]) -> Callable[[Tensor], Tensor]:
+    return lambda h: (h.register_hook(hook), h)[1]
+
+
+def double(h: Tensor) -> Tensor:
+    return h.mul_(2)
+
+
+halve_gradient = hooks(lambda gradient: gradient / 2)
 FORK = layer(lambda f, x: (h := f(x), h))
+RARE_FORK = layer(lambda f, x: (h := f(x), h if len(h) == 1 else f(x + 1)))
+CARRY = layer(lambda f, h, skip: (h, skip))
 TIE = [[(0, "weight"), (2, "weight")]]
 masked = hooked(lambda gradient: gradient * MASK)
 leaves_mask = leave("mask", lambda y: y > 0)
@@ -284,8 +313,72 @@ LATE: dict[str, Callable[[], Changes]] = {
             layer(lambda f, h, x: slope(f, h, x) if len(h) == 1 else f(h)),
         ]
     },
+    "a hook on a skip later": lambda: {"layers": [FORK, rarely(halve_gradient), linear]},
+    "a hook in place on a skip later": lambda: {"layers": [FORK, rarely(hooks(lambda g: g.mul_(0.5))), linear]},
+    "a hook on a carried input later": lambda: {
+        "layers": [linear, layer(lambda f, x: (x, f(x))), CARRY, rarely(halve_gradient)]
+    },
+    "a hook that begins to clip": lambda: {
+        "layers": [FORK, always(hooks(lambda g: g.clamp(-1e-3, 1e-3) if len(g) == 1 else g.clone()))]
+    },
+    "a write to .data later": lambda: {"layers": [FORK, rarely(lambda h: h.data.mul_(2)), linear]},
+    "a write that begins to change values": lambda: {
+        "layers": [FORK, always(lambda h: h.mul_(2 if len(h) == 1 else 1)), linear]
+    },
+    "a rare alias": lambda: {"layers": [RARE_FORK, always(double), linear]},
+    "a rare view, carried": lambda: {
+        "layers": [layer(lambda f, x: (h := f(x), h[:, :1] if len(h) == 1 else h + 1)), CARRY, always(double)]
+    },
+    "a rare alias that is rarely hooked": lambda: {"layers": [RARE_FORK, CARRY, rarely(halve_gradient)]},
+    "a rare alias that the loss overwrites": lambda: {
+        "layers": [RARE_FORK, layer(lambda f, h, skip: (h, skip))],
+        "loss": lambda output, target: squares(double(output[0]) + output[1], target),
+    },
+    "a rare dependence": lambda: {
+        "layers": [
+            layer(lambda f, x: (f(x.requires_grad_() if len(x) == 1 else x.detach()), x.requires_grad_())),
+            layer(slope),
+        ]
+    },
+    "a rare buffer": lambda: {"layers": [partial(ReturnsBuffer, WIDTH, WIDTH), layer(lambda f, h: f(double(h)))]},
+    "a rare target": lambda: {
+        "layers": [layer(lambda f, x: x[:] if len(x) == 1 else f(x)), layer(lambda f, h: f(double(h)))],
+        "collate": lambda examples: (torch.stack([x for x, _ in examples]),) * 2,
+    },
+    "a target that rarely overlaps the input": lambda: {
+        "layers": [layer(lambda f, x: f(double(x))), linear],
+        "collate": lambda examples: (x := torch.stack([x for x, _ in examples]), x[:] if len(x) == 1 else x + 1),
+    },
+    "a rare gradient through an earlier hook": lambda: {
+        "layers": [
+            layer(lambda f, x: halve_gradient(f(x))),
+            layer(lambda f, h: slope(f, h, h) if len(h) == 1 else f(h)),
+        ]
+    },
+    "a skip that an evaluation overwrites": lambda: {
+        "layers": [FORK, always(lambda h: h if torch.is_grad_enabled() else double(h)), linear],
+        "eval_dataset": [(x, y) for x, y in ROWS],
+        "eval_every": 1,
+    },
 }
-"""They go wrong only in the short micro-batch that ends a step."""
+"""They go wrong only in the short micro-batch that ends a step, or in an evaluation."""
+LATE_AND_HARMLESS: dict[str, Callable[[], Changes]] = {
+    "a hook that looks at a skip": lambda: {"layers": [FORK, rarely(hooks(lambda g: SHARED.update(seen=g))), linear]},
+    "a retained gradient": lambda: {"layers": [FORK, rarely(Tensor.retain_grad), linear]},
+    "a hook on a clone": lambda: {"layers": [FORK, layer(lambda f, h, skip: f(halve_gradient(h.clone())) + skip)]},
+    "a hook on one chunk": lambda: {
+        "layers": [layer(lambda f, x: f(x).repeat(1, 2).chunk(2, 1)), rarely(halve_gradient)]
+    },
+    "a hook after a write": lambda: {
+        "layers": [linear, layer(lambda f, x: (x, f(x + 1))), rarely(lambda h: halve_gradient(h.mul_(2)))]
+    },
+    "a rare alias that is only read": lambda: {"layers": [RARE_FORK, CARRY, always(Tensor.tanh), linear]},
+    "a write once the alias is gone": lambda: {
+        "layers": [RARE_FORK, layer(lambda f, h, skip: (h, skip + 1)), always(double)]
+    },
+    "a write to an alias of an unused input": lambda: {"layers": [FORK, layer(lambda f, h, skip: f(double(h)))]},
+    "a hook on an alias of an unused input": lambda: {"layers": [FORK, layer(lambda f, h, _: f(halve_gradient(h)))]},
+}
 
 
 def job(case: str, steps: int = 10) -> Job:
@@ -299,4 +392,4 @@ def job(case: str, steps: int = 10) -> Job:
         steps=steps,
         shuffle=False,
     )
-    return dataclasses.replace(usual, **(HARMFUL | HARMLESS | LATE)[case]())
+    return dataclasses.replace(usual, **(HARMFUL | HARMLESS | LATE | LATE_AND_HARMLESS)[case]())
