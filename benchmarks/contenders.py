@@ -8,11 +8,12 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from goodput import Trial, run_unbroken, source_tree
+from goodput import Trial, run_unbroken
 from machine import commit, log_file
 from peers.commands import ENVIRONMENT, Peer, brief, commands
 from settings import ROOT
 from timing import Timing, Watched, timing, watch
+from trees import source_tree
 
 
 @dataclass(frozen=True)

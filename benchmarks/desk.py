@@ -1,8 +1,11 @@
 """`make bench`: the ideal, Unbroken and the peers in alternating runs on the same cores.
 
-python benchmarks/desk.py desk
-python benchmarks/desk.py desk --peers "" --unbroken "now=" --unbroken "gpipe=--schedule gpipe"
+python benchmarks/desk.py local-12 --peers ""
+python benchmarks/desk.py local-12 --peers torchrun,torchft-flat --schedules dualpipe-v --gemm stock
+python benchmarks/desk.py local-12 --peers "" --unbroken "old=31758e7" --unbroken "gpipe=--schedule gpipe"
 python benchmarks/desk.py convnet --schedules zbv --unbroken "now=" --unbroken "first=first-version"
+
+The last line of output has each contender's share of the ideal.
 """
 
 import sys
@@ -17,7 +20,7 @@ from ideal import measure_ideal
 from machine import choose_gemm, chosen_gemm
 from peers.brief import SCHEDULES
 from peers.commands import PEERS, Peer, time_layers
-from results import add_run, publish
+from results import add_run, publish, summary
 
 
 def race_schedules(names: Sequence[str], trial: Trial, layer_seconds: Sequence[float]) -> dict[str, float]:
@@ -41,7 +44,10 @@ def alternate(contenders: Sequence[Contender], trial: Trial, seconds: Sequence[f
         for contender in [*contenders[first:], *contenders[:first]]:
             if timed := time_once(contender, trial, seconds, ideal.total):
                 add_run(runs[contender.name], asdict(timed))
-                print(f"round {turn + 1}: {contender.name} reaches {timed.share:.1%}", flush=True)
+                print(
+                    f"round {turn + 1}: {contender.name} {timed.share:.1%}, {timed.median_step} s a step",
+                    flush=True,
+                )
             failures += timed is None
     return {"ideal": ideals, "ideal_micro_batch": size, "gemm": chosen_gemm(), "failures": failures, "runs": runs}
 
@@ -52,7 +58,7 @@ def add_contender_flags(parser: ArgumentParser) -> None:
     add("--peers", type=_names, default=PEERS, help=f"(default: {','.join(PEERS)})")
     add("--no-unbroken", action="store_true", help="run only the peers")
     add("--ideal-micro-batch", type=int, metavar="N", help="if its best size is known (default: search)")
-    add("--title", help="of the results (default: from the setting)")
+    add("--title", help="of the raw results in results/. Without it, desk.py writes none")
 
 
 def chosen_contenders(flags: Namespace, schedule: str) -> list[Contender]:
@@ -80,7 +86,12 @@ def main() -> None:
     contenders = chosen_contenders(flags, min(race, key=race.__getitem__, default=flags.schedules[0]))
     record = alternate(contenders, trial, seconds, flags)
     title = flags.title or Path(flags.setting).stem + ("-slowed" if trial.slowdown else "")
-    publish(title, {"command": sys.argv[1:], "schedules": race} | record)
+    if flags.title:
+        publish(title, {"command": sys.argv[1:], "schedules": race} | record)
+    runs = record["runs"]
+    fewest = min((count for own in runs.values() for count in own.get("trained", [])), default=0)
+    notes = f"{record['gemm']} GEMM, at least {fewest:g} workers trained, {record['failures']} runs failed"
+    print(summary(title, record["ideal"], {name: own.get("share", []) for name, own in runs.items()}, notes))
     sys.exit(1 if record["failures"] else 0)
 
 

@@ -5,7 +5,6 @@ python benchmarks/goodput.py desk --tree first-version --slow-after 20
 """
 
 import json
-import subprocess
 import sys
 import tempfile
 from argparse import ArgumentParser, Namespace
@@ -17,6 +16,7 @@ from ideal import measure_ideal
 from machine import UNBROKEN, choose_gemm, commit, processor, started
 from settings import ROOT, Setting, add_setting_flags, chosen_cores, chosen_setting
 from timing import Slowdown, Watched, timing, watch
+from trees import source_tree
 
 
 @dataclass(frozen=True)
@@ -33,22 +33,6 @@ class Trial:
 
     def job_words(self) -> list[str]:
         return self.setting.having(f"steps={self.warm_up + self.steps}").job_words()
-
-
-def source_tree(name: str) -> Path:
-    """A folder with src/ in it, or a git revision, which is unpacked under build/."""
-    if (Path(name) / "src").is_dir():
-        return Path(name).resolve()
-    found = subprocess.run(["git", "-C", ROOT, "rev-parse", "--short", f"{name}^{{commit}}"], capture_output=True)
-    if found.returncode:
-        sys.exit(f"{name} is neither a folder with src/ in it nor a git revision.")
-    revision = found.stdout.decode().strip()
-    tree = ROOT / "build" / "trees" / revision
-    (tree / "benchmarks").mkdir(parents=True, exist_ok=True)
-    archive = subprocess.run(["git", "-C", ROOT, "archive", revision, "src"], capture_output=True, check=True)
-    subprocess.run(["tar", "-x", "-C", tree], input=archive.stdout, check=True)
-    (tree / "benchmarks" / "COMMIT").write_text(revision)
-    return tree
 
 
 def run_unbroken(trial: Trial, tree: Path, flags: Sequence[str], variables: Mapping[str, str]) -> tuple[Watched, bool]:

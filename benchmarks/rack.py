@@ -1,10 +1,13 @@
 """One host's part in a series of runs on a cluster. Start it on every host, with the same plan. Cuts need root.
 
-python benchmarks/rack.py rack PLAN.jsonl --index 3 --hosts w0,...,w63,c0,c1,store --etcd store:2379 \\
+python benchmarks/rack.py cluster-64 --index 3 --hosts w0,...,w63,store --serve --out logs \\
+    --compare now= old=build/trees/31758e7 zbv
+python benchmarks/rack.py cluster-64 --plan PLAN.jsonl --index 3 --hosts w0,...,w63,c0,c1,store --etcd store:2379 \\
     --dir s3://runs/monday --out logs
 
 The hosts are the workers, then any that only coordinate, and last the one with etcd and the store, which checks and
-records each run. rack_plan.py says what a plan holds. Gather all hosts' logs, and give them to rack_report.py.
+records each run and ends by printing every contender's share of the ideal. rack_plan.py says what a plan holds.
+For more figures, gather all hosts' logs and give them to rack_report.py.
 """
 
 import json
@@ -15,17 +18,24 @@ import subprocess
 import sys
 import time
 from argparse import ArgumentParser, Namespace
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from dataclasses import replace
 from pathlib import Path
+from statistics import fmean
+from typing import Any
 
 import msgspec
+import rack_peer
 from ideal import measure_ideal
-from machine import UNBROKEN, commit, processor
+from machine import UNBROKEN, choose_gemm, chosen_gemm, commit, processor
+from peers.commands import time_layers
 from rack_host import Join, strike
-from rack_plan import Run, end_of, faults_of, read_plan
+from rack_plan import Run, comparison, end_of, faults_of, read_plan
+from rack_services import BUCKET, ETCD_PORT, serving, store_variables
+from results import summary
 from settings import ROOT, add_setting_flags, chosen_setting
+from timing import Event, first_reports, mean_trained
 
 from unbroken.wire.etcd import Etcd, EtcdAway
 
@@ -37,8 +47,13 @@ _STALLED = 120.0
 """A run with no step for so long is given up. Its first step gets twice that."""
 _ASKS = 150
 """A second, by all hosts together. The run's election needs the same etcd."""
+_PEER_PORT = 7600
+"""And the following ones, one for each run."""
 _ERROR_BYTES = 16 << 10
 """What is kept of a host's standard error."""
+
+Outcome = tuple[float, float]
+"""Of a run that counts: its tokens a second, and how many workers trained."""
 
 
 class Host:
@@ -53,18 +68,75 @@ class Host:
 
     def follow(self, plan: list[Run]) -> None:
         self._log("", "host", name=socket.gethostname(), processor=processor(), works=self._works)
+        outcomes: list[tuple[str, Run, Future[Outcome | None]]] = []
         with ThreadPoolExecutor(1) as clerk:
             for number, run in enumerate(plan):
                 label = f"{number:02}-{run.name}"
                 self._meet(label)
-                if run.name != "ideal":
+                if run.name == "ideal":
+                    self._measure_ideal(label, run)
+                    continue
+                if run.pipelining:
+                    self._train_peer(label, run, _PEER_PORT + number)
+                else:
                     self._train(label, run)
-                    if self._records:
-                        clerk.submit(self._record, label, run)
-                elif self._works:
-                    core = sorted(os.sched_getaffinity(0))[:1]
-                    ideal = measure_ideal(self._setting, core, run.steps, 1, variables=run.variables)
-                    self._log(label, "ideal", rate=ideal.total, variables=run.variables)
+                if self._records:
+                    record = self._record_peer if run.pipelining else self._record
+                    outcomes.append((label, run, clerk.submit(record, label, run)))
+            self._meet("end")
+        if self._records:
+            self._summarize(plan, [(label, run, outcome.result()) for label, run, outcome in outcomes])
+            time.sleep(2 * self._pause + 2)  # Until all have read that it is the end, since etcd may end with us.
+
+    def _measure_ideal(self, label: str, run: Run) -> None:
+        if self._works:
+            core = sorted(os.sched_getaffinity(0))[:1]
+            ideal = measure_ideal(self._setting, core, run.steps, run.micro_batch, variables=run.variables)
+            self._log(label, "ideal", rate=ideal.total, variables=run.variables, micro_batch=ideal.micro_batch)
+            self._note(label, f"rate/{self._index}", ideal.total)
+
+    def _train_peer(self, label: str, run: Run, port: int) -> None:
+        if self._records:
+            return self._await_end(label)
+        if self._index == 0 and self._read("", "layers") is None:
+            self._note("", "layers", time_layers(self._setting, min(os.sched_getaffinity(0))))
+        if self._works:
+            while (layers := self._read("", "layers")) is None:
+                time.sleep(self._pause)
+            with (self._folder / f"errors-{self._index}.txt").open("a") as errors:
+                events = rack_peer.train(self._setting, run, layers, self._index, self._addresses, port, errors)
+            if sum(event["event"] == "trained" for event in events) == run.steps:
+                self._note(label, f"trained/{self._index}", 0)
+            if self._index == 0:
+                self._note(label, "steps", first_reports(events))
+        return self._sign(label, "left")
+
+    def _record_peer(self, label: str, run: Run) -> Outcome | None:
+        end = time.monotonic() + _PATIENCE
+        while self._count(label, "left") < len(self._addresses) - 1 and time.monotonic() < end:
+            time.sleep(0.4)
+        steps, trained = self._read(label, "steps") or [], self._count(label, "trained")
+        self._log(label, "peer", plan=msgspec.to_builtins(run), steps=steps, trained=trained)
+        return (_goodput(steps, run.warm_up), trained) if len(steps) == run.steps else None
+
+    def _summarize(self, plan: list[Run], outcomes: list[tuple[str, Run, Outcome | None]]) -> None:
+        """A share is of the ideals just before and after the run. Runs with faults are left to rack_report.py."""
+        ideals, workers = {}, self._setting.workers
+        for number in (number for number, run in enumerate(plan) if run.name == "ideal"):
+            if rates := [float(entry.value) for entry in self._etcd.under(self._key(f"{number:02}-ideal", "rate/"))]:
+                ideals[number] = fmean(rates) * workers  # A host that gave no rate counts as an average one.
+        shares: dict[str, list[float]] = {}
+        for label, run, outcome in outcomes:
+            number = int(label.partition("-")[0])
+            near = [n for n in ideals if n < number][-1:] + [n for n in ideals if n > number][:1]
+            print(label, f"{outcome[0]:,.0f} tokens/s, {outcome[1]:g} workers trained" if outcome else "failed")
+            if ideals and not faults_of(run, workers):
+                ideal = fmean(ideals[n] for n in near)
+                shares.setdefault(run.name, []).extend([outcome[0] / ideal] if outcome else [])
+        notes = f"{chosen_gemm()} GEMM, {sum(outcome is None for _, _, outcome in outcomes)} runs failed"
+        line = summary(self._flags.setting, list(ideals.values()), shares, notes)
+        (self._folder / "summary.txt").write_text(f"{line}\n")
+        print(line, flush=True)
 
     def _meet(self, label: str) -> None:
         """The last host calls the roll, and names a time at which all will have read that it has."""
@@ -136,12 +208,12 @@ class Host:
             for _, _, undo in lasting:
                 undo.close()
 
-    def _record(self, label: str, run: Run) -> None:
+    def _record(self, label: str, run: Run) -> Outcome | None:
         def ask(command: str, *words: str) -> subprocess.CompletedProcess[str]:
             line = [*UNBROKEN, command, f"{self._flags.dir}/{label}", *words]
             return subprocess.run(line, env=self._variables(run), capture_output=True, text=True, check=False)
 
-        (self._folder / f"{label}.history").write_text(ask("history").stdout)
+        (self._folder / f"{label}.history").write_text(history := ask("history").stdout)
         traces = {}
         for step in next((f.partition("=")[2].split(",") for f in run.flags if f.startswith("--trace=")), ()):
             path = self._folder / f"{label}-{step}.trace"
@@ -150,6 +222,10 @@ class Host:
         verdict = ask("verify")
         facts = {"verified": verdict.returncode == 0, "verdict": verdict.stdout + verdict.stderr, "traces": traces}
         self._log(label, "record", plan=msgspec.to_builtins(run), commit=commit(_tree(run)), **facts)
+        events = [json.loads(line) for line in history.splitlines()]
+        if verdict.returncode or len(steps := first_reports(events)) <= run.warm_up:
+            return None
+        return _goodput(steps, run.warm_up), mean_trained(events, run.warm_up)
 
     def _command(self, label: str, run: Run) -> list[str]:
         setting = replace(self._setting, job=str(_tree(run) / self._setting.job)).having(f"steps={run.steps}")
@@ -169,18 +245,18 @@ class Host:
             return len(self._etcd.under(self._key(label, f"{roll}/")))
         return 0
 
-    def _note(self, label: str, what: str, value: float) -> None:
+    def _note(self, label: str, what: str, value: object) -> None:
         """The first note counts."""
         while True:
             with suppress(EtcdAway):
-                self._etcd.swap(self._key(label, what), 0, str(value).encode(), 0)
+                self._etcd.swap(self._key(label, what), 0, json.dumps(value).encode(), 0)
                 return
             time.sleep(self._pause)
 
-    def _read(self, label: str, what: str) -> float | None:
+    def _read(self, label: str, what: str) -> Any:
         with suppress(EtcdAway):
             entry = self._etcd.get(self._key(label, what))
-            return float(entry.value) if entry else None
+            return json.loads(entry.value) if entry else None
         return None
 
     def _key(self, label: str, what: str) -> str:
@@ -192,28 +268,58 @@ class Host:
             print(line, file=file)
 
 
+def _goodput(steps: list[Event], warm_up: int) -> float:
+    return sum(step["count"] for step in steps[warm_up:]) / (steps[-1]["time"] - steps[warm_up - 1]["time"])
+
+
 def _shorten(path: Path) -> None:
     path.write_bytes(path.read_bytes()[:_ERROR_BYTES])
 
 
 def _tree(run: Run) -> Path:
-    return ROOT.parent / run.tree if run.tree else ROOT
+    return ROOT / run.tree if (ROOT / run.tree / "src").is_dir() else ROOT.parent / run.tree
 
 
 def main() -> None:
     parser = ArgumentParser(description=__doc__.splitlines()[0])
     add_setting_flags(parser)
     add = parser.add_argument
-    add("plan", type=Path, help="one run a line")
+    add("--plan", type=Path, help="one run a line, in place of --compare")
+    add("--compare", nargs="+", default=["unbroken="], help='"NAME=[TREE] FLAGS", or SCHEDULE[:STAGES] for the peer')
+    add("--rounds", type=int, default=3, help="runs of each (default: 3)")
+    add("--warm-up", type=int, default=4, help="steps that are not timed (default: 4)")
+    add("--steps", type=int, default=12, help="steps that are timed (default: 12)")
+    add("--ideal-seconds", type=int, default=10, help="to measure the ideal (default: 10)")
+    add("--ideal-micro-batch", type=int, metavar="N", help="if its best size is known (default: search)")
+    add("--serve", action="store_true", help="the last host starts etcd and a store, in place of --etcd and --dir")
     add("--index", type=int, required=True, help="this host's place in --hosts, from 0")
     add("--hosts", required=True, metavar="A,B,C")
-    add("--etcd", required=True, metavar="A:PORT")
-    add("--dir", required=True, help="a new one for each series. Every run gets a folder in it")
+    add("--etcd", metavar="A:PORT")
+    add("--dir", help="a new one for each series. Every run gets a folder in it")
     add("--out", type=Path, required=True, help="a folder for this host's logs")
     add("--flag", action="append", default=[], metavar="=--NAME=VALUE", help="of `unbroken join`, for every run")
     flags = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
-    Host(flags).follow(read_plan(flags.plan))
+    choose_gemm(flags.gemm)
+    hosts = flags.hosts.split(",")
+    last = socket.gethostbyname(hosts[-1])
+    if len(hosts) <= chosen_setting(flags).workers:
+        parser.error("--hosts needs one host for each worker, and one more at the end for etcd and the store")
+    if flags.serve:
+        flags.etcd, flags.dir = f"{last}:{ETCD_PORT}", flags.dir or f"s3://{BUCKET}/series"
+        os.environ.update(store_variables(last))
+    if not (flags.etcd and flags.dir):
+        parser.error("give --serve, or both --etcd and --dir")
+    like = Run("", flags.warm_up + flags.steps, flags.warm_up)
+    ideal = Run("ideal", flags.ideal_seconds, micro_batch=flags.ideal_micro_batch)
+    plan = read_plan(flags.plan) if flags.plan else comparison(flags.compare, flags.rounds, like, ideal)
+    if missing := [run.tree for run in plan if not (_tree(run) / "src").is_dir()]:
+        parser.error(f"{missing[0]} has no src/. Make it with benchmarks/trees.py, and copy it to every host")
+    host = Host(flags)
+    with ExitStack() as held:
+        if flags.serve and flags.index == len(hosts) - 1:
+            held.enter_context(serving(last, flags.out / "services.log"))
+        host.follow(plan)
 
 
 if __name__ == "__main__":

@@ -2,10 +2,13 @@
 
 import math
 import random
+import shlex
+from collections.abc import Sequence
 from itertools import islice
 from pathlib import Path
 
 import msgspec
+from peers.brief import SCHEDULES
 from settings import DEADLINE
 
 from unbroken.chaos.faults import Fault, storm
@@ -25,7 +28,11 @@ class Run(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     variables: dict[str, str] = {}
     """Added to the environment."""
     tree: str = ""
-    """A checkout to run in place of this one, by the name of its folder, which lies beside ours."""
+    """A checkout to run in place of this one: a folder inside ours (see trees.py), or the name of one beside ours."""
+    pipelining: str = ""
+    """SCHEDULE or SCHEDULE:STAGES, to run PyTorch's own pipelining in place of Unbroken. It takes no faults."""
+    micro_batch: int | None = None
+    """Of the ideal. By default each host searches for its best."""
     faults: tuple[Fault, ...] = ()
     """With no hosts, a `slow` strikes a whole stage, an `eighth` random hosts, and the like one random host."""
     seeds: tuple[int, ...] = ()
@@ -37,6 +44,28 @@ class Run(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
 
 def read_plan(path: Path) -> list[Run]:
     return msgspec.json.Decoder(Run).decode_lines(path.read_bytes())
+
+
+def comparison(contenders: Sequence[str], rounds: int, like: Run, ideal: Run) -> list[Run]:
+    """The contenders in rotating order, with the ideal before and after each round. `like` gives the steps."""
+    runs, plan = [_contender(text, like) for text in contenders], [ideal]
+    for turn in range(rounds):
+        first = turn % len(runs)
+        plan += [*runs[first:], *runs[:first], ideal]
+    return plan
+
+
+def _contender(text: str, like: Run) -> Run:
+    """From a schedule of the peer, or from "NAME=[TREE] FLAGS" for Unbroken. Any KEY=VALUE is exported."""
+    if text.partition(":")[0] in SCHEDULES:
+        return msgspec.structs.replace(like, name=f"pipelining-{text.replace(':', '-')}", pipelining=text)
+    name, equals, rest = text.partition("=")
+    if not equals:
+        raise SystemExit(f'{text!r} is neither "NAME=[TREE] FLAGS" nor one of the schedules {", ".join(SCHEDULES)}.')
+    variables = dict(word.split("=", 1) for word in shlex.split(rest) if "=" in word and word[0].isupper())
+    words = [word for word in shlex.split(rest) if word.partition("=")[0] not in variables]
+    tree = words.pop(0) if words and not words[0].startswith("-") else ""
+    return msgspec.structs.replace(like, name=name, tree=tree, flags=tuple(words), variables=variables)
 
 
 def faults_of(run: Run, workers: int) -> list[Fault]:

@@ -5,7 +5,6 @@ It prints a table for each title, and puts it wherever a README has `<!-- result
 
 import json
 import re
-from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from statistics import median
 from typing import Any
@@ -19,12 +18,18 @@ from settings import ROOT
 Record = dict[str, Any]
 
 _READMES = (ROOT / "README.md", ROOT / "benchmarks" / "README.md")
-_DESKS = ("desk", "desk-intel")
-_PLOTTED = (*_DESKS, "desk-slowed", "convnet", "gru")
+_PLOTTED = {
+    "local-12-own": "local-12, no faults, our GEMM on all sides",
+    "local-12-stock": "local-12, no faults, stock MKL on all sides",
+    "local-12-storm-60s": "local-12, a fault a minute, our GEMM on all sides",
+    "local-12-storm-15s": "local-12, a fault every 15 s, our GEMM on all sides",
+}
 _COLUMNS = {
     "share": ("share of the ideal", "{:.1%}"),
     "slowed_share": ("once slowed", "{:.1%}"),
     "goodput": ("tokens/s", "{:,.0f}"),
+    "trained": ("workers that trained", "{:.1f}"),
+    "hosts": ("hosts up", "{:.1f}"),
     "median_step": ("median step, s", "{:.2f}"),
     "p99_step": ("p99 step, s", "{:.2f}"),
     "first_step": ("to step 1, s", "{:.1f}"),
@@ -65,21 +70,6 @@ def tables(record: Record) -> str:
     note += f"Commit {record['commit']}, on {record['processor']}. Raw results: {_links(record)}."
     note += f" Runs that failed and are left out: {record['failures']}." * bool(record["failures"])
     return "\n\n".join([_table(["", "runs", *(_COLUMNS[key][0] for key in keys)], rows), *_losses(runs), note])
-
-
-def every_desk(series: Sequence[Record]) -> str:
-    """The lead over the peers is taken round by round, so a series in which a run failed has none."""
-    rows = []
-    for record in (record for record in series if record["title"] in _DESKS):
-        shares = defaultdict(list, {name: columns.get("share", []) for name, columns in record["runs"].items()})
-        peers = [shares[name] for name in PEERS if shares[name]]
-        rounds = zip(shares["unbroken"], *peers, strict=False) if peers and not record["failures"] else ()
-        leads = [ours / max(theirs) for ours, *theirs in rounds]
-        cells = [_spread(shares[name], "{:.0%}") for name in ("unbroken", "first-version", "torchrun", "torchft")]
-        where = f"`{record['commit']}`", re.match(r"\w+", record["processor"])[0]
-        rows.append([*where, len(record["ideal"]), *cells, _spread(leads, "{:.2f}"), _links(record)])
-    head = ["commit", "", "rounds", "Unbroken", "first version", "torchrun", "torchft", "times the better peer", "raw"]
-    return _table(head, rows)
 
 
 def _links(record: Record) -> str:
@@ -133,14 +123,14 @@ def main() -> None:
     if not (series := all_series()):
         raise SystemExit(f"There are no results in {FOLDER}. Run `make bench` first.")
     records = {record["title"]: record for record in reversed(series)}  # The newest of each title.
-    texts = {title: tables(records[title]) for title in sorted(records)} | {"every desk": every_desk(series)}
+    texts = {title: tables(records[title]) for title in sorted(records)}
     for title, text in texts.items():
         print(f"## {title}\n\n{text}\n")
         for readme in _READMES:
             linked = text.replace("](results/", f"]({FOLDER.relative_to(readme.parent)}/")
             readme.write_text(filled(readme.read_text(), title, linked))
     with rc_context({"svg.hashsalt": "", "svg.fonttype": "none"}):  # The same results give the same file.
-        shown = {title: records[title] for title in _PLOTTED if title in records}
+        shown = {caption: records[title] for title, caption in _PLOTTED.items() if title in records}
         plot(shown or records).savefig(FOLDER / "goodput.svg", metadata={"Date": None})
 
 

@@ -2,7 +2,8 @@
 
 import json
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from statistics import median
 from typing import Any
 
 from machine import commit, processor
@@ -26,6 +27,16 @@ def publish(title: str, record: Mapping[str, Any]) -> None:
         if len(line := _text(whole | {"runs": runs})) <= _LONGEST_LINE:
             break
     print(f"Wrote {path.relative_to(ROOT)}\n{line}")
+
+
+def summary(title: str, ideals: Sequence[float], shares: Mapping[str, Sequence[float]], notes: str) -> str:
+    """One line: each contender's median share of the ideal, with the range and the number of runs."""
+    parts = [
+        f"{name} {median(own):.1%} ({min(own):.1%} to {max(own):.1%}, n={len(own)})" if own else f"{name} failed"
+        for name, own in shares.items()
+    ]
+    ideal = f"ideal {median(ideals):,.0f} tokens/s ({min(ideals):,.0f} to {max(ideals):,.0f})" if ideals else "no ideal"
+    return " | ".join([title, *parts, ideal, notes])
 
 
 def add_run(columns: dict[str, Any], figures: Mapping[str, Any]) -> None:

@@ -16,15 +16,18 @@ from results import FOLDER
 Line = dict[str, Any]
 
 _FILES, _RACK_RUNS, _UNEVEN = ("larkspur", "rack"), ("-ideal", "-default"), 61
+_OUR_GEMM = {"IDEAL_PRODUCTS": "ours"}
+"""When these files were written, the ideal had stock MKL unless this variable was set."""
 
 
 def plot(lines: list[Line]) -> Figure:
-    ideals = [line for line in lines if "ideal" in line and not line.get("variables")]
-    hosts, runs = sorted({len(line["rates"]) for line in ideals}), [line for line in lines if "goodput" in line]
+    ideals = [line for line in lines if "ideal" in line and line.get("variables") == _OUR_GEMM]
+    measured, runs = sorted({len(line["rates"]) for line in ideals}), [line for line in lines if "goodput" in line]
+    hosts = sorted({line["hosts"] for line in runs})
     figure = Figure(figsize=(7, 6), layout="constrained")
     rates, use = figure.subplots(2, 1, sharex=True, height_ratios=(3, 1))
-    ideal = [fmean(line["ideal"] for line in ideals if len(line["rates"]) == count) for count in hosts]
-    rates.plot(hosts, ideal, "o-", color="#a8b0b8", label="the ideal: plain PyTorch")
+    ideal = [fmean(line["ideal"] for line in ideals if len(line["rates"]) == count) for count in measured]
+    rates.plot(measured, ideal, "s", color="#a8b0b8", label="the ideal, with the same GEMM (where it was measured)")
     for faulty, style, label in ((False, "o", "Unbroken, no faults"), (True, "x", "Unbroken, with faults")):
         own = [line for line in runs if bool(line["faults"]) == faulty]
         rates.plot([line["hosts"] for line in own], [line["goodput"] for line in own], style, label=label)

@@ -38,6 +38,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [step-overheads.md](step-overheads.md) | Where a step's time goes besides its passes. |
 | [cost-of-passes.md](cost-of-passes.md) | Why a pass costs more than in a plain loop, item by item. |
 | [matrix-products.md](matrix-products.md) | Our own kernel, where PyTorch's is slow. |
+| [like-for-like.md](like-for-like.md) | The baselines lacked our GEMM and torchft lost groups, so our published figures were unfair. |
 | [starting.md](starting.md) | From the command to the first layout, on one core. |
 | [rack.md](rack.md) | The benchmark on many machines. |
 | [watching.md](watching.md) | A dashboard and TensorBoard files that cost the run next to nothing. |
@@ -65,7 +66,8 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 - **`make storm`** passes, but the worker that once gained three threads was never caught again, and most relays live too briefly to be judged ([chaos.md](chaos.md#holding-less)).
 - **A late upload** from a silent writer can put one shard into a store that has room for four saves only ([saves.md](saves.md#left-open)).
 - **On rack,** the cost of repair and the storm at a fault a minute meet their targets by less than the noise ([rack.md](rack.md#thirty-faults-of-each-kind)).
-- **512 and 1,000 hosts on today's code.** The relays and the new order of passes have not run on more than 67 machines. The [large runs](../benchmarks/README.md#results-on-larkspur) came before them.
+- **1,000 hosts on today's code.** The relays and the new order of passes have run on 512 hosts, but the [run on 997](../benchmarks/README.md#results-on-larkspur) came before them.
+- **The peers in a storm at a fault a minute** have been compared like for like over fewer than 30 faults ([like-for-like.md](like-for-like.md)).
 - **`unbroken plan`** is 22 to 37% too hopeful on separate AMD hosts, where passes take longer than the survey says ([planner.md](planner.md)).
 - **A starved coordinator** keeps its office, though another host is idle ([relays.md](relays.md#on-a-real-network)).
 - **Reports of an eviction** can be late if the coordinator freezes too, or false if it is cut off. A new one may miss a stalled newcomer, or [a worker that nobody awake knows of](simulation.md#the-last-runs) ([failover.md](failover.md#a-quiet-worker-and-a-new-coordinator)).

@@ -34,8 +34,8 @@ lost too (0.74 against 0.77). All the gain came from moving backward passes.
 ## What real runs said
 
 One run each, of 8 or 10 timed steps, on the same 64 one-core virtual machines (`benchmarks/results/rack.jsonl`, series
-`e1` to `e3`). The lower rows have [our matrix product](step-overheads.md), which made passes 1.7 times as fast. Shares are
-of plain PyTorch's ideal.
+`e1` to `e3`). The lower rows have [our matrix product](step-overheads.md), which made passes 1.7 times as fast. The ideal
+had stock MKL, so **the last three rows are [not like for like](like-for-like.md)**: compare them only with each other.
 
 | | share | passes, s | waits, s |
 |---|---|---|---|

@@ -53,9 +53,9 @@ were idle: abandoning-gloo.md has the cost of leaving a collective.
 
 ## In a whole run
 
-On [rack](rack.md) at `cf5634e`, in pools of about eight, `zeromq` got 99.7% of the ideal (98.5 to 101.8, three runs of 12 steps).
-`torch-grid` got 100.9% and `torch` 96.4%, in one run each of 10 steps. All had the same hashes. So the grid is level with the
-default although it does not encrypt, and the ring may be 3 points behind. A worker spent 0.3 to 0.4 s of a step in the exchange.
+On [rack](rack.md) at `cf5634e`, in pools of about eight, `zeromq` got 50.7% of the ideal (49.9 to 52.2, three runs of 12 steps).
+`torch-grid` got 51.3% and `torch` 49.5%, in one run each of 10 steps. All had the same hashes. So the grid is level with the
+default although it does not encrypt, and the ring may be 3% behind. A worker spent 0.3 to 0.4 s of a step in the exchange.
 In an earlier trace the last of each pool to arrive spent 0.03 to 0.06 s, so nearly all of that is waiting. We did not race
 them under faults there, or on uneven pools.
 

@@ -6,9 +6,8 @@ on Intel's processors. The hosts of [rack](rack.md) are AMD's.
 **The choice.** On x86-64 processors that Intel did not make, a single-threaded worker uses `exact/products`: 230 lines
 of C for AVX2 and AVX-512. On Intel, with more threads, with `--arithmetic portable` or without a compiler, nothing changes.
 
-**This gain is not the pipeline's.** A plain loop gains as much from the same kernel, and part of it from OpenBLAS. The
-ideal stays plain PyTorch as it is shipped. `IDEAL_PRODUCTS=ours` gives the ideal our product too, and a share measured
-on AMD should be given both ways.
+**This gain is not the pipeline's.** A plain loop gains as much from the same kernel, and part of it from OpenBLAS. So the
+ideal and the peers get it too. At first they did not, which [was a mistake](like-for-like.md).
 
 ## The race
 
@@ -28,14 +27,13 @@ Rack's model has 4 blocks here.
 On family 25 the gain is clear for the GPT, and within the noise for the other two. Real runs there, by `race.py` on a
 noisy machine:
 
-| | share of the ideal, MKL and ours | passes, ms a step |
+| | speed with ours, over that with MKL | passes, ms a step: MKL and ours |
 |---|---|---|
-| desk, 6 turns | 0.744 and 0.776 | 1,178 and 1,076 |
-| desk, 12 turns, while the host held our cores back | 0.694 and 0.827 | 1,502 and 1,334 |
-| desk, 8 turns, against an ideal that has our product too | 0.744 with ours | 1,127 |
-| gru, 5 turns | 0.553 and 0.551 | 1,705 and 1,714 |
+| desk, 6 turns | 1.04 | 1,178 and 1,076 |
+| desk, 12 turns, while the host held our cores back | 1.19 | 1,502 and 1,334 |
+| gru, 5 turns | 1.00 | 1,705 and 1,714 |
 
-The last two rows stand in for AMD's processors with AVX-512, where MKL keeps to AVX2: 1.6 times as fast on the GPT.
+The last two rows of the first table stand in for AMD's processors with AVX-512, where MKL keeps to AVX2: 1.6 times as fast on the GPT.
 **We had no such processor to measure on.** On Intel, MKL is at 160 to 174 GFLOPS a core, and we did not beat it.
 
 ## How it gets in

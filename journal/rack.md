@@ -1,8 +1,8 @@
 # Runs on 64 hosts
 
 **The problem.** Rack should reach 78% of the ideal. The first runs, on 64 one-core virtual machines, reached 56%.
-It now reaches 99.7%, nearly all of the gain being [a faster matrix product](matrix-products.md) that the ideal lacks.
-With PyTorch's product it reaches 59%. The figures are in [benchmarks/README.md](../benchmarks/README.md#results-on-rack).
+It now reaches 59% with stock MKL on both sides, and 51% with [our faster GEMM](matrix-products.md) on both sides, so the target is missed.
+An earlier figure [was not like for like](like-for-like.md). The figures are in [benchmarks/README.md](../benchmarks/README.md#results-on-rack).
 
 ## What broke
 
@@ -79,7 +79,7 @@ We left the patience as it is, since a longer one would add to every freeze and 
 At `405bf8c` we ran 259 faults on two sets of hosts, in 90 minutes. All 18 runs passed `verify` with the same hashes, and no healthy worker was evicted or
 set aside. The trouble was in the measuring.
 
-- **The hosts were about a fifth slower than before,** and a step took 6.8 s where we had planned for 5. The share was 98%, so the code had not slowed.
+- **The hosts were about a fifth slower than before,** and a step took 6.8 s where we had planned for 5. The ideal had slowed as much, so the code had not.
 - **They slowed further, on both sets at once.** Faults were spaced for three steps of 7 s, and when steps grew some ran into the next.
   So 28 crashes and 29 coordinators stand alone, where we wanted 30. A fault should be timed by the steps done since the last, and not by the clock.
 - **Drift gets into the time lost.** The first 11 cuts of a run seemed to cost -0.4 to -2.6 s, and the last 10 cost 0.3 to 2.1. The longest step of that run took 10.0 s.

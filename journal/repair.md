@@ -148,7 +148,7 @@ is over before the measure begins. **This is not mended.** A halt for the state 
 
 ## On rack
 
-At `405bf8c` with no faults, four runs with repair got 98.1% of the ideal, and four without 99.0%, which is within the noise. The median
+At `405bf8c` with no faults, four runs with repair were 0.9% slower than four without, which is within the noise. The median
 worker held about 40 MiB more with it. In a storm the fullest reached 2,447 MiB.
 There 28 crashes cost a median of 0.3 s, and at worst 4.2. A redo would cost half a step on average, or about 4 s, but **we did not
 measure that:** no faults were run there with `--no-repair`. That the three earlier refusals on rack came from errands is only inferred,

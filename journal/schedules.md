@@ -55,18 +55,18 @@ On convnet the cuts decide, not the schedule: see [planner.md](planner.md).
 
 ## On rack
 
-Commit `cf5634e`, on 64 one-core virtual machines: one run each of 10 timed steps. Shares are of plain PyTorch, which lacks
+Commit `cf5634e`, on 64 one-core virtual machines: one run each of 10 timed steps. Shares are of plain PyTorch with
 [our matrix product](matrix-products.md). The plan is that of `unbroken plan` for 64 equal hosts, without the room for repairs.
 
 | | share | workers' peaks, MiB | planned, MiB | the fullest worker |
 |---|---|---|---|---|
-| 1f1b | 94.4% | 501 to 1,708 | 503 to 1,718 | 1% under |
-| interleaved | 96.0% | 840 to 1,467 | 1,140 to 1,169 | 25% over |
-| zb-v | 98.8% | 891 to 1,292 | 1,139 to 1,168 | 11% over |
-| zb-h1 | 100.5% | 483 to 1,784 | 503 to 1,718 | 4% over |
+| 1f1b | 48.5% | 501 to 1,708 | 503 to 1,718 | 1% under |
+| interleaved | 48.8% | 840 to 1,467 | 1,140 to 1,169 | 25% over |
+| zb-v | 48.6% | 891 to 1,292 | 1,139 to 1,168 | 11% over |
+| zb-h1 | 51.6% | 483 to 1,784 | 503 to 1,718 | 4% over |
 
-`auto` chose `zb-h1`, and its three runs got 98.5 to 101.8%. So the split schedules lead the other two, and we cannot rank
-them against each other. A V is no longer ahead. It sends twice as many letters, which weigh more now that passes are short.
+`auto` chose `zb-h1`, and its three runs got 49.9 to 52.2%. So `zb-h1` leads, and we cannot rank
+the others. A V is no longer ahead. It sends twice as many letters, which weigh more now that passes are short.
 With PyTorch's slower product `auto` chose `zb-v`, and its fullest worker peaked at 1,253 to 1,581 MiB in three runs. We did not look into why single workers
 pass the plan in a V. The hosts are unlike, so their quotas are not the equal ones of this plan.
 

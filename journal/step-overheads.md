@@ -2,7 +2,8 @@
 
 **The problem.** The schedule's model promised desk over 90% of the ideal, and runs gave 56 to 70%. **The target of 80% is
 not met.** Three verified runs gave 0.766, 0.699 and 0.766. They are at the end of
-[races.txt](../benchmarks/results/races.txt), which also has every race below.
+[races.txt](../benchmarks/results/races.txt), which also has every race below. **Shares of runs on AMD with our GEMM, here and in that file,
+are [not like for like](like-for-like.md):** their ideal had stock MKL. Use them only to compare variants.
 
 ## Measuring came first
 

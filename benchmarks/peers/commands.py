@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import socket
 import sys
 from collections.abc import Sequence
@@ -15,8 +16,9 @@ from settings import DEADLINE, ROOT, Setting
 from peers.brief import SCHEDULES, Brief
 
 PEERS = ("torchrun", "torchft", "torchft-flat")
+_FOLDERS = [str(ROOT / folder) for folder in ("src", "benchmarks", "build/peers")]
 ENVIRONMENT = TUNING | {
-    "PYTHONPATH": ":".join(str(ROOT / folder) for folder in ("src", "benchmarks", "build/peers")),
+    "PYTHONPATH": ":".join(filter(None, [*_FOLDERS, os.environ.get("PYTHONPATH")])),
     "TORCH_DISABLE_SHARE_RDZV_TCP_STORE": "1",  # Without it, torchrun's restarts hang.
     "TORCH_ELASTIC_WORKER_IDENTICAL": "1",  # Agents then do not wait for each other to hand out ranks.
     "TORCH_CPP_LOG_LEVEL": "ERROR",

@@ -1,0 +1,57 @@
+"""One host's part in a run of PyTorch's own pipelining on a cluster: the `torchrun` peer's worker, over Gloo.
+
+It has no agent, no faults and no checkpoints, all of which favours it.
+"""
+
+import os
+import sys
+import tempfile
+import threading
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import IO
+
+import msgspec
+import psutil
+from machine import signal_family, started
+from peers.commands import ENVIRONMENT, Peer, brief
+from rack_plan import Run
+from settings import Setting
+from timing import Event
+
+_TIMEOUT = 60.0
+"""Gloo's, in seconds. A first step on a slow host takes far longer than Unbroken's deadline."""
+_NEVER = str(10**9)
+
+
+def train(
+    setting: Setting,
+    run: Run,
+    layer_seconds: Sequence[float],
+    index: int,
+    addresses: Sequence[str],
+    port: int,
+    errors: IO[str],
+) -> list[Event]:
+    """This host's events. Every host must be given the same `layer_seconds`, since the cuts follow from them."""
+    schedule, _, stages = run.pipelining.partition(":")
+    setting = replace(setting, stages=int(stages or setting.stages), save_every=_NEVER).having(f"steps={run.steps}")
+    place = {"RANK": index, "WORLD_SIZE": setting.workers, "MASTER_ADDR": addresses[0], "MASTER_PORT": port}
+    variables = ENVIRONMENT | {name: str(value) for name, value in place.items()} | run.variables
+    variables["GLOO_SOCKET_IFNAME"] = _interface(addresses[index])
+    with tempfile.TemporaryDirectory() as directory:
+        told = brief(Peer("torchrun", schedule), setting, layer_seconds, directory)
+        text = msgspec.json.encode(msgspec.structs.replace(told, deadline=_TIMEOUT)).decode()
+        words = [sys.executable, "-m", "peers.torchrun_worker", text]
+        with started(words, sorted(os.sched_getaffinity(0)), variables, errors) as process:
+            limit = threading.Timer(_TIMEOUT * (run.steps + 2), signal_family, [process.pid, 9])
+            limit.start()
+            try:
+                return [msgspec.json.decode(line) for line in process.stdout if line.startswith('{"event"')]
+            finally:
+                limit.cancel()
+
+
+def _interface(address: str) -> str:
+    interfaces = psutil.net_if_addrs().items()
+    return next((name for name, entries in interfaces if any(entry.address == address for entry in entries)), "lo")
