@@ -10,7 +10,7 @@ JOBS ?= $(shell echo $$(( ($$(nproc) * 3 + 5) / 8 )))
 
 setup: $(READY)
 
-$(READY): requirements.lock pyproject.toml src/unbroken/exact/_fused.c $(wildcard src/unbroken/exact/products/*.[ch])
+$(READY): requirements.lock pyproject.toml src/unbroken/exact/_fused.c src/unbroken/wire/_packing.c $(wildcard src/unbroken/exact/products/*.[ch])
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet -r requirements.lock
 	$(BIN)/pip install --quiet --no-deps --no-build-isolation --editable .

@@ -7,7 +7,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from torch import Tensor
 
-from unbroken.exact.tensors import Tensors, dense
+from unbroken.exact.tensors import Tensors, dense, tensor_digest
+from unbroken.wire import packing
 from unbroken.wire.frames import Form, Forms, Malformed, pack, unpack
 
 CPU = torch.device("cpu")
@@ -28,8 +29,8 @@ def views(draw: st.DrawFn) -> Tensor:
     return tensor.requires_grad_(tensor.is_floating_point() and draw(st.booleans()))
 
 
-def cross(tensors: Tensors) -> Tensors:
-    forms, frames = pack(tensors)
+def cross(tensors: Tensors, compress: bool = False) -> Tensors:
+    forms, frames = pack(tensors, compress)
     return unpack(msgspec.msgpack.decode(msgspec.msgpack.encode(forms), type=Forms), list(map(bytes, frames)), CPU)
 
 
@@ -62,6 +63,16 @@ def test_a_large_tensor_goes_in_several_frames() -> None:
     assert torch.equal(got, image) and got.stride() == image.stride()
 
 
+@pytest.mark.parametrize("dtype", TYPES.split())
+def test_compressed_tensors_keep_their_bits_and_strides(dtype: str) -> None:
+    image = torch.randn(2, 5, 400, 401).contiguous(memory_format=torch.channels_last).to(getattr(torch, dtype))
+    sent = (image.requires_grad_(image.is_floating_point()), None, image[0, :, ::2], image[0, 0, 0])
+    for got, plain in zip(cross(sent, compress=True), cross(sent), strict=True):
+        assert got is plain or (pack((got,))[0], tensor_digest(got)) == (pack((plain,))[0], tensor_digest(plain))
+    if packing.kernel and dtype in ("float32", "bfloat16", "int64"):
+        assert sum(map(len, pack((image,), compress=True)[1])) < 0.9 * image.nbytes
+
+
 @pytest.mark.parametrize(
     ("form", "sizes"),
     [
@@ -76,6 +87,10 @@ def test_a_large_tensor_goes_in_several_frames() -> None:
         (Form("load", (2,), (1,), False), [8]),
         (Form("qint8", (2,), (1,), False), [2]),
         (Form("int32", (2,), (1,), True), [8]),
+        (Form("float32", (2**40,), (1,), False, 67), [67]),
+        (Form("float32", (2,), (1,), False, 68), [68]),
+        (Form("float32", (2,), (1,), False, -1), []),
+        (Form("float64", (2,), (1,), False, 67), [67]),
     ],
 )
 def test_frames_that_belie_their_form_are_rejected(form: Form, sizes: list[int]) -> None:

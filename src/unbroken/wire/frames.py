@@ -9,6 +9,8 @@ import numpy
 import torch
 
 from unbroken.exact.tensors import Tensors, dense, is_dense, memory_of
+from unbroken.wire import packing
+from unbroken.wire.packing import Malformed as Malformed
 
 _FRAME = 4 << 20
 """Bytes in a frame at most, which bounds the copies that encryption makes."""
@@ -16,22 +18,20 @@ _SHARED = 8 << 10
 """ZeroMQ keeps frames up to this size together in one buffer."""
 
 
-class Malformed(Exception):
-    """The frames are not what their description says."""
-
-
-class Form(msgspec.Struct, frozen=True, array_like=True):
+class Form(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     dtype: str
     shape: tuple[int, ...]
     strides: tuple[int, ...]
     requires_grad: bool
+    packed: int = 0
+    """The length of its frames if they are bit-packed: see packing.py."""
 
 
 Forms = tuple[Form | None, ...]
 
 
-def pack(tensors: Tensors) -> tuple[Forms, list[Any]]:
-    """The frames share the tensors' memory."""
+def pack(tensors: Tensors, compress: bool = False) -> tuple[Forms, list[Any]]:
+    """The frames share the tensors' memory, except for those that `compress` makes smaller."""
     forms: list[Form | None] = []
     frames = []
     for tensor in tensors:
@@ -39,9 +39,10 @@ def pack(tensors: Tensors) -> tuple[Forms, list[Any]]:
             forms.append(None)
             continue
         block = dense(tensor)
-        dtype = str(block.dtype).removeprefix("torch.")
-        forms.append(Form(dtype, tuple(block.shape), block.stride(), tensor.requires_grad))
-        memory = memory_of(block)
+        packed = packing.pack(block) if compress else None
+        dtype, length = str(block.dtype).removeprefix("torch."), 0 if packed is None else len(packed)
+        forms.append(Form(dtype, tuple(block.shape), block.stride(), tensor.requires_grad, length))
+        memory = memory_of(block if packed is None else packed)
         frames += [memory[start : start + _FRAME] for start in range(0, len(memory), _FRAME)]
     return tuple(forms), frames
 
@@ -49,7 +50,7 @@ def pack(tensors: Tensors) -> tuple[Forms, list[Any]]:
 def unpack(forms: Forms, frames: Sequence[Any], device: torch.device) -> Tensors:
     dtypes = [None if form is None else _checked_dtype(form) for form in forms]
     pairs = list(zip(forms, dtypes, strict=True))
-    expected = sum(math.prod(form.shape) * dtype.itemsize for form, dtype in pairs if form and dtype)
+    expected = sum(form.packed or math.prod(form.shape) * dtype.itemsize for form, dtype in pairs if form and dtype)
     if expected != sum(map(len, frames)):
         raise Malformed("the frames are not as long as the tensors")
     remaining = iter(frames)
@@ -66,6 +67,12 @@ def unpack(forms: Forms, frames: Sequence[Any], device: torch.device) -> Tensors
 
 
 def _tensor(form: Form, dtype: torch.dtype, frames: Iterator[Any]) -> torch.Tensor:
+    if form.packed:
+        if form.packed < packing.least_bytes(math.prod(form.shape)):
+            raise Malformed("the packed frames are too short for the tensor")
+        packed = _tensor(Form("uint8", (form.packed,), (1,), False), torch.uint8, frames)
+        packing.unpack(packed, tensor := torch.empty_strided(form.shape, form.strides, dtype=dtype))
+        return tensor
     size = math.prod(form.shape) * dtype.itemsize
     frame = next(frames) if size else b""
     # A frame that we may write to is used where it lies. Layers get copies, so its address cannot change a bit.
@@ -86,7 +93,8 @@ def _checked_dtype(form: Form) -> torch.dtype:
     dtype = vars(torch).get(form.dtype)
     if not isinstance(dtype, torch.dtype) or form.dtype.startswith("q"):
         raise Malformed(f"no such type as {form.dtype!r}")
-    if len(form.shape) != len(form.strides) or len(form.shape) > 64 or min((0, *form.shape, *form.strides)) < 0:
+    sizes = (form.packed, *form.shape, *form.strides)
+    if len(form.shape) != len(form.strides) or len(form.shape) > 64 or min((0, *sizes)) < 0:
         raise Malformed("impossible sizes")
     if not is_dense(form.shape, form.strides):
         raise Malformed("the strides leave gaps")

@@ -5,16 +5,19 @@ between the passes of other layers.
 """
 
 from collections.abc import Generator, Iterator, Sequence
+from functools import lru_cache
 
 import msgspec
 import torch
 
 from unbroken.exact.summation import Bucket
 from unbroken.plan.butterfly import Hop, Piece, hops
+from unbroken.wire import packing
 from unbroken.worker.mail import Key, Mail
 
 _SEGMENT = 1 << 21
 """Cells exchanged at a time, which bounds the memory that letters take."""
+_HOST = torch.device("cpu")
 _PEAKS = msgspec.msgpack.Decoder(list[int])
 
 
@@ -53,27 +56,50 @@ class Exchange:
         """On the way in each member sums one slice, and on the way out all get every slice. Letters carry the peaks."""
         bucket = self.bucket
         sums, offset = bucket.cells[cells.start : cells.stop], cells.start  # What we answer for, and where it starts.
+        owned = False  # Our own sums must stay as they are, so the first addition goes into another tensor.
         for depth, hop in enumerate(way):
             self._give((*key, "in", depth), hop.gives, sums, offset, torch.int64)
             sums, offset = sums[hop.kept.start - offset :][: len(hop.kept)], hop.kept.start
             for piece in hop.takes:
-                # Added into the letter, so that our own sums stay as they are.
-                sums = (yield from self._take((*key, "in", depth, piece.peer))).add_(sums)
+                taken = yield from self._take((*key, "in", depth, piece.peer))
+                if taken.dtype == torch.uint8:
+                    packing.unpack(taken, out := sums if owned else torch.empty_like(sums), addend=sums)
+                else:
+                    out = taken.to(sums.device).add_(sums)
+                sums, owned = out, True
         bucket.totals[offset : offset + len(sums)].copy_(sums)
         for depth, hop in reversed(list(enumerate(way))):
             self._give((*key, "out", depth), hop.takes, bucket.totals, 0, bucket.total_type)
             for piece in hop.gives:
-                bucket.totals[piece.start : piece.stop].copy_((yield from self._take((*key, "out", depth, piece.peer))))
+                taken = yield from self._take((*key, "out", depth, piece.peer))
+                self._store(taken, bucket.totals[piece.start : piece.stop])
+
+    def _store(self, taken: torch.Tensor, totals: torch.Tensor) -> None:
+        if taken.dtype != torch.uint8:
+            totals.copy_(taken)
+        elif totals.dtype == self.bucket.total_type:
+            packing.unpack(taken, totals)
+        else:
+            packing.unpack(taken, narrow := torch.empty_like(totals, dtype=self.bucket.total_type))
+            totals.copy_(narrow)
 
     def _give(self, key: Key, pieces: Sequence[Piece], cells: torch.Tensor, offset: int, dtype: torch.dtype) -> None:
-        note = msgspec.msgpack.encode(self._peaks)
+        """Packs what goes to other hosts. On the way out all peers get the same slice, which is packed once."""
+
+        @lru_cache(maxsize=1)
+        def message(start: int, stop: int, remote: bool) -> torch.Tensor:
+            values = cells[start - offset : stop - offset].to(dtype)
+            packed = packing.pack(values) if remote else None
+            return values if packed is None else packed
+
+        mail, note = self._mail, msgspec.msgpack.encode(self._peaks)
         for peer, start, stop in pieces:
-            piece = cells[start - offset : stop - offset].to(dtype)
-            self._mail.send(self._generation, peer, (*key, self._mail.me), (piece,), note)
+            mail.send(self._generation, peer, (*key, mail.me), (message(start, stop, mail.is_remote(peer)),), note)
 
     def _take(self, key: Key) -> Generator[Key, None, torch.Tensor]:
+        """A slice in the host's memory. It is packed if its type is uint8."""
         yield key
-        letter = self._mail.take(self._generation, key, self.bucket.cells.device)
+        letter = self._mail.take(self._generation, key, _HOST)
         self._peaks = [max(pair) for pair in zip(self._peaks, _PEAKS.decode(letter.note), strict=True)]
         assert letter.tensors[0] is not None
         return letter.tensors[0]

@@ -152,6 +152,9 @@ class Mail:
         if generation != self.generation:
             raise Abandoned
 
+    def is_remote(self, peer: str) -> bool:
+        return self._outbox.is_remote(peer)
+
     def give_way(self) -> None:
         """Lets an overdue heartbeat out. Calls that hold the GIL leave the network thread too little between them."""
         while time.monotonic() - self._spoke > _OVERDUE * self.ping_seconds:
@@ -161,7 +164,8 @@ class Mail:
         """Never blocks. The tensors must stay as they are until the peer has them."""
         if peer == self.me:
             return self._deliver(generation, key, lambda _: Letter(tensors, note))
-        forms, data = frames.pack(tensors)
+        # A step's keys start with its turn. State is not packed, since there may be no memory for a copy of it.
+        forms, data = frames.pack(tensors, compress=isinstance(next(iter(key), ""), int) and self.is_remote(peer))
         # A frame a piece, so that a slow transfer is not taken for silence, and is safe to hang up on: see outbox.py.
         pieces = [[frame] for frame in data] or [[]]
         with self._lock:

@@ -45,6 +45,10 @@ class Outbox:
     def __contains__(self, peer: str) -> bool:
         return peer in self._near or peer in self._far
 
+    def is_remote(self, peer: str) -> bool:
+        """Whether we have a connection to it, and that leads to another host."""
+        return peer in self._far
+
     def dial(self, peer: str, address: str) -> None:
         """Does nothing if we have a connection to it, or if the address is none."""
         if peer in self:
