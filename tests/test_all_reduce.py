@@ -66,6 +66,8 @@ def test_all_get_the_sum_and_only_what_leaves_a_host_is_packed(
 
     monkeypatch.setattr(Mail, "send", recording)
     exchanges = [Exchange(mail, 0, "0", members, bucket) for mail, bucket in zip(mails, buckets, strict=True)]
+    for exchange in exchanges:
+        exchange.balance([4 + host for host in HOSTS])
     with ThreadPoolExecutor(len(mails)) as threads:
         list(threads.map(lambda exchange: list(exchange.run(0)), exchanges))
     for bucket, before in zip(buckets, own, strict=True):

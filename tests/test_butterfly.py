@@ -3,14 +3,16 @@
 import numpy
 import pytest
 
-from unbroken.plan.butterfly import hops
+from unbroken.plan.butterfly import hops, segments, slice_weights, traffic
 
 
+@pytest.mark.parametrize("weighted", [False, True])
 @pytest.mark.parametrize("cells", [range(0), range(3), range(5, 216)], ids=len)
-def test_every_member_gets_each_contribution_once(cells: range) -> None:
+def test_every_member_gets_each_contribution_once(cells: range, weighted: bool) -> None:
     for count in [*range(1, 41), 63, 64, 65, 143, 145, 157, 170, 333]:
         members = [f"w{i}" for i in range(count)]
-        ways = {me: hops(members, me, cells) for me in members}
+        weights = slice_weights(members, [i * i % 7 for i in range(count)]) if weighted else None
+        ways = {me: hops(members, me, cells, weights) for me in members}
         held = {me: numpy.random.default_rng(i).integers(2**40, size=cells.stop) for i, me in enumerate(members)}
         heard = {me: {me} for me in members}  # The peaks ride along, even where no cell does.
         total = sum(held.values())[cells.start :]
@@ -41,3 +43,22 @@ def test_a_pool_that_shrinks_keeps_its_rows(before: int, after: int) -> None:
         return {piece.peer for piece in hops([f"w{i}" for i in range(count)], "w0", range(0))[0].takes}
 
     assert row(after) <= row(before)
+
+
+@pytest.mark.parametrize("count", [3, 8, 16, 21])
+def test_a_slow_member_gets_a_smaller_slice_and_keeps_its_peers(count: int) -> None:
+    members, cells = [f"w{i}" for i in range(count)], range(100_000)
+    equal, slow = (hops(members, "w0", cells, slice_weights(members, [own] + [8] * (count - 1))) for own in (7, 4))
+    assert equal == hops(members, "w0", cells) and 0 < len(slow[-1].kept) < len(equal[-1].kept) / 3
+    assert [[p.peer for p in h.gives + h.takes] for h in slow] == [[p.peer for p in h.gives + h.takes] for h in equal]
+
+
+@pytest.mark.parametrize("cells", [1000, 2_700_000, 9_000_001])
+@pytest.mark.parametrize("count", [1, 2, 8, 16, 21, 32, 64, 125, 333])
+def test_the_planner_is_told_what_is_sent(count: int, cells: int) -> None:
+    members, stretches = [f"w{i}" for i in range(count)], segments(cells)
+    assert [0, *(one.stop for one in stretches)] == [*(one.start for one in stretches), cells]
+    ways = [hops(members, me, stretch) for me in members for stretch in stretches]
+    sizes = [piece.stop - piece.start for way in ways for hop in way for piece in hop.gives]
+    expected = (12 * sum(sizes) / count, 2 * len(sizes) / count, 2 * len(stretches) * max(map(len, ways)))
+    assert traffic(count, cells, packed=False) == pytest.approx(expected)

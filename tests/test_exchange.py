@@ -42,6 +42,7 @@ class Holder:
         mail, addresses = self.mail, {holder.mail.me: holder.mail.address for holder in holders}
         arguments = (self.shelf, mail.generation, "0", list(addresses), self.bucket)
         self.exchange = make_exchange(self._settings, mail, *arguments)
+        self.exchange.balance([holder.value for holder in holders])
         mail.connect(mail.generation, addresses, self.exchange.peers())
         self.exchange.open()
         self.shelf.clear()

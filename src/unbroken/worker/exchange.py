@@ -11,12 +11,10 @@ import msgspec
 import torch
 
 from unbroken.exact.summation import Bucket
-from unbroken.plan.butterfly import Hop, Piece, hops
+from unbroken.plan.butterfly import Hop, Piece, hops, segments, slice_weights
 from unbroken.wire import packing
 from unbroken.worker.mail import Key, Mail
 
-_SEGMENT = 1 << 21
-"""Cells exchanged at a time, which bounds the memory that letters take."""
 _HOST = torch.device("cpu")
 _PEAKS = msgspec.msgpack.Decoder(list[int])
 
@@ -29,9 +27,13 @@ class Exchange:
         self._mail, self._generation, self._name = mail, generation, name
         self._members = members if bucket.slots else [mail.me]  # With nothing to train, there is nothing to send.
         self._peaks: list[int] = []
-        size = bucket.cells.numel()
-        segments = [range(start, min(start + _SEGMENT, size)) for start in range(0, max(size, 1), _SEGMENT)]
-        self._segments = [(segment, hops(self._members, mail.me, segment)) for segment in segments]
+        self._segments = [(cells, hops(self._members, mail.me, cells)) for cells in segments(bucket.cells.numel())]
+
+    def balance(self, quotas: Sequence[int]) -> None:
+        """Gives slower members smaller slices. All must call it with the same quotas, between the same two runs."""
+        if len(self._members) > 1:
+            me, weights = self._mail.me, slice_weights(self._members, quotas)
+            self._segments = [(cells, hops(self._members, me, cells, weights)) for cells, _ in self._segments]
 
     def peers(self) -> set[str]:
         return {piece.peer for hop in self._segments[0][1] for piece in (*hop.gives, *hop.takes)}

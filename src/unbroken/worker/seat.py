@@ -57,7 +57,6 @@ class Seat:
         self._model, self._mail, self._generation, self._repair = model, mail, order.turn.generation, order.repair
         self._splittable = {index for index, layer in enumerate(facts.layers) if layer.deferrable}
         self._spans = [index for index, span in enumerate(layout.spans) if span.stage == self.stage]
-        self.deal(layout.quotas)
         self._mates = Mates(mail, self._generation, mates_of(layout, mail.me))
         self._pace = Pace(facts, layout, self.stage)
         batches, parts = facts.order.micro_batches, [[model.parts[p] for p in share.parts] for share in self.shares]
@@ -71,6 +70,7 @@ class Seat:
             way = settings if holders == layout.pools[self.stage] and not order.without_groups else by_letters
             exchange = make_exchange(way, mail, shelf, self._generation, name, holders, bucket, self._exchanges)
             self._exchanges.append(exchange)
+        self.deal(layout.quotas)
 
     def peers(self) -> set[str]:
         """All the workers that a step depends on."""
@@ -85,6 +85,9 @@ class Seat:
         self._routes = layout.routes()
         self._lanes = lanes(layout, self._routes, self._spans)[self._mail.me]
         self.allowance = self._costs.allowance(layout, self.stage, self._memory, self._repairs)
+        for share, exchange in zip(self.shares, self._exchanges, strict=True):
+            if share.holders == layout.pools[self.stage]:
+                exchange.balance(quotas[self.stage])
 
     def open(self) -> None:
         for exchange in self._exchanges:
