@@ -16,7 +16,7 @@ import time
 from argparse import ArgumentParser, Namespace
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from functools import partial
+from functools import cache, partial
 
 import msgspec
 import torch
@@ -64,13 +64,20 @@ class ColdMail(Mail):
                 self._hang_up(peer)
 
 
+@cache
+def partial_sums(cells: int) -> torch.Tensor:
+    """Of six normally distributed gradients. Real ones pack a little better, and constants would pack to nothing."""
+    gradients = torch.randn(6, cells, generator=torch.Generator().manual_seed(0))
+    return (gradients * 2.0**40).round().long().sum(0)
+
+
 class Sums(Bucket):
     """Of one parameter, with the totals apart as they are in a run that can repair a step."""
 
     def __init__(self, cells: int, value: int) -> None:
         trainable = Trainable("w", torch.nn.Parameter(torch.empty(cells)))
         super().__init__([Part("0", {}, dict, [trainable], None)], 1, CPU, apart=True)
-        self.cells.fill_(value)
+        self.cells.copy_(partial_sums(cells) * (1 + value % 2))
         self.totals.zero_()
 
     def settle(self, peaks: Sequence[int]) -> None:
@@ -103,8 +110,9 @@ class Rank:
         for size in sizes:
             self._seat(contestant, self.names, size, None)
             self._time(contestant, f"{size} cells", partial(self._sum, repeats), repeats)
-            assert self._exchange.bucket.totals.eq(sum(map(int, self.names))).all()
-            assert self._exchange.bucket.cells.eq(int(self.me)).all()
+            bucket, times = self._exchange.bucket, sum(1 + int(name) % 2 for name in self.names)
+            assert bucket.totals.equal((partial_sums(size) * times).float())
+            assert bucket.cells.equal(partial_sums(size) * (1 + int(self.me) % 2))
         self._seat(contestant, self.names, 1, "same members")
         self._seat(contestant, [name for name in self.names if name != lost], 1, "one lost")
         self._meet()
