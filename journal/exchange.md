@@ -5,6 +5,8 @@
 At the end of a step, all holders of some layers need the sum of their int64 sums. Every way gives the same bits, so
 the race is about time, CPU, and what a fault costs. A worker has one core, so CPU time spent here is lost to passes.
 
+The figures here are from before `zeromq` began to [pack](packing.md) what it sends between hosts.
+
 ## The contestants
 
 | `--exchange` | how | hops for 64 | peers | bytes sent for a parameter | encrypted |

@@ -1,15 +1,21 @@
 """The default all-reduce, over real sockets, among workers of which some share a host."""
 
+import os
+import signal
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+import psutil
 import pytest
 import torch
 from torch import nn
 
+from tests.harness import JOBS
+from tests.servers import EtcdCluster
+from tests.trial import Trial, pids, settled
 from unbroken.exact.arithmetic import Arithmetic, JobFile
 from unbroken.exact.parts import Part, Trainable
 from unbroken.exact.summation import Bucket
@@ -75,3 +81,14 @@ def test_all_get_the_sum_and_only_what_leaves_a_host_is_packed(
         assert bucket.totals is bucket.cells or bucket.cells.equal(before)
     assert all(one.slots[0].norm == other.slots[0].norm for one, other in pairwise(buckets))
     assert (False, True) not in sent and ((True, True) in sent) == (packing.kernel is not None)
+
+
+def test_hosts_with_and_without_the_kernel_train_together_and_outlive_a_worker(tmp_path: Path) -> None:
+    (site := tmp_path / "site").mkdir()
+    (site / "sitecustomize.py").write_text("import sys\nsys.modules['unbroken.wire._packing'] = None\n")
+    flags = ("--stages", 2, "--max-stages", 2)
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, Trial(tmp_path, *flags, job=JOBS / "roomy.py") as trial:
+        hosts = [trial.join(etcd.endpoints, 3), trial.join(etcd.endpoints, 1, prefix=("env", f"PYTHONPATH={site}"))]
+        victim = next(pid for pid in pids(settled(hosts[0], 4)) if psutil.Process(pid).ppid() == hosts[0].process.pid)
+        os.kill(victim, signal.SIGKILL)
+        trial.finish(*hosts)
