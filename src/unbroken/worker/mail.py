@@ -2,7 +2,8 @@
 
 The training thread sends, and receives between its passes, so that no letter makes it give up the GIL. The network
 thread pings, and receives at each of its ticks. A connection that breaks may lose letters without a word, so each
-is numbered, and pings say how many there should have been.
+is numbered, and pings say how many there should have been. Any message shows that its sender is in reach, so a peer is
+pinged only when it has been sent nothing for a while.
 """
 
 import math
@@ -33,14 +34,17 @@ _CPU = torch.device("cpu")
 # In deadlines.
 _UNHEARD = 0.6
 """A peer that has been silent for this long is reported."""
-_PINGS = 0.1
+_PINGS = 0.05
+"""Between two rounds of pings, for each unit of slack."""
+_LONGEST_GAP = 0.26
+"""A watched peer is sent something at least this often. Under half of `_UNHEARD`, so a healthy one is heard lately."""
 _IDLE = 4
 """A connection that has been unused for this long is closed."""
 _FIRST_CONTACT = 0.1
 """More, in a crowd, for a peer that we dial. It is all that the deadline leaves, after the coordinator's hearing."""
 
-_OVERDUE = 1.5
-"""Of the time between pings."""
+_OVERDUE = 0.1
+"""Training waits for the network thread if a round of pings is this late."""
 
 
 class Abandoned(BaseException):
@@ -103,6 +107,8 @@ class Mail:
         """Watched peers that count as heard only because we have just begun to depend on them."""
         self._probed: Mapping[str, str] = {}
         self._used: dict[str, float] = {}
+        self._last_sent: dict[str, float] = {}
+        """When each peer was last sent a message of any kind, on its present connection."""
 
     # For the training thread.
 
@@ -154,7 +160,7 @@ class Mail:
 
     def give_way(self) -> None:
         """Lets an overdue heartbeat out. Calls that hold the GIL leave the network thread too little between them."""
-        while time.monotonic() - self._spoke > _OVERDUE * self.ping_seconds:
+        while time.monotonic() - self._spoke > self.ping_seconds + _OVERDUE * self._deadline:
             time.sleep(0.001)
 
     def send(self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
@@ -196,7 +202,7 @@ class Mail:
 
     @property
     def ping_seconds(self) -> float:
-        return _PINGS * self._deadline * max(self.slack / 2, 1)
+        return _PINGS * self._deadline * self.slack
 
     def begin(self, generation: int) -> None:
         """Drops all that belongs to earlier generations, and wakes the training thread out of them."""
@@ -221,7 +227,8 @@ class Mail:
         with self._lock:
             targets = {peer: self._addresses[peer] for peer in self._watched} | dict(self._probed)
             for peer, address in targets.items():
-                self._ping(peer, address, answer_to=self.address)
+                if self._needs_ping(peer):
+                    self._ping(peer, address, answer_to=self.address)
             self._heard = {
                 peer: heard for peer, heard in self._heard.items() if peer in targets or peer in self._outbox
             }
@@ -241,6 +248,13 @@ class Mail:
 
     def reached(self) -> tuple[str, ...]:
         return tuple(peer for peer in self._probed if self._lately(peer, _UNHEARD / 2))
+
+    def _needs_ping(self, peer: str) -> bool:
+        """A peer that does not watch us speaks only in answer to a ping, so we also ping one that is overdue."""
+        if peer in self._probed or peer in self._presumed or not self._lately(peer, _UNHEARD / 2):
+            return True
+        last = self._last_sent.get(peer, -math.inf)
+        return self._now + self.ping_seconds - last > _LONGEST_GAP * self._deadline
 
     def _grace(self, peer: str) -> float:
         return _FIRST_CONTACT * self._deadline if self.slack > 1 and peer not in self._outbox else 0
@@ -295,6 +309,7 @@ class Mail:
     def _post(self, peer: str, address: str, message: list[Any]) -> None:
         self._dial(peer, address)
         self._outbox.send(peer, message)
+        self._last_sent[peer] = self._now
 
     def _dial(self, peer: str, address: str) -> None:
         self._outbox.dial(peer, address)
@@ -303,3 +318,4 @@ class Mail:
     def _hang_up(self, peer: str) -> None:
         self._outbox.hang_up(peer)
         del self._used[peer]
+        self._last_sent.pop(peer, None)
