@@ -104,9 +104,9 @@ class EtcdServer:
             f"--listen-peer-urls={self._peer_url}",
             f"--initial-advertise-peer-urls={self._peer_url}",
             f"--initial-cluster=default={self._peer_url}",
-            # Even a lone member waits out an election timeout before it answers.
-            "--heartbeat-interval=10",
-            "--election-timeout=50",
+            # Even a lone member waits out an election timeout before it answers. At 10 ms, ticks took 5% of a core.
+            "--heartbeat-interval=50",
+            "--election-timeout=250",
             "--unsafe-no-fsync",
             "--auto-compaction-retention=1h",
             # By default it maps 10 GB, which fails under a limit on address space. It holds a few keys.

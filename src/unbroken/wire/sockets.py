@@ -56,6 +56,8 @@ class Network:
     def __init__(self, keys: Keys, settings: Settings) -> None:
         self._keys = keys
         self._settings, self._deadline = settings, settings.deadline
+        self.folder = settings.folder
+        """Where this host's processes have their Unix sockets. It may be empty."""
         self.context: zmq.Context[Socket] = zmq.Context()
         self.context.max_sockets = 8192
 

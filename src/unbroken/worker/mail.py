@@ -25,6 +25,7 @@ from unbroken.exact.tensors import Tensors
 from unbroken.wire import frames
 from unbroken.wire.sockets import Codec, Network, encode
 from unbroken.worker.outbox import Outbox
+from unbroken.worker.shared_buffers import Receiver
 
 T = TypeVar("T")
 Key = tuple[int | str, ...]
@@ -79,6 +80,11 @@ class Mail:
         self.me = me
         self.inbox, self.address = network.listen(zmq.DEALER)
         self._inboxes = [self.inbox, *filter(None, [network.listen_nearby(zmq.PULL, me)])]
+        self._shared: Receiver | None = None
+        with suppress(OSError):  # The path may be too long.
+            self._shared = Receiver(network.folder, me) if network.folder else None
+        self._early: dict[tuple[str, int], tuple[_Piece, list[Any]]] = {}
+        """By sender and number: pieces from shared memory, until those that went before them through ZeroMQ are in."""
         self.generation = 0
         self.lost_from = ""
         """A peer from which a letter of this generation went missing."""
@@ -90,8 +96,8 @@ class Mail:
         self._lock = threading.RLock()
         """Guards the sockets too."""
         self._bell, self._asleep, self._alarms = os.eventfd(0), False, select.poll()
-        for descriptor in (self._bell, *(inbox.fileno() for inbox in self._inboxes)):
-            self._alarms.register(descriptor, select.POLLIN)
+        for source in (self._bell, *self._inboxes, *filter(None, [self._shared])):
+            self._alarms.register(source, select.POLLIN)
         self._now = 0.0
         self._pinged = self._spoke = math.inf
         """When the network thread began its latest heartbeat, and the latest that it has finished."""
@@ -176,7 +182,7 @@ class Mail:
                 self._sent[peer] += 1
                 ending = (forms, note) if piece is pieces[-1] else (None, b"")
                 head = _Piece(self.me, generation, self._sent[peer], key, *ending)
-                self._post(peer, self._addresses[peer], [encode(head), *piece])
+                self._post(peer, self._addresses[peer], [encode(head), *piece], shared=True)
         return None
 
     def __contains__(self, key: object) -> bool:
@@ -209,7 +215,7 @@ class Mail:
         with self._lock:
             if generation != self.generation:
                 self.generation, self.lost_from = generation, ""
-                for records in (self._letters, self._pieces, self._sent, self._received):
+                for records in (self._letters, self._pieces, self._early, self._sent, self._received):
                     records.clear()
                 self._ring()
 
@@ -264,11 +270,25 @@ class Mail:
 
     def _collect(self) -> None:
         """A socket's descriptor announces only what arrives after it was found empty."""
+        messages = []
         for inbox in self._inboxes:
             while int(inbox.get(zmq.EVENTS)) & _POLLIN:
-                first, *data = inbox.recv_multipart(copy=False)
-                if head := self._codec.decode(first.buffer):
-                    self._take_in(head, [frame.buffer for frame in data])
+                messages.append([frame.buffer for frame in inbox.recv_multipart(copy=False)])
+        # Second, so that it has all that was put there before those messages were sent.
+        for first, data in self._shared.receive() if self._shared else ():
+            if isinstance(head := self._codec.decode(first), _Piece):
+                self._heard[head.sender] = self._now
+                if head.generation == self.generation:
+                    self._early[head.sender, head.sent] = head, data
+                    self._take_early(head.sender)
+        for first, *data in messages:
+            if head := self._codec.decode(first):
+                self._take_in(head, data)
+                self._take_early(head.sender)
+
+    def _take_early(self, sender: str) -> None:
+        while self._early and (piece := self._early.pop((sender, self._received[sender] + 1), None)):
+            self._take_in(*piece)
 
     def _ring(self) -> None:
         if self._asleep:
@@ -306,9 +326,11 @@ class Mail:
     def _ping(self, peer: str, address: str, answer_to: str) -> None:
         self._post(peer, address, [encode(_Ping(self.me, self.generation, self._sent[peer], answer_to))])
 
-    def _post(self, peer: str, address: str, message: list[Any]) -> None:
+    def _post(self, peer: str, address: str, message: list[Any], shared: bool = False) -> None:
+        """Pings never go through shared memory: only one that follows a piece's own path can show that it was lost."""
         self._dial(peer, address)
-        self._outbox.send(peer, message)
+        if not (shared and self._outbox.share(peer, message)):
+            self._outbox.send(peer, message)
         self._last_sent[peer] = self._now
 
     def _dial(self, peer: str, address: str) -> None:

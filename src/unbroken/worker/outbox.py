@@ -11,6 +11,7 @@ from typing import Any
 import zmq
 
 from unbroken.wire.sockets import Network, Socket
+from unbroken.worker.shared_buffers import Sender
 
 _COPIED_BYTES = 1 << 20
 """Shorter frames are copied. One that is lent to ZeroMQ comes back through a further thread, which takes the GIL."""
@@ -39,6 +40,7 @@ class Outbox:
         self._far: dict[str, _Far] = {}
         self._near: dict[str, Socket] = {}
         """Nothing gives up on a frozen process of this host, so only a socket of its own is safe to close."""
+        self._shared: dict[str, Sender] = {}
         self._routes = (b"r%d" % number for number in itertools.count())
         """Each is new, since ZeroMQ keeps a name until its connection has closed."""
 
@@ -52,8 +54,14 @@ class Outbox:
         with suppress(zmq.ZMQError):
             if socket := self._network.dial_nearby(zmq.PUSH, peer):
                 socket.copy_threshold, self._near[peer] = _COPIED_BYTES, socket
+                with suppress(OSError):
+                    self._shared[peer] = Sender(self._network.folder, peer)
             else:
                 self._far[peer] = self._connect(address)
+
+    def share(self, peer: str, message: list[Any]) -> bool:
+        """Sends a header and at most one frame through shared memory, if it can. That may overtake earlier messages."""
+        return peer in self._shared and self._shared[peer].send(*message)
 
     def send(self, peer: str, message: list[Any]) -> None:
         """Loses the message if there is no connection, or ZeroMQ has given up on it. Then dial again."""
@@ -68,6 +76,8 @@ class Outbox:
 
     def hang_up(self, peer: str) -> None:
         """What it has not been sent yet may be lost, or come after later messages."""
+        if sender := self._shared.pop(peer, None):
+            sender.close()
         if socket := self._near.pop(peer, None):
             socket.close()
         elif far := self._far.pop(peer, None):
