@@ -4,6 +4,8 @@ import secrets
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
+from msgspec.structs import replace
+
 from unbroken.exact.arithmetic import Arithmetic, JobFile
 from unbroken.plan.wishes import Wishes
 from unbroken.wire.settings import Cadence, Settings
@@ -14,10 +16,10 @@ KEYS = Keys(TOKEN, "run")
 
 
 @contextmanager
-def network_of(keys: Keys) -> Iterator[Network]:
+def network_of(keys: Keys, folder: str = "") -> Iterator[Network]:
     job, wishes = JobFile("", (), Arithmetic("native", 1)), Wishes(1, None, "auto")
     settings = Settings(job, "", 1, wishes, 1, 2.0, Cadence(1), "zeromq", bind="127.0.0.1", advertise="127.0.0.1")
-    network = Network(keys, settings)
+    network = Network(keys, replace(settings, folder=folder))
     with ExitStack() as held:
         held.callback(network.context.destroy, 0)
         yield network

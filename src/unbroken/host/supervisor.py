@@ -44,6 +44,8 @@ _SETTLE = 0.5
 """Seconds for which a new cluster waits for more hosts before its first layout."""
 _BEATS, _TICKS = 10, 100
 """In a deadline."""
+_CALM_TICKS = 2.5
+"""How many times longer a tick may be while there is nothing to time. On a one-core host each interrupts training."""
 _LAST_RELAYING = 0.3
 """The share of the deadline for which a host that ends stays for those that it relays for."""
 
@@ -223,7 +225,7 @@ class _Host:
 
     def _tick(self) -> None:
         liaison = self._liaison
-        ready = dict(liaison.uplink.poller.poll(min(math.ceil(1000 * self._deadline / _TICKS), 50)))
+        ready = dict(liaison.uplink.poller.poll(math.ceil(1000 * self._tick_seconds())))
         now = self._clock.advance(time.monotonic())
         if self._server is not None:
             self._server.revive()
@@ -239,6 +241,13 @@ class _Host:
         self._crew.follow(liaison.uplink.way)
         if incidents or now >= self._watch_due or liaison.uplink.impatient:
             self._send_watch(now, incidents)
+
+    def _tick_seconds(self) -> float:
+        """Short while several workers may have to be moved, one has to be restarted, or a heartbeat is unanswered."""
+        tick, until_watch = min(self._deadline / _TICKS, 0.05), self._watch_due - self._clock.now
+        answered = self._liaison.silence <= self._deadline / _BEATS - until_watch
+        calm = answered and len(self._crew.children) == self._candidacy.settings.workers <= 1
+        return max(min(_CALM_TICKS * tick, until_watch), tick) if calm else tick
 
     def _take(self, event: events.Event) -> None:
         if self._ended or (self._signals.received and isinstance(event, events.Paused)):

@@ -25,6 +25,7 @@ _SQUEEZED, _SQUEEZE_ABOVE = b"\xc1", 4096
 """MessagePack never uses that byte. What is so long lists the workers, and goes to all of them."""
 _MOST_DRAINED = 4096
 """Messages at a time, so that a flood does not keep their reader from all else."""
+_EVENTS, _POLLIN = int(zmq.EVENTS), int(zmq.POLLIN)
 _NEARBY_BUFFER = 4 << 20
 """A letter that fits is handed over in one go, without waking each side again and again."""
 _PROBING_SECONDS = 120
@@ -203,10 +204,15 @@ class Line(Generic[T]):
             self._dropped |= self._closed
 
 
+def has_message(socket: Socket) -> bool:
+    """Far cheaper than a receive that fails, which raises an exception."""
+    return bool(int(socket.get(_EVENTS)) & _POLLIN)
+
+
 def drain(socket: Socket) -> list[list[bytes]]:
     """The messages that are waiting."""
     messages: list[list[bytes]] = []
     with suppress(zmq.Again):
-        while len(messages) < _MOST_DRAINED:
+        while len(messages) < _MOST_DRAINED and has_message(socket):
             messages.append(socket.recv_multipart(zmq.NOBLOCK))
     return messages

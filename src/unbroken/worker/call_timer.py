@@ -7,8 +7,9 @@ counts neither against a call nor towards its measured time.
 import re
 import sys
 import threading
+import time
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from unbroken.exact.facts import BUILDING, CallTimes
 from unbroken.wire.messages import SlowCall
@@ -34,8 +35,9 @@ class _Call:
     name: str
     timeout: float
     first: bool
+    began: float = field(default_factory=time.monotonic)
     timed: bool = False
-    """Whether a tick has found it under way. Its time counts from that tick."""
+    """Whether a tick has found it under way."""
     seconds: float = 0.0
     compiling: float = 0.0
     """Seconds in a compiler, which are not among `seconds`."""
@@ -82,12 +84,17 @@ class CallTimer:
             return max(timeout, self._deadline)
         return self._deadline
 
+    @property
+    def in_long_call(self) -> bool:
+        """Whether the present call has used half of its timeout, so that `overrun` should be asked more often."""
+        return (call := self._call) is not None and call.seconds > call.timeout / 2
+
     def overrun(self, now: float) -> int:
         """How many of its timeouts the present call has lasted. The network thread calls this at each tick."""
         call, elapsed, self._now = self._call, now - self._now, now
         if call is None:
             return 0
-        elapsed, call.timed = elapsed if call.timed else 0.0, True
+        elapsed, call.timed = elapsed if call.timed else min(elapsed, time.monotonic() - call.began), True
         # The stack is examined only for calls that have lasted some ticks, which keeps short ones cheap.
         if call.seconds > call.timeout / 20 and call.compiling < _COMPILING * self._generous and self._is_compiling():
             call.compiling += elapsed

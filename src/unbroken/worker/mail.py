@@ -23,14 +23,14 @@ import zmq
 
 from unbroken.exact.tensors import Tensors
 from unbroken.wire import frames
-from unbroken.wire.sockets import Codec, Network, encode
+from unbroken.wire.sockets import Codec, Network, encode, has_message
 from unbroken.worker.outbox import Outbox
 from unbroken.worker.shared_buffers import Receiver
 
 T = TypeVar("T")
 Key = tuple[int | str, ...]
 
-_POLLIN = int(zmq.POLLIN)
+_MOST_SOURCES = 4
 _CPU = torch.device("cpu")
 # In deadlines.
 _UNHEARD = 0.6
@@ -79,7 +79,8 @@ class Mail:
     def __init__(self, network: Network, me: str, deadline: float) -> None:
         self.me = me
         self.inbox, self.address = network.listen(zmq.DEALER)
-        self._inboxes = [self.inbox, *filter(None, [network.listen_nearby(zmq.PULL, me)])]
+        inboxes = filter(None, [self.inbox, network.listen_nearby(zmq.PULL, me)])
+        self._inboxes = {inbox.fileno(): inbox for inbox in inboxes}
         self._shared: Receiver | None = None
         with suppress(OSError):  # The path may be too long.
             self._shared = Receiver(network.folder, me) if network.folder else None
@@ -95,9 +96,9 @@ class Mail:
         self._codec = Codec[_Ping | _Piece](_Ping | _Piece)
         self._lock = threading.RLock()
         """Guards the sockets too."""
-        self._bell, self._asleep, self._alarms = os.eventfd(0), False, select.poll()
+        self._bell, self._asleep, self._alarms = os.eventfd(0), False, select.epoll()
         for source in (self._bell, *self._inboxes, *filter(None, [self._shared])):
-            self._alarms.register(source, select.POLLIN)
+            self._alarms.register(source, select.EPOLLIN)
         self._now = 0.0
         self._pinged = self._spoke = math.inf
         """When the network thread began its latest heartbeat, and the latest that it has finished."""
@@ -198,11 +199,14 @@ class Mail:
                 if (answer := ready()) is not None:
                     return answer
                 self._asleep = True
-            if self._bell in dict(self._alarms.poll(every_ms)):
+            if self._bell in dict(self._alarms.poll(every_ms and every_ms / 1000, _MOST_SOURCES)):
                 os.eventfd_read(self._bell)
 
     def take(self, generation: int, key: Key, device: torch.device) -> Letter:
-        return self.wait(generation, lambda: self._letters.pop(key, None))(device)
+        with self._lock:
+            self.check(generation)
+            arrived = self._letters.pop(key, None)
+        return (arrived or self.wait(generation, lambda: self._letters.pop(key, None)))(device)
 
     # For the network thread.
 
@@ -270,9 +274,12 @@ class Mail:
 
     def _collect(self) -> None:
         """A socket's descriptor announces only what arrives after it was found empty."""
+        ready = self._alarms.poll(0, _MOST_SOURCES)
+        if not ready:
+            return
         messages = []
-        for inbox in self._inboxes:
-            while int(inbox.get(zmq.EVENTS)) & _POLLIN:
+        for inbox in [self._inboxes[source] for source, _ in ready if source in self._inboxes]:
+            while has_message(inbox):
                 messages.append([frame.buffer for frame in inbox.recv_multipart(copy=False)])
         # Second, so that it has all that was put there before those messages were sent.
         for first, data in self._shared.receive() if self._shared else ():

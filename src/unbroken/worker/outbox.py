@@ -22,6 +22,14 @@ ZeroMQ aborts the process if a connection breaks after it was cut short in mid-m
 link the linger only puts that off. So a message is a short head and one frame, which ZeroMQ all but always takes from
 the queue together.
 """
+_LAST, _MORE = int(zmq.NOBLOCK), int(zmq.NOBLOCK | zmq.SNDMORE)
+
+
+def _send_frames(socket: Socket, message: list[Any]) -> None:
+    """Like `send_multipart`, without its checks and its arithmetic on enums, which cost more than a short message."""
+    for frame in message[:-1]:
+        socket.send(frame, _MORE, copy=False)
+    socket.send(message[-1], _LAST, copy=False)
 
 
 @dataclass(frozen=True)
@@ -68,9 +76,9 @@ class Outbox:
         far = self._far.get(peer)
         try:
             if far:
-                self._router.send_multipart([far.route, *message], zmq.NOBLOCK, copy=False)
+                _send_frames(self._router, [far.route, *message])
             elif peer in self._near:
-                self._near[peer].send_multipart(message, zmq.NOBLOCK, copy=False)
+                _send_frames(self._near[peer], message)
         except zmq.ZMQError:
             self.hang_up(peer)
 
@@ -88,7 +96,7 @@ class Outbox:
     def tend(self) -> None:
         """ZeroMQ finishes closing a connection only in a later call on its socket. One that fails will do."""
         with suppress(zmq.ZMQError):
-            self._router.send(b"nobody", zmq.NOBLOCK | zmq.SNDMORE)
+            self._router.send(b"nobody", _MORE)
 
     def _connect(self, address: str) -> _Far:
         """A peer that has taken a dead one's port must not get its connection, which junk may have ruined for good.

@@ -37,8 +37,8 @@ from unbroken.worker.trainer import Trainer
 from unbroken.worker.writer import Writer
 
 _FROM_HOST = msgspec.msgpack.Decoder(m.Way | m.SpotCheckResult)
-_TICKS = 100
-"""In a deadline, or in a call timeout if that is shorter."""
+_TICKS, _TICKS_IN_LONG_CALL = 40, 100
+"""In a deadline, or in a call timeout if that is shorter. Each takes the GIL, and perhaps the core, from training."""
 
 
 def work(
@@ -72,6 +72,11 @@ def _machine() -> str:
     return ""
 
 
+def _next_multiple(period: float, now: float) -> float:
+    """Ticks, heartbeats and pings are due at multiples of their periods, so that one wake-up serves all three."""
+    return now + period - now % period
+
+
 def _train(trainer: Trainer, shell: "_Shell") -> NoReturn:
     while True:
         task = shell.tasks.get()
@@ -101,7 +106,7 @@ class _Shell:
         self.spot_checks = SpotChecks(facts, mail, host, self.inbox.post)
         self._signalled, self.signals = os.pipe2(os.O_NONBLOCK)
         self._deadline, self._mail = settings.deadline, mail
-        self._tick_ms = math.ceil(1000 * min(settings.deadline, settings.call_timeout or math.inf) / _TICKS)
+        self._shortest_timeout = min(settings.deadline, settings.call_timeout or math.inf)
         self._host, self._board, self._timer = host, board, timer
         self._poller = zmq.Poller()
         self._tether = Tether(peer.id, network, self._poller, settings.deadline)
@@ -111,7 +116,9 @@ class _Shell:
     def serve(self) -> NoReturn:
         clock, beat, ping, health = Stopwatch(self._deadline), 0.0, 0.0, None
         while True:
-            ready = dict(self._poller.poll(self._tick_ms))
+            tick = self._shortest_timeout / (_TICKS_IN_LONG_CALL if self._timer.in_long_call else _TICKS)
+            wake = min(_next_multiple(tick, clock.now), beat, ping)
+            ready = dict(self._poller.poll(math.ceil(1000 * (wake - clock.now))))
             now = clock.advance(time.monotonic())
             self._mail.receive(now)
             changed = self._take_local(ready) | self._take_orders(now)
@@ -126,10 +133,10 @@ class _Shell:
                 if (slack := timings.slack(self._crowd())) > 1 == self._mail.slack:
                     hurry_sockets()  # A crowd's new layout may bring a hundred handshakes, all within the deadline.
                 self._mail.slack = self.writer.slack = slack
-                ping = now + self._mail.ping_seconds
+                ping = _next_multiple(self._mail.ping_seconds, now)
                 self._mail.ping()
             if now >= beat:
-                beat, changed = now + timings.heartbeat(self._deadline, self._crowd()), True
+                beat, changed = _next_multiple(timings.heartbeat(self._deadline, self._crowd()), now), True
             if self._tether.line and (changed or self._tether.asked or health != was):
                 hears = self._mail.hears() if self.member.is_witness else ()
                 self._tether.send(self.member.report(*health[:3], now - self._tether.heard, hears))

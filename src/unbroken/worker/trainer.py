@@ -5,6 +5,7 @@ the coordinator has every vote, `_commit` applies the update. member.py turns th
 """
 
 import time
+from functools import partial
 
 import torch
 
@@ -142,20 +143,28 @@ class Trainer:
             self._mail.watch(task.turn.generation, seat.peers())
         number = self._replica.holding.step + 1
         sampler = self._spot_checks.sampler(number, seat.layout.layers_of(seat.stage))
+        after_passes = partial(self._check_and_sample, seat)
         try:
-            busy = seat.compute(task.turn, number, task.regrid, self._trace, sampler)
+            busy = seat.compute(task.turn, number, task.regrid, self._trace, sampler, after_passes)
         finally:
             self._attempt = seat.attempt  # Also after a fault, so that the step can be repaired.
         assert self._attempt is not None
         held_out = self._evaluate(seat, task) if task.evaluate else {}
         with self._trace("commit", "check"):
             tally = self._attempt.step.tally()
-            self._replica.check()  # Last, so that no gradient computed from a corrupt state gets a vote.
-        with self._trace("commit", "spot checks"):
-            self._spot_checks.submit(self._attempt.step, self._replica, task.turn.generation, seat.peers)
+            if task.evaluate:
+                self._replica.check()
         self._voted_at = time.time()
         times = self._attempt.step.layer_seconds() if task.timed else {}
         return m.Vote(tally, busy, self._attempt.balance % 2**64, held_out, times)
+
+    def _check_and_sample(self, seat: Seat) -> None:
+        """After the last pass, so that no gradient computed from a corrupt state gets a vote."""
+        assert seat.attempt is not None
+        with self._trace("commit", "check"):
+            self._replica.check()
+        with self._trace("commit", "spot checks"):
+            self._spot_checks.submit(seat.attempt.step, self._replica, self._task.turn.generation, seat.peers)
 
     def _evaluate(self, seat: Seat, task: Compute) -> Losses:
         assert self._facts.held_out is not None

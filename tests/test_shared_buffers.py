@@ -1,0 +1,88 @@
+"""Messages between one host's workers: through shared memory while they fit, and in order whichever way they take."""
+
+import tempfile
+from collections.abc import Iterator
+
+import pytest
+import torch
+
+from tests.loopback import network_of
+from tests.servers import eventually
+from unbroken.wire.sockets import Keys, Network
+from unbroken.worker.mail import Mail
+from unbroken.worker.shared_buffers import Receiver, Sender
+
+
+@pytest.fixture
+def folder() -> Iterator[str]:
+    with tempfile.TemporaryDirectory(dir="/tmp") as made:  # A Unix socket's path must be short.
+        yield made
+
+
+@pytest.fixture
+def network(folder: str) -> Iterator[Network]:
+    with network_of(Keys("token", "run"), folder=folder) as made:
+        yield made
+
+
+def received(receiver: Receiver) -> list[tuple[bytes, list[bytes]]]:
+    return [(header, list(map(bytes, data))) for header, data in receiver.receive()]
+
+
+def test_a_frozen_receiver_loses_nothing_and_blocks_nobody(folder: str) -> None:
+    receiver, sender, other = Receiver(folder, "b"), Sender(folder, "b"), Sender(folder, "b")
+    for size in (0, 1000, 1 << 20, 1000):
+        sent = []
+        while sender.send(header := b"%d" % len(sent), data := bytes([len(sent) % 256]) * size):
+            sent.append((header, [data]))
+        assert sent and received(receiver) == sent
+    assert other.send(b"no data") and received(receiver) == [(b"no data", [])]
+
+
+def test_what_was_sent_outlives_its_sender_and_its_buffer(folder: str) -> None:
+    receiver, sender = Receiver(folder, "b"), Sender(folder, "b")
+    assert sender.send(b"first", b"abc")
+    ((_, (first,)),) = receiver.receive()
+    assert sender.send(b"second", b"xyz")
+    sender.close()
+    del sender
+    assert received(receiver) == [(b"second", [b"xyz"])] and first == b"abc"
+    assert not receiver._sockets and not receiver._buffers
+
+
+def test_messages_keep_their_order_across_both_paths(network: Network) -> None:
+    ours, theirs, arrived = Mail(network, "a", 5), Mail(network, "b", 5), []
+    theirs.subscribe("x", lambda _, __, key, letter: arrived.append((key[1], letter.tensors[0])))
+    ours.connect(0, {"b": theirs.address}, ["b"])
+    tensors = [torch.rand(size) for size in (10, 3 << 20, 10, 1 << 19, 1 << 19, 1 << 19, *[5] * 2000)]
+    for number, tensor in enumerate(tensors):
+        ours.send(0, "b", ("x", number), (tensor,))
+        ours.ping()
+    eventually(lambda: theirs.receive(0) or len(arrived) == len(tensors), "all messages")
+    assert [number for number, _ in arrived] == list(range(len(tensors))) and not theirs.lost_from
+    assert all(torch.equal(got, sent) for (_, got), sent in zip(arrived, tensors, strict=True))
+
+
+def test_a_loss_shows_although_later_messages_arrive(network: Network) -> None:
+    ours, theirs = Mail(network, "a", 5), Mail(network, "b", 5)
+    ours.connect(0, {"b": theirs.address}, ["b"])
+    ours._sent["b"] += 1
+    ours.send(0, "b", ("after the loss",))
+    ours.ping()
+    assert eventually(lambda: theirs.receive(0) or theirs.lost_from, "the loss") == "a"
+    assert ("after the loss",) not in theirs
+
+
+def test_a_peer_that_is_sent_data_is_not_pinged_and_an_idle_one_is_heard_in_time(network: Network) -> None:
+    ours, theirs = Mail(network, "a", 5), Mail(network, "b", 5)
+    pings: list[float] = []
+    ours._ping = lambda *_, **__: (pings.append(ours._now), ours._last_sent.update(b=ours._now))
+    ours.connect(0, {"b": theirs.address}, ["b"])
+    theirs.connect(0, {"a": ours.address}, ["a"])
+    for now in (tick * ours.ping_seconds for tick in range(40)):
+        theirs.send(0, "a", ("data", str(now)))
+        ours.receive(now)
+        if now <= 5:
+            ours.send(0, "b", ("data", str(now)))
+        ours.ping()
+    assert pings == [6.25, 7.5, 8.75]
