@@ -8,7 +8,7 @@ from functools import partial
 
 from unbroken.coordinator.effects import FindSave, Seal, Tidy
 from unbroken.coordinator.machine import Coordinator
-from unbroken.errors import Damaged, UnbrokenError, vital
+from unbroken.errors import Damaged, JobFailed, UnbrokenError, vital
 from unbroken.events import Event, Failed, Stepped
 from unbroken.saves import catalogue, doubt, tries
 from unbroken.saves.logs import history_log, read_recorded
@@ -102,6 +102,10 @@ class Clerk:
     def _work(self, chores: list[FindSave | Seal]) -> None:
         # A full store can still be read, so a restore does not wait for the history.
         for chore in (chore for chore in chores if isinstance(chore, FindSave)):
+            # A host that was cut off when a spot check failed must not carry the run on, or tidy its checkpoints away.
+            if chore.go_back_to is None and (failure := doubt.marked(self._store)):
+                self._in_doubt = True
+                raise JobFailed(failure.message)
             save = self._find(chore)
             self._read_recorded(save, going_back=chore.go_back_to is not None)
             self._finish(chore, partial(self._machine.found, save))
@@ -136,7 +140,7 @@ class Clerk:
         try:
             if chore.go_back_to is not None:
                 save = catalogue.go_back(self._store, chore.go_back_to)
-                doubt.unmark(self._store)
+                doubt.unmark(self._store, chore.go_back_to)
                 return save
             save = catalogue.newest_save(self._store)
             # No worker will read the save of a finished run, so we make sure that it deserves the name.

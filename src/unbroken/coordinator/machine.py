@@ -126,7 +126,7 @@ class Coordinator(Phases):
         elif self.ended:
             self.out.send([worker], m.Dismiss())
         elif report.problem and report.problem.kind == "mismatch":
-            self.stop_in_doubt(report.problem.message, report.holding.step)
+            self.stop_in_doubt(report.problem.message, report.problem.step)
         elif self.roster.hear(report, needed=self.paused is not None):
             if not known:
                 self.muster.arrived(report)

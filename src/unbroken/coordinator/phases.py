@@ -27,6 +27,7 @@ from unbroken.coordinator.strikes import Strikes
 from unbroken.coordinator.team import Team
 from unbroken.errors import JobFailed, UnbrokenError
 from unbroken.exact.verdict import Verdict, judge, score, unrepeatable
+from unbroken.saves.doubt import describe_doubt
 from unbroken.saves.manifest import Manifest, is_whole
 from unbroken.saves.recorded import Diverged, Recorded
 from unbroken.wire import messages as m
@@ -431,10 +432,10 @@ class Phases:
         self.halt()
 
     def stop_in_doubt(self, finding: str, step: int) -> None:
-        """A spot check has failed, on a worker that has reached `step`. Sampling may have missed earlier faults."""
+        """A spot check has failed, on a worker that has computed `step`. Sampling may have missed earlier faults."""
         last = min(max(step, self.state.step, self.ledger.progress) + 1, self.charter.facts.steps)
-        first = max(min(step + 1, last) - DOUBT_STEPS + 1, 1)
-        message = f"A spot check failed, so steps {first} to {last} are in doubt: {finding}"
+        first = max(min(step, last) - DOUBT_STEPS + 1, 1)
+        message = f"{describe_doubt(first, last)}{finding}"
         self._end(events.Failed(self.out.wall, message, JobFailed.status, (first, last)))
 
     def leave_out(self, worker: str, writes_on: bool = False) -> None:

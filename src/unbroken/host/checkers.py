@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 import msgspec
 import zmq
 
+from unbroken.errors import UnbrokenError
 from unbroken.host.forker import Child
 from unbroken.wire import messages as m
 from unbroken.wire.descriptors import receive_with_file, send_with_file
@@ -36,6 +37,15 @@ _FROM_CHECKER = msgspec.msgpack.Decoder(m.SpotCheckResult | m.Unchecked)
 
 
 @dataclass
+class _Request:
+    worker: Child
+    message: m.SpotCheck
+    file: int
+    """We keep it open until the answer, in case the checker is lost."""
+    checkers_lost: int = 0
+
+
+@dataclass
 class _Checker:
     child: Child
     first_step: int
@@ -44,10 +54,11 @@ class _Checker:
     idle: bool
     """Whether it runs only on idle cores."""
     retiring: bool = False
+    replaced: bool = False
+    """We have killed it for its priority. It may be long in dying, so its requests go to another at once."""
     setup_seconds: float = 0.0
-    asked: list[Child] = field(default_factory=list)
-    """Who is waiting for each of its next answers."""
-    ids: list[int] = field(default_factory=list)
+    asked: list[_Request] = field(default_factory=list)
+    """In the order of its next answers."""
 
 
 class Checkers:
@@ -63,6 +74,8 @@ class Checkers:
         self._now, self._step = 0.0, 0
         self._hurry_until, self._hurried_at, self._start_at = 0, 0.0, 0.0
         self._failures = 0
+        self._may_idle = True
+        """False once a checker's priority could not be raised. Each further try would stall training."""
         self._side_effects: set[int] = set()
         self._warned: set[str] = set()
 
@@ -86,20 +99,19 @@ class Checkers:
                     self._hurry()
                 case m.Unchecked():
                     self._report(message.reason)
-                case m.SpotCheck() if file is None or not self._pass_on(worker, message, file):
+                case m.SpotCheck() if file is None:
                     worker.tell(encode(m.SpotCheckResult(message.id, checked=False)))
-            if file is not None:
-                os.close(file)
+                case m.SpotCheck() if file is not None:
+                    self._step = message.step
+                    self._pass_on(_Request(worker, message, file))
 
-    def _pass_on(self, worker: Child, request: m.SpotCheck, file: int) -> bool:
-        self._step = request.step
-        checker = self._choose()
-        if checker is None or not send_with_file(checker.child.link, request, file):
-            return False
+    def _pass_on(self, request: _Request) -> None:
+        """A sample that has cost two checkers may be what ends them, and is left unchecked."""
+        checker = self._choose() if request.checkers_lost < 2 else None
+        if checker is None or not send_with_file(checker.child.link, request.message, request.file):
+            return _answer(request, encode(m.SpotCheckResult(request.message.id, checked=False)))
         checker.heard = checker.heard if checker.asked else self._now
-        checker.asked.append(worker)
-        checker.ids.append(request.id)
-        return True
+        return checker.asked.append(request)
 
     def _choose(self) -> _Checker | None:
         """The least busy, after the old ones have been told to finish what they have and exit."""
@@ -109,12 +121,20 @@ class Checkers:
                 checker.retiring = True
                 checker.child.hang_up()
         active = [checker for checker in self._checkers if not checker.retiring]
-        if len(active) < self._wanted and all(checker.asked for checker in active) and self._now >= self._start_at:
-            child = self._start()
-            idle = self._step >= self._hurry_until and _set_policy(child, os.SCHED_IDLE)
+        if len(active) < self._wanted and all(checker.asked for checker in active) and (child := self._try_to_start()):
+            idle = self._may_idle and self._step >= self._hurry_until and _set_policy(child, os.SCHED_IDLE)
             active.append(_Checker(child, self._step, self._now, self._now, idle))
             self._checkers.append(active[-1])
         return min(active, key=lambda checker: len(checker.asked), default=None)
+
+    def _try_to_start(self) -> Child | None:
+        """A host that is short of memory or processes goes on training with the workers that it has."""
+        try:
+            return self._start() if self._now >= self._start_at else None
+        except (UnbrokenError, OSError) as error:
+            self._start_at = self._now + _RESTART_SECONDS
+            self._report("the process that runs them cannot be started", str(error))
+            return None
 
     def _hurry(self) -> None:
         if self._step >= self._hurry_until:
@@ -122,60 +142,62 @@ class Checkers:
         elif self._now - self._hurried_at > _GROWTH_SECONDS and all(c.setup_seconds for c in self._checkers):
             self._hurried_at, self._wanted = self._now, min(self._wanted + 1, self._most)
         self._hurry_until = self._step + _HURRY_STEPS
-        for checker in (checker for checker in self._checkers if checker.idle):
+        for checker in [checker for checker in self._checkers if checker.idle]:
             checker.idle = False
-            # Only a privileged user may raise a priority. Others lose these samples, if no core is idle for them.
+            # Only a privileged user may raise a priority. For others, a new checker takes over.
             if not _set_policy(checker.child, os.SCHED_OTHER):
-                checker.retiring = True
-                checker.child.hang_up()
+                self._may_idle = False
+                checker.retiring = checker.replaced = True
+                checker.child.kill()
+        for checker in [checker for checker in self._checkers if checker.replaced]:
+            while checker.asked:
+                self._pass_on(checker.asked.pop(0))
 
     def _hear_checker(self, checker: _Checker) -> None:
         ended = checker.child.has_ended  # Looked at first, so that its last answers are read.
         while (received := receive_with_file(checker.child.link))[0]:
-            (data, file), answer = received, _FROM_CHECKER.decode(received[0])
+            answer = _FROM_CHECKER.decode(received[0])
             if isinstance(answer, m.Unchecked):
                 self._report(answer.reason)
-                continue
-            del checker.ids[0]
-            worker = checker.asked.pop(0)
-            if file is None or not self._trace_side_effects(worker, answer, file):
-                worker.tell(data)
-            if file is not None:
-                os.close(file)
-            checker.heard, checker.setup_seconds = self._now, answer.setup_seconds
-            self._failures = self._failures + 1 if answer.error else 0
-            if self._failures >= _ERRORS:
-                self._report("the job fails in a fresh process", answer.error)
+            elif checker.asked:
+                if not self._trace_side_effects(request := checker.asked.pop(0), answer):
+                    _answer(request, received[0])
+                checker.heard, checker.setup_seconds = self._now, answer.setup_seconds
+                self._failures = self._failures + 1 if answer.error else 0
+                if self._failures >= _ERRORS:
+                    self._report("the job fails in a fresh process", answer.error)
         if checker.asked and self._is_lost(checker):
+            checker.retiring = True
             checker.child.kill()
         if ended:
             checker.child.poll()
             self._checkers.remove(checker)
-            for worker, number in zip(checker.asked, checker.ids, strict=True):
-                worker.tell(encode(m.SpotCheckResult(number, checked=False)))
             self._failures += bool(checker.asked)
             if checker.asked and self._failures >= _ERRORS:
                 self._start_at = self._now + _RESTART_SECONDS
                 self._report("the process that runs them keeps ending without an answer")
+            for request in checker.asked:
+                request.checkers_lost += 1
+                self._pass_on(request)
 
-    def _trace_side_effects(self, worker: Child, answer: m.SpotCheckResult, file: int) -> bool:
+    def _trace_side_effects(self, request: _Request, answer: m.SpotCheckResult) -> bool:
         """Once for each kind of write, in a process of its own, whose answer then stands for this one."""
         if answer.difference or self._side_effects.issuperset(answer.side_effects):
             return False
+        if (child := self._try_to_start()) is None:
+            return False
         self._side_effects.update(answer.side_effects)
-        if not send_with_file((child := self._start()).link, m.SpotCheck(answer.id, self._step, True), file):
+        if not send_with_file(child.link, m.SpotCheck(answer.id, self._step, True), request.file):
             child.kill()
         child.hang_up()
-        self._checkers.append(
-            _Checker(child, self._step, self._now, self._now, False, True, 0.0, [worker], [answer.id])
-        )
+        self._checkers.append(_Checker(child, self._step, self._now, self._now, False, True, asked=[request]))
         return True
 
     def _is_lost(self, checker: _Checker) -> bool:
-        """It hangs, is frozen, or starves at a priority that we could not raise."""
+        """It hangs or is frozen."""
         if checker.idle or (silence := self._now - checker.heard) < _GROWTH_SECONDS:
             return False
-        return silence > self._patience or checker.child.frozen or _policy(checker.child) == os.SCHED_IDLE
+        return silence > self._patience or checker.child.frozen
 
     def _report(self, reason: str, detail: str = "") -> None:
         if reason not in self._warned:
@@ -193,8 +215,6 @@ def _set_policy(child: Child, policy: int) -> bool:
     return True
 
 
-def _policy(child: Child) -> int:
-    try:
-        return os.sched_getscheduler(child.pid)
-    except OSError:
-        return os.SCHED_OTHER
+def _answer(request: _Request, data: bytes) -> None:
+    request.worker.tell(data)
+    os.close(request.file)

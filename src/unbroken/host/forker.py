@@ -52,6 +52,8 @@ class Worker(msgspec.Struct, frozen=True, tag=True):
 class Checker(msgspec.Struct, frozen=True, tag=True):
     settings: Settings
     survey: Survey
+    sources: dict[str, bytes]
+    """See sources.py."""
 
 
 class Candidate(msgspec.Struct, frozen=True, tag=True):

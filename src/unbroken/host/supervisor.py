@@ -26,6 +26,7 @@ from unbroken.host.linux import adopt_orphans, allow_many_descriptors
 from unbroken.host.missed_end import MissedEnd
 from unbroken.host.relay import RelayProcess
 from unbroken.host.signals import Signals
+from unbroken.host.sources import read_sources
 from unbroken.host.uplink import Uplink
 from unbroken.plan.planner import Planner
 from unbroken.saves.catalogue import check_save_exists, saved_steps
@@ -68,6 +69,7 @@ def host(
         feed = Feed(store, show)
         held.callback(feed.close)
         survey = admission.survey_job(forker, settings)
+        checker = Checker(settings, survey, read_sources(survey))
         Planner(survey.facts, settings.wishes).check(settings.memory)
         patiently = partial(admission.patiently, deadline=settings.deadline, warn=feed.warn)
         admission.claim_directory(store, settings.directory, held, alone=local)
@@ -99,7 +101,7 @@ def host(
         start_relay = partial(RelayProcess, forker, Relayer(settings, membership))
         uplink = Uplink(crew.name, random.random(), network, settings, feed.warn, start_relay)
         liaison = Liaison(uplink, election, forker, candidacy, feed.warn)
-        checkers = Checkers(partial(forker.start, Checker(settings, survey)), uplink.poller, settings, feed.warn)
+        checkers = Checkers(partial(forker.start, checker), uplink.poller, settings, feed.warn)
         if not local:
             end.watch(lambda: liaison.silence)
         signals.patient = True

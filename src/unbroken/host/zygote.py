@@ -21,6 +21,7 @@ from unbroken.host.checker import check_samples
 from unbroken.host.forker import Candidate, Checker, DataChecker, OtherData, Relayer, Role, Surveyed, Surveyor, Worker
 from unbroken.host.linux import fork_for
 from unbroken.host.relay import relay_for_others
+from unbroken.host.sources import import_from
 from unbroken.host.surveyor import open_surveyed, survey
 from unbroken.host.used_data import changed_data
 from unbroken.wire.priority import set_urgent
@@ -102,7 +103,8 @@ def _play(role: Role, host: socket.socket, descriptors: list[int]) -> None:
             settings = role.settings
             job = open_surveyed(settings.job, role.survey, _patience(settings), settings.memory, role.restarted)
             work(job, role.survey, settings, role.membership, role.name, role.restarted, host, descriptors[0])
-        case Checker(settings, surveyed):
+        case Checker(settings, surveyed, sources):
+            surveyed = import_from(sources, surveyed)
             load = partial(open_surveyed, settings.job, surveyed, _patience(settings), settings.memory, restarted=True)
             check_samples(load, surveyed.facts, int(_CHECKER_SHARE * settings.memory), host)
         case Candidate():

@@ -14,13 +14,24 @@ from unbroken.saves.logs import Evidence
 from unbroken.saves.store import Store
 
 _MARKER = "in-doubt.json"
+_SOUND = "sound-up-to.json"
+"""The step that the run last went back to after a finding."""
+
+
+def describe_doubt(first: int, last: int) -> str:
+    return f"A spot check failed, so steps {first} to {last} are in doubt: "
 
 
 def mark(store: Store, failure: Failed, saves: Sequence[int]) -> Failed:
     """Returns the event with the checkpoint to go back to in its message."""
     assert failure.in_doubt
-    safe = max((step for step in saves if step < failure.in_doubt[0]), default=0)
-    failure = msgspec.structs.replace(failure, message=f"{failure.message} Then resume with --from-save {safe}.")
+    first, last = failure.in_doubt
+    finding = failure.message.removeprefix(describe_doubt(first, last))
+    # Steps that outlasted one finding are not doubted by the next, for which no older checkpoint would be left.
+    first = min(max(first, _sound_step(store) + 1), last)
+    safe = max((step for step in saves if step < first), default=0)
+    message = f"{describe_doubt(first, last)}{finding} Then resume with --from-save {safe}."
+    failure = msgspec.structs.replace(failure, message=message, in_doubt=(first, last))
     store.put(_MARKER, msgspec.json.encode(failure))
     return failure
 
@@ -32,8 +43,16 @@ def marked(store: Store) -> Failed | None:
         raise Damaged(f"The run's record is damaged: {_MARKER} cannot be read.") from None
 
 
-def unmark(store: Store) -> None:
+def unmark(store: Store, step: int) -> None:
+    """The run has gone back to the checkpoint of `step`."""
+    if marked(store) or step < _sound_step(store):
+        store.put(_SOUND, msgspec.json.encode(step))
     store.delete(_MARKER)
+
+
+def _sound_step(store: Store) -> int:
+    data = store.get(_SOUND, 1 << 10)
+    return int(data) if data and data.isdigit() else 0
 
 
 def refuse_if_in_doubt(store: Store, from_save: int | None) -> None:

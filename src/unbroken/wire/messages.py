@@ -299,7 +299,8 @@ class Problem(msgspec.Struct, frozen=True):
     call: str = ""
     summary: str = ""
     """These three are for "raised": the step whose votes will show that a retry worked (after an update, the next
-    step), the call with its inputs, and the exception in one line."""
+    step), the call with its inputs, and the exception in one line. For "mismatch", `step` is the latest that the
+    worker has sampled."""
 
 
 class SlowCall(msgspec.Struct, frozen=True):
@@ -394,7 +395,7 @@ class SpotCheckResult(_Message, frozen=True):
     setup_seconds: float = 0.0
     """What the checker has spent on loading the job and building layers."""
     side_effects: tuple[int, ...] = ()
-    """Hashes of the kinds of write to shared state that are new to the checker. With any, the file comes back too."""
+    """Hashes of the kinds of write to shared state that are new to the checker."""
     certain: bool = False
     """The fault is the job's, and `difference` says what it is and what to do, in whole sentences."""
 

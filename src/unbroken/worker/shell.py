@@ -120,8 +120,9 @@ class _Shell:
             if self._mail.lost_from:
                 lost = f"a message from {self._mail.lost_from} was lost"
                 self.member.trouble(m.Problem("broken", lost, self.member.turn.generation))
-            if self.spot_checks.mismatch:
-                self.member.trouble(m.Problem("mismatch", self.spot_checks.mismatch, self.member.turn.generation))
+            if found := self.spot_checks.mismatch:
+                generation = self.member.turn.generation
+                self.member.trouble(m.Problem("mismatch", found, generation, step=self.spot_checks.step))
             if now >= ping:
                 if (slack := timings.slack(self._crowd())) > 1 == self._mail.slack:
                     hurry_sockets()  # A crowd's new layout may bring a hundred handshakes, all within the deadline.

@@ -72,6 +72,8 @@ class SpotChecks:
         """`post` has a call made on the network thread."""
         self.mismatch = ""
         """What was found, in words. The run must stop."""
+        self.step = 0
+        """The latest that we have sampled. Our state's step will not do for a finding, since we may drop the state."""
         self._facts, self._mail, self._host, self._post = facts, mail, host, post
         self._ids = itertools.count()
         self._checks: dict[int, _Check] = {}
@@ -95,7 +97,7 @@ class SpotChecks:
 
     def submit(self, step: Step, replica: Replica, generation: int, peers: Callable[[], Collection[str]]) -> None:
         """Before the vote, once the state has been checked. In the run's last step it waits for every answer."""
-        sampler, step.sampler = step.sampler, None
+        sampler, step.sampler, self.step = step.sampler, None, step.number
         remote = self._arriving or any(check.file is not None for check in list(self._checks.values()))
         others = self._other_hosts(peers(), step.number) if remote or (sampler and sampler.first) else []
         if remote:
@@ -319,5 +321,6 @@ def _explanation(worker: str, objections: list[tuple[str, str]], agreeing: str) 
         f"worker {worker} on host {machine_of(worker)} got other bits for {what}, than a fresh process on "
         f"{'the same host' if local else f'host {hosts}'}. Either that code depends on what its process did before (a "
         "cache, a counter, a global or a random generator of its own): make it a function of its inputs and weights. "
-        f"Or {suspects} computes wrongly: take that host out of the run."
+        f"Or a file that the job reads has changed: put it back. Or {suspects} computes wrongly: take that host out of "
+        "the run."
     )

@@ -1,0 +1,72 @@
+"""Spot checks neither stop a sound run nor lose a finding, and the checkpoint that a finding names is worth having."""
+
+import os
+import shutil
+import signal
+from contextlib import ExitStack
+from pathlib import Path
+
+import psutil
+
+from tests.harness import JOBS, Command, sets, unbroken
+from tests.keepsakes import last, start, step_on
+from tests.servers import EtcdCluster, eventually
+from tests.trial import boss
+from unbroken.events import Failed
+from unbroken.saves import doubt
+from unbroken.saves.store import open_store
+
+
+def finding(first: int, last: int) -> Failed:
+    return Failed(0.0, f"{doubt.describe_doubt(first, last)}a host is wrong.", 1, (first, last))
+
+
+def test_new_checkers_ignore_an_edit_of_the_job_and_leave_nothing_behind(tmp_path: Path) -> None:
+    job, decoders = Path(shutil.copy(JOBS / "busy_data.py", tmp_path)), tmp_path / "decoders"
+    decoders.touch()
+    with Command("run", job, "--dir", tmp_path / "run", "--json", env={"DECODERS": str(decoders)}) as run:
+        run.wait_for("step", lambda event: event["step"] > 20)
+        job.write_text(job.read_text().replace("SCALE = 1.0", "SCALE = 0.5"))
+        before = list(map(int, decoders.read_text().split()))
+        eventually(lambda: len(decoders.read_text().split()) > len(before) + 1, "two more checkers")
+        step_on(run, 20)
+        eventually(lambda: not any(map(psutil.pid_exists, before)), "the earlier checkers' processes to end")
+        assert not run.all("warning") and not run.all("failed")
+        assert "loaded by ub-worker" in run.errors and "ub-checker" not in run.errors
+
+
+def test_a_lost_checker_s_samples_go_to_the_next(tmp_path: Path) -> None:
+    with Command(
+        "run", JOBS / "lost_checker.py", "--dir", tmp_path / "run", "--json", *sets(folder=str(tmp_path))
+    ) as run:
+        run.wait_for("step")
+        (tmp_path / "die").touch()
+        assert "at step 1," in run.wait(1).errors
+
+
+def test_a_second_finding_soon_after_going_back_names_the_same_checkpoint(tmp_path: Path) -> None:
+    store = open_store(str(tmp_path))
+    assert doubt.mark(store, finding(5050, 5150), [5000, 5100, 5140]).message.endswith("--from-save 5000.")
+    doubt.unmark(store, 5000)
+    again = doubt.mark(store, finding(4933, 5033), [5000, 5020, 5030])
+    assert again.in_doubt == (5001, 5033) and "steps 5001 to 5033" in again.message
+    assert again.message.endswith("a host is wrong. Then resume with --from-save 5000.")
+    doubt.unmark(store, 0)
+    assert doubt.mark(store, finding(1, 33), [20, 30]).message.endswith("--from-save 0.")
+
+
+def test_a_coordinator_that_missed_a_finding_does_not_carry_the_run_on(tmp_path: Path) -> None:
+    """As if the coordinator had died between marking the store and telling anyone. Then `join` goes back."""
+    directory = tmp_path / "run"
+    with start(directory, "--save-every", 2, "--keep-saves", 1000) as run:
+        safe = run.wait_for("saved")["step"]
+        step_on(run)
+        failure = doubt.mark(open_store(str(directory)), finding(safe + 1, last(run, "step")), [safe])
+        os.kill(boss(run.wait_for("layout")), signal.SIGKILL)
+        assert failure.message in run.wait(1).errors
+    with ExitStack() as held:
+        etcd = held.enter_context(EtcdCluster(tmp_path / "etcd", 1))
+        flags = ("--etcd", etcd.endpoints, "--stages", 2, "--from-save", safe)
+        for host in [held.enter_context(start(directory, *flags, command="join", steps=safe + 20)) for _ in range(2)]:
+            assert host.wait().wait_for("finished")["step"] == safe + 20
+    unbroken("verify", directory)
