@@ -41,10 +41,12 @@ def test_a_model_twice_the_limit_of_each_process(tmp_path: Path) -> None:
     """No flag names the limit or the stages."""
     limit, layers = 700 * MIB, 39
     assert layers * STATE >= 2 * limit
+    (gate := tmp_path / "gate").touch()
     with large(tmp_path, f"--data={limit}", "--workers", 13, layers=layers) as run:
         workers = run.wait_for("layout")["workers"]
         for worker in workers:
             assert re.search(rf"Max data size +{limit} +{limit}", Path(f"/proc/{worker['pid']}/limits").read_text())
+        gate.unlink()
         run.wait()
     assert list(run.bits()) == [1, 2] and len(run.all("layout")) == 1 and not run.all("evicted") and not run.errors
     assert sum(file.stat().st_size for file in tmp_path.rglob("*.safetensors")) >= 2 * limit

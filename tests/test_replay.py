@@ -6,6 +6,7 @@ from pathlib import Path
 
 from tests.harness import ROOT, sets, unbroken
 from tests.keepsakes import JOB, start
+from tests.servers import eventually
 from unbroken.saves.catalogue import saved_steps
 from unbroken.saves.store import open_store
 
@@ -27,10 +28,12 @@ def job():
 
 def test_steps_are_replayed_from_the_saves_that_were_kept(tmp_path: Path) -> None:
     with start(tmp_path, "--workers", 2, "--save-every", 2, "--keep-saves", 4, "--deadline", 60, rate=0.02) as run:
-        run.wait_for("saved", lambda _: len(run.all("saved")) > 5)
+        first, store = run.wait_for("saved")["step"], open_store(str(tmp_path))
+        # If saves are slow, the first is kept for a while as the one from before the steps that may come into doubt.
+        eventually(lambda: len(run.all("saved")) > 5 and first not in saved_steps(store), "the first save to go")
         run.process.terminate()
         run.wait(128 + signal.SIGTERM)
-    saves, first = saved_steps(open_store(str(tmp_path))), run.all("saved")[0]["step"]
+    saves = saved_steps(store)
     assert len(saves) == 4 and first < saves[0]
     replayed = unbroken("replay", tmp_path, "--step", saves[1]).output
     assert f"from the save of step {saves[0]}" in replayed and f"{run.bits()[saves[1]][-1]}  as recorded" in replayed

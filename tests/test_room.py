@@ -18,7 +18,7 @@ from tests.harness import Command
 from tests.keepsakes import assert_exact, last, start
 from tests.servers import S3Server, eventually
 from tests.simulation.store import Files
-from tests.trial import boss, pids, settled
+from tests.trial import Trial, boss, pids, settled
 from unbroken.exact.digests import digest
 from unbroken.saves import catalogue, tries
 from unbroken.saves.manifest import Manifest, folder, manifest_path, shard_prefix
@@ -172,20 +172,29 @@ def test_four_are_enough_on_a_slow_store_whose_writers_and_coordinators_die(
         reached = last(command, "step")
         eventually(lambda: look() and last(command, "saved") > reached, "a save of a later step")
 
-    def half_written() -> bool:
-        return store.get(f"{max(look())}/manifest.json") is None
+    def kill_during_a_save(victim: int, writer: int) -> None:
+        """The writer is held between its upload and its report of that, so no manifest can come before the kill."""
+        killed = tmp_path / f"killed {victim}"
+        trap = trial.arm("saving", "await a file", str(killed), only=writer)
+        eventually(lambda: look() and trap.firings(), "a save that is under way")
+        assert store.get(f"{max(look())}/manifest.json") is None
+        os.kill(victim, signal.SIGKILL)
+        killed.touch()
 
+    (trial := Trial(tmp_path)).hurry()
     with S3Server(tmp_path / "s3") as s3, narrow_way(s3.endpoint, 5e6 / 8) as slow:
         s3.use(monkeypatch)
         store, place, job = open_store(s3.location("run")), s3.location("run"), {"ballast": 80_000}
         store.list("saves")  # It connects now, and so keeps the quick way.
         monkeypatch.setenv("AWS_ENDPOINT_URL", slow)
-        with start(place, "--workers", 4, "--max-stages", 1, "--save-every", 2, **job) as command:
+        with monkeypatch.context() as patch:
+            patch.setenv("TRAPS", trial.environment["TRAPS"])
+            command = start(place, "--workers", 4, "--max-stages", 1, "--save-every", 2, **job)
+        with command:
             eventually(lambda: len(look()) > KEPT, "the store to fill")
             for victim in (lambda layout: min(pids(layout)), boss):
                 layout = settled(command, 4)
-                eventually(half_written, "a save that is under way")
-                os.kill(victim(layout), signal.SIGKILL)
+                kill_during_a_save(victim(layout), writer=min(pids(layout)))
                 saved_anew(command)
                 saved_anew(command)
             command.process.terminate()

@@ -134,10 +134,12 @@ def outlasts(command: Command, begin: Callable[[], object], end: Callable[[], ob
     command.wait_for("saved", since=len(command.events))
     since = len(command.events)
     begin()
-    began = time.time()
+    began, heard = time.time(), len(command.events)
     step_on(command, 20)
-    command.wait_for("warning", lambda event: "save" in event["message"].lower(), since)
+    warning = command.wait_for("warning", lambda event: "save" in event["message"].lower(), since)
     step_on(command, 10)
+    # The save that is warned of may be of an earlier step, and must not be reported either.
+    assert "saved" not in {event["event"] for event in command.events[max(heard, command.events.index(warning)) :]}
     # A save from before the trouble may be reported late. One of a step that ended after it began cannot exist.
     assert last(command, "saved") < next(event["step"] for event in command.all("step") if event["time"] > began)
     reached = last(command, "step")

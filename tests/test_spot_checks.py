@@ -38,18 +38,24 @@ def remedy(failure: Event, directory: Path, first_wrong: int) -> int:
     [
         ("generator", ["--workers", 4, "--stages", 2], "layer 1 (Mixer)", START),
         ("global", ["--workers", 1], "layer 1 (Mixer)", START),
-        ("data set", ["--workers", 2], "or the data set", START),
+        (
+            "data set",
+            ["--workers", 2],
+            ("layer 0 (Mixer) or the data set", "layer 2 (Mixer), the loss or the data set"),
+            START,
+        ),
         ("auxiliary loss", ["--workers", 3, "--stages", 3], "layer 2 (Mixer)", START),
         ("common norm", ["--workers", 1], "depends on other parameters", 121),
         ("optimizer", ["--workers", 2], "the update of layer", 121),
     ],
 )
 def test_a_job_that_becomes_inexact_is_stopped_within_100_steps(
-    tmp_path: Path, trap: str, flags: list[object], culprit: str, first_wrong: int
+    tmp_path: Path, trap: str, flags: list[object], culprit: str | tuple[str, ...], first_wrong: int
 ) -> None:
     with train(tmp_path, *flags, *sets(trap=trap)) as command:
         (failure,) = command.wait(1).all("failed")
-    assert culprit in failure["message"] and failure["message"] in command.errors
+    assert any(name in failure["message"] for name in ([culprit] if isinstance(culprit, str) else culprit))
+    assert failure["message"] in command.errors
     assert first_wrong - 1 <= max(command.bits()) < first_wrong + 100
     remedy(failure, tmp_path, first_wrong)
     assert re.search(r"FAIL +The run is exact.*\n.*in doubt", unbroken("verify", tmp_path, status=1).output)

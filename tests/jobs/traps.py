@@ -139,6 +139,11 @@ def _await_steps(count: int) -> None:
         time.sleep(0.05)
 
 
+def _await_file(path: str) -> None:
+    while not os.path.exists(path):
+        time.sleep(0.01)
+
+
 def _compile_slowly(seconds: float) -> None:
     """The real compiler, around a backend that takes this long."""
 
@@ -151,6 +156,7 @@ def _compile_slowly(seconds: float) -> None:
 
 ACTIONS: dict[str, Callable[[Any], object]] = {
     "await a halt": _await_halt,
+    "await a file": _await_file,
     "await steps": _await_steps,
     "raise": lambda _: 1 // 0,
     "compile": _compile_slowly,

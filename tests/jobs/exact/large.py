@@ -1,8 +1,10 @@
 """Many wide layers. Each process notes every layer that it builds, and the most that it ever held."""
 
 import os
+import time
 import weakref
 from functools import partial
+from pathlib import Path
 
 import torch
 from torch import nn
@@ -19,11 +21,17 @@ def job(log: str, layers: int, width: int, steps: int = 2) -> Job:
             print(os.getpid(), index, len(alive), file=file)
         return layer
 
+    def loss(output: torch.Tensor, target: torch.Tensor) -> tuple[torch.Tensor, int]:
+        """Step 1 cannot end while the test keeps a gate beside the log."""
+        while Path(log).with_name("gate").exists() and Path("/proc/self/comm").read_text() == "ub-worker\n":
+            time.sleep(0.01)
+        return (output - target).square().sum(), target.numel()
+
     alive: weakref.WeakSet[nn.Module] = weakref.WeakSet()
     return Job(
         layers=[partial(build, index) for index in range(layers)],
         dataset=TensorDataset(torch.randn(8, width), torch.randn(8, width)),
-        loss=lambda output, target: ((output - target).square().sum(), target.numel()),
+        loss=loss,
         optimizer=lambda named: torch.optim.Adam(named, amsgrad=True, fused=True),
         global_batch=6,
         micro_batch=2,
