@@ -321,7 +321,7 @@ The restored forms lie between those two. They pass both seeds above, and 2,847 
 
 ## Tests that depended on a race
 
-Not yet checked by someone who did not write them.
+The verdicts of an independent reader are at the end of this file.
 
 | test | the race | now |
 |---|---|---|
@@ -337,9 +337,31 @@ The tests that use `Trial`, and those of `chaos`, slow their steps with sleeps u
 
 ## With the preflight's comparison
 
-These have yet to be checked by someone who did not write them.
+The verdicts of an independent reader follow.
 
 | change | why | as strict? |
 |---|---|---|
 | `test_spot_checks.py`, the trap "data set": its cache acts only on an example that is read straight after its neighbour | The preflight now refuses the old data set before step 1, so no run was left to stop. | The same micro-batches are wrong, in all but their first example. The limits are unchanged. |
 | `test_memory.py` and `test_starting.py`: which preflight processes build which layers | They allowed only the probes' processes, and the comparison adds its own. | The probes are held to the same rule. The new processes may hold a third of the memory limit. |
+
+## An independent reader's verdicts on the changes since 31758e7
+
+| test | verdict |
+|---|---|
+| `test_saves.py`: killed during a save | As strict. It asserts the state that the old one polled for. |
+| `test_saves.py`: `outlasts` | **Looser, and tightened.** The save that is in flight when the trouble begins is of an earlier step, so it could be reported falsely at any time. Now no save may follow the warning either. |
+| `test_replay.py` | As strict, but **a new race**: with slow saves, the first is kept as the one that is 100 steps old. The test now waits until that save has gone. |
+| `test_spot_checks.py`: "data set" | **Looser, and tightened.** "or the data set" accepted a message with no layer's name. It must now name one of the two layers that load examples. The narrower trap leaves the same micro-batches wrong, and the limits are unchanged. |
+| `test_security.py`: `lasting` | As strict for every process that existed before: one that dies or is replaced still changes the list. Checkers are exempt, but their ports would still be found and attacked. |
+| `test_memory.py`: who builds which layers | Looser by design, since the comparison and the checker must hold several layers. The probes keep their rule, the others have a bound, and the system's limit applies to all. |
+| `test_memory.py`: 1,000,000 steps | As strict. |
+| `test_starting.py` | As strict. It lists exactly what each of four processes builds. |
+| `test_final_audit.py` | Stricter. |
+| `plain.py`, `trial.py`, `jobs/`, `simulation/`, `test_store.py` | Additions only. The simulation excuses a failure only at the step of a bug that it planted, and an eviction for errors only on the bad host. |
+
+The reader also replaced the two remaining races. These two changes, and the three above, have yet to be checked by someone else.
+
+| test | now |
+|---|---|
+| `test_room.py`: a slow store whose writers and coordinators die | A writer is held between its upload and its report until the victim is dead, and the missing manifest is asserted. The link, the victims and the limit on folders are unchanged. The victim's whole shard is now always left behind. |
+| `test_memory.py`: a model twice the limit | The loss waits at a gate until the test has read the workers' limits. |

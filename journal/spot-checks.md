@@ -56,6 +56,21 @@ and third newest instead, where checkpoints are less than 50 steps apart.
 
 COST
 
+## What an independent reader found
+
+By reading, unless a figure is given. `tests/test_checkers.py` covers all but the last two rows.
+
+| the problem | the change |
+|---|---|
+| Each new checker read the job's files again. After any edit it ran a whole preflight, and an edit that the preflight cannot see would have failed a sound run. | Checkers import the sources that the host read at its start. |
+| A second finding within 100 steps of going back found no older checkpoint, and said `--from-save 0`. | The doubt ends at the checkpoint that the run went back to. |
+| A coordinator that had missed a finding trained on, and would have tidied the safe checkpoint away. | Every new coordinator reads the marker. |
+| The samples of a checker that died were dropped. An unprivileged user lost them whenever a checker had to hurry, which in a short run can be all of them. | The host keeps each sample until its answer, and tries a second checker. |
+| The trace of side effects forked after loading the job, and so hung on a data set's threads. | Each fork loads the job. |
+| Each checker left the job's subprocesses behind, and repeated its output. | It ends them, and its output is discarded. |
+| A checker's life depended on the processor time of its set-up. A job that waits 8 s for a server would have stalled training every 64 steps. | Waiting counts, except for a core. Such a job was loaded once in 300 steps. |
+| The steps in doubt were counted from the worker's state, which is step 0 once it has been dropped. A checker that could not be forked ended its host. | They count from its latest sample. The host warns. |
+
 ## Wrong guesses
 
 - **A checker that keeps its layers stays unlike the workers.** It does not, if it happens to be given the very

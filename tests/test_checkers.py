@@ -12,13 +12,13 @@ from tests.harness import JOBS, Command, sets, unbroken
 from tests.keepsakes import last, start, step_on
 from tests.servers import EtcdCluster, eventually
 from tests.trial import boss
-from unbroken.events import Failed
+from unbroken.events import Failed, describe_doubt
 from unbroken.saves import doubt
 from unbroken.saves.store import open_store
 
 
 def finding(first: int, last: int) -> Failed:
-    return Failed(0.0, f"{doubt.describe_doubt(first, last)}a host is wrong.", 1, (first, last))
+    return Failed(0.0, f"{describe_doubt(first, last)}a host is wrong.", 1, (first, last))
 
 
 def test_new_checkers_ignore_an_edit_of_the_job_and_leave_nothing_behind(tmp_path: Path) -> None:
@@ -44,6 +44,14 @@ def test_a_lost_checker_s_samples_go_to_the_next(tmp_path: Path) -> None:
         assert "at step 1," in run.wait(1).errors
 
 
+def test_a_user_who_may_not_raise_a_priority_loses_no_sample(tmp_path: Path) -> None:
+    """The first checker never answers. At the last step it is told to hurry, which takes a new process."""
+    prefix = ["prlimit", "--nice=0", *(["setpriv", "--bounding-set=-sys_nice"] if os.geteuid() == 0 else [])]
+    job = JOBS / "lost_checker.py", *sets(folder=str(tmp_path), starving=True)
+    with Command("run", *job, "--dir", tmp_path / "run", "--json", prefix=prefix) as run:
+        assert "at step 1," in run.wait(1).errors
+
+
 def test_a_second_finding_soon_after_going_back_names_the_same_checkpoint(tmp_path: Path) -> None:
     store = open_store(str(tmp_path))
     assert doubt.mark(store, finding(5050, 5150), [5000, 5100, 5140]).message.endswith("--from-save 5000.")
@@ -63,7 +71,8 @@ def test_a_coordinator_that_missed_a_finding_does_not_carry_the_run_on(tmp_path:
         step_on(run)
         failure = doubt.mark(open_store(str(directory)), finding(safe + 1, last(run, "step")), [safe])
         os.kill(boss(run.wait_for("layout")), signal.SIGKILL)
-        assert failure.message in run.wait(1).errors
+        (failed,) = run.wait(1).all("failed")
+        assert (failed["message"], tuple(failed["in_doubt"])) == (failure.message, failure.in_doubt)
     with ExitStack() as held:
         etcd = held.enter_context(EtcdCluster(tmp_path / "etcd", 1))
         flags = ("--etcd", etcd.endpoints, "--stages", 2, "--from-save", safe)

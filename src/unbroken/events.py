@@ -108,3 +108,8 @@ Event = Started | LaidOut | Stepped | Evaluated | Saved | Evicted | Paused | Res
 def is_overtaken(event: Event, shown: Saved | None) -> bool:
     """What the other side of a partition did before the last save that was `shown`. It would look like going back."""
     return isinstance(event, Saved | Restored) and bool(shown and event.step < shown.step and event.time < shown.time)
+
+
+def describe_doubt(first: int, last: int) -> str:
+    """How the message of a `Failed` with steps in doubt begins."""
+    return f"A spot check failed, so steps {first} to {last} are in doubt: "

@@ -18,8 +18,11 @@ class Layer(nn.Linear):
         return super().forward(x) + IN_CHECKER
 
 
-def job(folder: str) -> Job:
-    if IN_CHECKER and not Path(folder, "lost").exists():
+def job(folder: str, starving: bool = False) -> Job:
+    """With `starving`, a checker instead makes no progress for as long as it runs only on idle cores."""
+    while starving and os.sched_getscheduler(0) == os.SCHED_IDLE:
+        time.sleep(0.01)
+    if IN_CHECKER and not starving and not Path(folder, "lost").exists():
         while not Path(folder, "die").exists():
             time.sleep(0.01)
         Path(folder, "lost").touch()

@@ -8,7 +8,7 @@ from functools import partial
 
 from unbroken.coordinator.effects import FindSave, Seal, Tidy
 from unbroken.coordinator.machine import Coordinator
-from unbroken.errors import Damaged, JobFailed, UnbrokenError, vital
+from unbroken.errors import Damaged, UnbrokenError, vital
 from unbroken.events import Event, Failed, Stepped
 from unbroken.saves import catalogue, doubt, tries
 from unbroken.saves.logs import history_log, read_recorded
@@ -105,7 +105,8 @@ class Clerk:
             # A host that was cut off when a spot check failed must not carry the run on, or tidy its checkpoints away.
             if chore.go_back_to is None and (failure := doubt.marked(self._store)):
                 self._in_doubt = True
-                raise JobFailed(failure.message)
+                self._finish(chore, partial(self._machine.repeat_finding, failure))
+                continue
             save = self._find(chore)
             self._read_recorded(save, going_back=chore.go_back_to is not None)
             self._finish(chore, partial(self._machine.found, save))

@@ -27,7 +27,6 @@ from unbroken.coordinator.strikes import Strikes
 from unbroken.coordinator.team import Team
 from unbroken.errors import JobFailed, UnbrokenError
 from unbroken.exact.verdict import Verdict, judge, score, unrepeatable
-from unbroken.saves.doubt import describe_doubt
 from unbroken.saves.manifest import Manifest, is_whole
 from unbroken.saves.recorded import Diverged, Recorded
 from unbroken.wire import messages as m
@@ -435,8 +434,12 @@ class Phases:
         """A spot check has failed, on a worker that has computed `step`. Sampling may have missed earlier faults."""
         last = min(max(step, self.state.step, self.ledger.progress) + 1, self.charter.facts.steps)
         first = max(min(step, last) - DOUBT_STEPS + 1, 1)
-        message = f"{describe_doubt(first, last)}{finding}"
+        message = f"{events.describe_doubt(first, last)}{finding}"
         self._end(events.Failed(self.out.wall, message, JobFailed.status, (first, last)))
+
+    def repeat_finding(self, failure: events.Failed) -> None:
+        """An earlier coordinator marked the store, and may have died before the history had the event."""
+        self._end(events.Failed(self.out.wall, failure.message, failure.status, failure.in_doubt))
 
     def leave_out(self, worker: str, writes_on: bool = False) -> None:
         if not writes_on:

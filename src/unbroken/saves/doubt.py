@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator, Sequence
 import msgspec
 
 from unbroken.errors import Damaged, Refused
-from unbroken.events import Evaluated, Event, Failed, LaidOut, Saved, Started, Stepped
+from unbroken.events import Evaluated, Event, Failed, LaidOut, Saved, Started, Stepped, describe_doubt
 from unbroken.saves.logs import Evidence
 from unbroken.saves.store import Store
 
@@ -18,13 +18,11 @@ _SOUND = "sound-up-to.json"
 """The step that the run last went back to after a finding."""
 
 
-def describe_doubt(first: int, last: int) -> str:
-    return f"A spot check failed, so steps {first} to {last} are in doubt: "
-
-
 def mark(store: Store, failure: Failed, saves: Sequence[int]) -> Failed:
-    """Returns the event with the checkpoint to go back to in its message."""
+    """Returns the event with the checkpoint to go back to in its message. An earlier finding stands."""
     assert failure.in_doubt
+    if earlier := marked(store):
+        return msgspec.structs.replace(earlier, time=failure.time)
     first, last = failure.in_doubt
     finding = failure.message.removeprefix(describe_doubt(first, last))
     # Steps that outlasted one finding are not doubted by the next, for which no older checkpoint would be left.
