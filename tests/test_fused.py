@@ -40,6 +40,7 @@ def agreed(gradients: Sequence[Tensor], at: int) -> Bucket:
         assert torch.equal(fused.cells, plain.cells)
         for bucket in (fused, plain):
             bucket.settle(bucket.local_peaks())
+        assert fused.slots[0].norm == plain.slots[0].norm
         assert torch.equal(fused.slots[0].gradient(0.37), plain.slots[0].gradient(0.37))
     return fused
 
@@ -65,6 +66,12 @@ def test_odd_lengths_at_odd_addresses(length: int) -> None:
     values = torch.randn(CONTRIBUTIONS, length + 1, generator=torch.Generator().manual_seed(length))
     values[:, -1] = 100.0
     agreed([row[1:] for row in values], 0)
+
+
+def test_rows_of_zeros_are_skipped_and_the_others_are_not() -> None:
+    rows = torch.zeros(CONTRIBUTIONS, 40, 100)
+    rows[0, 3], rows[1, 3, 99], rows[2, 39, 99], rows[3, 20] = 0.5, -0.25, 2.0**-30, -0.0
+    assert int(agreed(list(rows), 0).cells.count_nonzero()) == 101
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.float16, torch.complex64])

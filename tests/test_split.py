@@ -8,7 +8,7 @@ from torch import Tensor, nn
 from torch.nn import functional
 from torch.utils.checkpoint import checkpoint
 
-from unbroken.exact.split import first_half
+from unbroken.exact.split import backward, first_half, hooks_registered, is_as_good_as_a_copy, second_half
 from unbroken.exact.tensors import tensor_digest
 
 
@@ -91,6 +91,12 @@ LAYERS: dict[str, Forward] = {
     "a convolution used twice": lambda m, x: m.grouped(m.convolution(m.convolution(x))),
     "in place": lambda m, x: m.b(m.a(m.convolution(x.mul_(2)).relu_()).add_(1).sigmoid_()),
     "in place on a view": lambda m, x: ((y := m.a(x))[:, 1:].mul_(3), m.b(y)),
+    "a weight that is not transposed": lambda m, x: torch.addmm(m.a.bias, x.flatten(0, 1) @ m.c.weight, m.a.weight),
+    "a scaled product": lambda m, x: m.b(torch.addmm(m.a.bias, x.flatten(0, 1), m.a.weight, alpha=0.3)),
+    "a transposed gradient": lambda m, x: m.a(x.flatten(0, 1)).T.contiguous() + x.permute(2, 0, 1).flatten(1),
+    "an expanded gradient": lambda m, x: m.a(x.detach()).sum() + x.sum(),
+    "one gradient for two terms": lambda m, x: m.convolution(x.detach()) + x,
+    "a transposed weight as an output": lambda m, x: ((w := m.a.weight.T), m.b(x @ w)),
     "attention": lambda m, x: m.a(m.attention(x, x, x)[0]),
     "autocast": lambda m, x: m.c(torch.autocast("cpu")(lambda: m.b(m.a(x)))().float()),
     **{
@@ -107,37 +113,62 @@ LAYERS: dict[str, Forward] = {
         )
     },
 }
-NEVER_SPLIT = {"a weight as an output", "reentrant checkpoint", "hook on a module", "hook on a weight"}
+NEVER_SPLIT = {"a weight as an output", "reentrant checkpoint", "noise on gradients"} | {
+    n for n in LAYERS if "hook" in n
+}
 
 
-def gradients(forward: Forward, split: bool) -> tuple[dict[str, str | None], int]:
-    """Hashes of the gradients, with the input's as the first half left it, and how many products were put off."""
+def gradients(forward: Forward, split: bool, shape: tuple[int, ...] = (3, 4, 8)) -> tuple[dict[str, object], int]:
+    """Hashes of the gradients, the strides of the input's, and how many operations were put off."""
     torch.manual_seed(0)
-    layer, x = Layer(forward), torch.randn(3, 4, 8, requires_grad=True)
+    layer, x, hooks = Layer(forward), torch.randn(shape, requires_grad=True), hooks_registered()
     outputs = layer(x.clone())
     outputs = outputs if isinstance(outputs, tuple) else (outputs,)
-    seeds, postponed = [torch.randn_like(output) for output in outputs], []
-    if split:
-        postponed = first_half(outputs, seeds, set(layer.parameters()))
-    else:
-        torch.autograd.backward(outputs, seeds)
-    found = {"input": tensor_digest(x.grad)}
+    seeds, weights = (
+        [torch.randn_like(output) for output in outputs],
+        {id(p): p for p in layer.parameters() if p.requires_grad},
+    )
+    halves = first_half(outputs, seeds, [x], weights) if split and hooks == hooks_registered() else None
+    if halves is None:
+        backward(outputs, seeds)
+    returned, work = halves or ({}, [])
+    of_input = returned.get(id(x), x.grad)
+    found: dict[str, object] = {"input": tensor_digest(of_input), "strides": of_input.stride()}
+    if is_as_good_as_a_copy(of_input):
+        of_input.zero_()  # The layer before may then do that.
     torch.manual_seed(1)  # Other passes run between the halves.
-    for one in postponed:
-        one.run()
-    found |= {name: None if p.grad is None else tensor_digest(p.grad) for name, p in layer.named_parameters()}
-    return found, len(postponed)
+    returned |= second_half(work)
+    named = {name: returned.get(id(p), p.grad) for name, p in layer.named_parameters()}
+    return found | {name: None if t is None else tensor_digest(t) for name, t in named.items()}, len(work)
 
 
+@pytest.mark.parametrize("shape", [(3, 4, 8), (1, 4, 8)])
 @pytest.mark.parametrize("name", LAYERS)
-def test_two_halves_give_the_bits_of_the_whole(name: str) -> None:
-    (whole, _), (halves, postponed) = gradients(LAYERS[name], False), gradients(LAYERS[name], True)
+def test_two_halves_give_the_bits_of_the_whole(name: str, shape: tuple[int, ...]) -> None:
+    (whole, _), (halves, postponed) = gradients(LAYERS[name], False, shape), gradients(LAYERS[name], True, shape)
     assert halves == whole
     assert bool(postponed) == (name not in NEVER_SPLIT)
 
 
 @pytest.mark.parametrize("name", LAYERS)
 def test_the_way_for_other_versions_of_pytorch_gives_the_same_bits(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
-    usual = [gradients(LAYERS[name], split) for split in (False, True)]
+    usual = gradients(LAYERS[name], True)[0]
     monkeypatch.setattr("unbroken.exact.split._ENGINE_KNOWN", False)
-    assert [gradients(LAYERS[name], split) for split in (False, True)] == usual
+    assert [gradients(LAYERS[name], split) for split in (False, True)] == [(usual, 0)] * 2
+
+
+def test_an_input_that_changes_between_the_halves_is_noticed() -> None:
+    layer, x = nn.Linear(8, 8), torch.randn(4, 8)
+    halves = first_half([layer(x)], [torch.ones(4, 8)], [], {id(layer.weight): layer.weight})
+    assert halves is not None
+    x.mul_(2)
+    with pytest.raises(RuntimeError, match="in-place"):
+        second_half(halves[1])
+
+
+def test_only_a_gradient_with_memory_of_its_own_is_used_without_a_copy() -> None:
+    whole, lent = torch.ones(32), torch.ones(32)
+    assert is_as_good_as_a_copy(whole)
+    view, _ = whole.view(4, 8), lent.numpy()
+    others = [whole, view, lent, torch.ones(33)[1:].detach(), torch.ones(4).to_sparse(), torch.ones(4)._neg_view()]
+    assert not any(map(is_as_good_as_a_copy, others))

@@ -83,7 +83,10 @@ def _collate(
         """A layer that works in place must not change the data set."""
         return tensor.detach().to(model.device, copy=True)
 
-    inputs, target = tree_map_only(Tensor, cache(copy) if keep_aliases else copy, tuple(collated))
+    if not keep_aliases and type(collated[0]) is type(collated[1]) is Tensor:  # Only faster.
+        inputs, target = map(copy, collated)
+    else:
+        inputs, target = tree_map_only(Tensor, cache(copy) if keep_aliases else copy, tuple(collated))
     # A list with no tensor in it, such as one of strings, is a single argument.
     several = isinstance(inputs, tuple | list) and any(isinstance(item, Tensor) for item in inputs)
     return Batch(tuple(inputs) if several else (inputs,), target, tuple(indices), _batch_hash(collated, *key))

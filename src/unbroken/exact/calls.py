@@ -1,27 +1,18 @@
 """Every call into the user's code goes through here, to be seeded, watched for hangs, and named if it fails."""
 
-import random
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
-import numpy
 import torch
 
 from unbroken.errors import CallRaised, UnbrokenError
 from unbroken.exact.arithmetic import JobFile
-from unbroken.exact.digests import keyed
+from unbroken.exact.digests import keyed, keyed_by_number
 from unbroken.exact.kernels import configure
+from unbroken.exact.seeds import seed_everything, seeder
 from unbroken.job import Job, load_job
-
-
-def seed_everything(value: int, device: torch.device | None = None) -> None:
-    # torch.manual_seed would also queue a call for every kind of accelerator, which costs 100 times as much.
-    torch.default_generator.manual_seed(value)
-    if device is not None and device.type != "cpu":
-        torch.get_device_module(device).manual_seed(value)
-    random.seed(value)
-    numpy.random.seed(value & 0xFFFF_FFFF)
 
 
 def open_job(file: JobFile, threads: bool = True) -> Job:
@@ -42,15 +33,47 @@ class Calls:
         """`announce` hears each call's name as it begins, and "" as it ends."""
         self.retries_loads = True
         """Whether an example that raises is loaded again here. In a run, the coordinator has it retried elsewhere."""
+        self.seed_generators = seeder(device)
         self._seed = seed
-        self._device = device
         self._announce = announce or (lambda _: None)
 
     def __call__(self, name: str, where: str, *key: int | str) -> "_Call":
         """`name` and `where` are for people. `key` picks the random numbers, and never holds a rank."""
         self._announce(name)
-        seed_everything(keyed(self._seed, *key), self._device)
+        self.seed_generators(keyed(self._seed, *key))
         return _Call(name, where, self._announce)
+
+    def for_micro_batches(self, name: str, step: int, *key: int | str) -> "MicroBatchCall":
+        """A call that a step makes for each micro-batch. The step and the micro-batch are appended to `key`."""
+        return MicroBatchCall(name, step, keyed_by_number(self._seed, *key, step), self.seed_generators, self._announce)
+
+
+@dataclass(slots=True)
+class MicroBatchCall:
+    """Has the effect of `Calls.__call__`, with all that does not depend on the micro-batch prepared."""
+
+    name: str
+    step: int
+    seed_of: Callable[[int], int]
+    seed_generators: Callable[[int], None]
+    announce: Callable[[str], None]
+
+    def run(self, micro_batch: int, function: Callable[..., Any], arguments: Any, seeded: bool = True) -> Any:
+        """Only a function that runs none of the user's code need not be `seeded`."""
+        self.announce(self.name)
+        if seeded:
+            self.seed_generators(self.seed_of(micro_batch))
+        try:
+            return function(*arguments)
+        except BaseException as error:
+            if _is_the_users(error):
+                raise CallRaised(self.name, self.where(micro_batch), error) from None
+            raise
+        finally:
+            self.announce("")
+
+    def where(self, micro_batch: int) -> str:
+        return f"at step {self.step}, on micro-batch {micro_batch}"
 
 
 @dataclass(slots=True)
@@ -66,5 +89,9 @@ class _Call:
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
         self.announce("")
-        if kind and isinstance(error, Exception | SystemExit) and not isinstance(error, UnbrokenError | MemoryError):
+        if error is not None and _is_the_users(error):
             raise CallRaised(self.name, self.where, error) from None
+
+
+def _is_the_users(error: BaseException) -> bool:
+    return isinstance(error, Exception | SystemExit) and not isinstance(error, UnbrokenError | MemoryError)

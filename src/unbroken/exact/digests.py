@@ -1,6 +1,6 @@
 """Hashes that find accidents: flipped bits, torn files, different jobs. They are no defence against malice."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import msgspec
@@ -34,3 +34,9 @@ def model_hash(parts: Mapping[str, Digests]) -> str:
 def keyed(*key: int | str) -> int:
     """64 random-looking bits that depend on nothing but the key."""
     return xxhash.xxh3_64_intdigest(repr(key).encode())
+
+
+def keyed_by_number(*key: int | str) -> Callable[[int], int]:
+    """`keyed` for a key that is not empty, and that one more integer will follow."""
+    template = repr((*key, 0)).encode().replace(b"%", b"%%").removesuffix(b"0)") + b"%d)"
+    return lambda number: xxhash.xxh3_64_intdigest(template % number)

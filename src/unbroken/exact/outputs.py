@@ -8,10 +8,17 @@ import torch
 from torch import Tensor
 
 from unbroken.errors import Refused
-from unbroken.exact.tensors import Tensors
+from unbroken.exact.tensors import Tensors, float32_address
+
+try:
+    from unbroken.exact._fused import all_finite
+except ImportError:  # It was installed without a C compiler.
+    all_finite = None  # type: ignore[assignment]
 
 
 def checked_outputs(output: Any, layer: str) -> Tensors:
+    if type(output) is Tensor and output.layout is torch.strided and not output.is_nested:
+        return (output,)
     outputs = tuple(output) if isinstance(output, tuple | list) else (output,)
     for item in outputs:
         plain = isinstance(item, Tensor) and item.layout == torch.strided and not item.is_nested
@@ -19,6 +26,20 @@ def checked_outputs(output: Any, layer: str) -> Tensors:
             what = "a sparse or nested tensor" if isinstance(item, Tensor) else type(item).__name__
             raise Refused(f"{layer} returned {what}. A layer must return a dense tensor or a tuple of them.")
     return outputs
+
+
+def suspect_sum(output: Any) -> Tensor | None:
+    """The sum of a layer's first output, or None if that output is known to be finite already.
+
+    The sum stays a tensor, so that an accelerator is not made to wait for it.
+    """
+    first = output[0] if isinstance(output, tuple) and output else output
+    if not isinstance(first, Tensor):
+        return None
+    if all_finite is not None and (address := float32_address(first, size := first.numel())):  # noqa: SIM102
+        if all_finite(address, size):
+            return None
+    return first.detach().sum(dtype=torch.float32) if first.is_floating_point() else None
 
 
 def checked_loss(result: Any) -> tuple[Tensor, float]:

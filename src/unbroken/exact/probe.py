@@ -31,6 +31,8 @@ from unbroken.exact.verdict import Verdict
 
 _LONG_PASS = 0.05
 """Seconds beyond which two passes are enough to time a layer."""
+_LEAST_DEFERRED = 0.1
+"""The share of a backward pass that a split must put off. The split itself costs about 0.04 of that pass."""
 EXAMINED = 3
 """Layers of one make that are timed and tested for exactness. The rest are only hashed."""
 _LOSS_CALLS, _LOSS_SECONDS = 1024, 0.1
@@ -185,11 +187,12 @@ def _update(model: Model, step: Step, part: Part, index: int) -> None:
 
 
 def _deferrable(split: Measured | None, whole: list[Measured]) -> float:
-    """A layer is split only if that gives the same bits, and clearly shortens the first half."""
+    """A layer is split only if that gives the same bits, puts off a fair share, and does shorten the first half."""
     if split is None or split.digest != whole[0].digest:
         return 0.0
-    share = split.second_half / split.backward
-    worthwhile = share > 0.1 and split.backward < 2 * max(one.backward for one in whole)
+    share, first_half = split.second_half / split.backward, split.backward - split.second_half
+    # The split pass is timed only once, so it is compared with the slowest whole one.
+    worthwhile = share > _LEAST_DEFERRED and first_half < max(one.backward for one in whole)
     return share * min(one.backward for one in whole) if worthwhile else 0.0
 
 

@@ -3,6 +3,7 @@
 import time
 from contextlib import suppress
 from copy import deepcopy
+from functools import partial
 
 import torch
 from torch import nn
@@ -13,6 +14,7 @@ from unbroken.exact.facts import Facts
 from unbroken.exact.model import Model, describe_part
 from unbroken.exact.parts import Part
 from unbroken.exact.samples import Named, PassSample, Sample, Sampler, UpdateSample, tensors_of
+from unbroken.exact.seeds import seed_everything
 from unbroken.exact.side_effects import SharedState
 from unbroken.exact.state import State
 from unbroken.exact.step import Step
@@ -39,6 +41,8 @@ class Recomputer:
         self.side_effects: set[str] = set()
         """The kinds of write to shared state that forward passes have made so far."""
         self._model, self._facts, self._memory = model, facts, memory
+        # The libraries' own seeding, so that the workers' quicker way is checked too.
+        model.calls.seed_generators = partial(seed_everything, device=model.device)
         self._shared: dict[int, SharedState] = {}
         self._lifetimes: dict[int, float] = {}
         """Seconds of samples that each layer may still compute before it is built anew."""

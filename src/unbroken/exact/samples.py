@@ -63,9 +63,9 @@ class Recording:
             self._copy("gradient", output_gradients)
             self.complete = True
 
-    def parameter_gradients(self, module: nn.Module) -> None:
-        """A split backward pass calls this once for each half."""
-        self._hash({f"the gradient of {name}": p.grad for name, p in module.named_parameters()})
+    def parameter_gradients(self, module: nn.Module, returned: Mapping[int, Tensor]) -> None:
+        """A whole backward pass leaves them in `.grad`. Each half of a split one has `returned` some, by `id`."""
+        self._hash({f"the gradient of {name}": returned.get(id(p), p.grad) for name, p in module.named_parameters()})
 
     def _copy(self, kind: str, tensors: Tensors) -> None:
         for place, t in enumerate(tensors):

@@ -1,72 +1,111 @@
 """A backward pass in two halves: first what the layer before is waiting for, and the large weights' gradients later.
 
-Both halves are run by autograd, with the kernels of the whole pass. Only a weight that is used once, straight by a
-matrix product or a convolution, is put off: with more uses, the order of their sum could change. A weight
-with a hook is not, since the hook would get other random numbers in the second half.
+In the first half, autograd computes every other gradient, and returns the gradient of each matrix product and
+convolution whose weight is put off. The second half applies autograd's formula for that weight to this gradient and to
+the saved input. So nothing is computed twice, and the graph is freed in the first half.
+
+Only a weight that is used once is put off: with more uses, the order of their sum could change. A layer with a gradient
+hook or a custom autograd function is not split, since its code could tell.
 """
 
-import weakref
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cache
 from typing import Any
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 from torch.autograd.function import BackwardCFunction
 from torch.autograd.graph import GradientEdge, Node
 from torch.overrides import has_torch_function
+from torch.utils.hooks import RemovableHandle
 
 _ENGINE_KNOWN = torch.__version__.startswith("2.13.")
-"""The way straight into autograd's engine is private, so other versions may lack it or read its arguments otherwise."""
+"""The engine's entry point, the nodes' attributes and the formulas below are private, and were checked for this
+version. With any other, backward passes go through the public function and are not split."""
 if _ENGINE_KNOWN:
-    from torch.autograd.graph import _engine_run_backward
+    _engine_run_backward = torch.autograd.Variable._execution_engine.run_backward
 
-_PRODUCTS = {"AddmmBackward0", "MmBackward0", "ConvolutionBackward0"}
+Gradients = dict[int, Tensor]
+"""By the `id` of the leaf that they belong to. A tensor's own hash is a call of Python, which costs too much here."""
+_Path = tuple[int, list[Any]]
+"""The `id` of a weight that only one operation uses, and the nodes between them: transpositions and casts."""
+_Edges = tuple[tuple[Any, int], ...]
 
 
-@dataclass
+@dataclass(slots=True)
 class Postponed:
-    node: Node
-    weights: list[Tensor]
-    incoming: Any = None
+    """The weight gradients of one operation."""
 
-    def run(self) -> None:
-        if self.incoming is not None and self.incoming[0] is not None:
-            # A copy, since a hook may change it in place before `intercept` can put the first one back.
-            backward([GradientEdge(self.node, 0)], [self.incoming[0].clone()], self.weights)
-
-    def intercept(self, incoming: Any) -> Any:
-        # The second time, the first gradient is put back, since the user's hooks would act on it twice.
-        self.incoming = self.incoming or incoming
-        return self.incoming
+    formula: Callable[..., Sequence[Tensor]]
+    """Takes the output's gradient, `saved` and `arguments`. Gives a gradient for each path."""
+    saved: Tensor
+    version: int
+    arguments: tuple[Any, ...]
+    paths: list[_Path]
 
 
-def backward(
-    roots: Sequence[Tensor | GradientEdge],
-    gradients: Sequence[Tensor],
-    only: Sequence[Tensor] = (),
-    retain: bool = False,
-) -> None:
+SecondHalf = list[tuple[Postponed, Tensor]]
+"""Each with the gradient of its operation's output."""
+
+
+def backward(roots: Sequence[Tensor], gradients: Sequence[Tensor]) -> None:
     """`torch.autograd.backward`. For ordinary tensors it skips the checks in Python, which the engine repeats."""
-    if not _ENGINE_KNOWN or has_torch_function(roots):
-        torch.autograd.backward(roots, gradients, retain, inputs=only or None)  # type: ignore[arg-type]
+    if _is_ordinary(roots):
+        _engine_run_backward(tuple(roots), tuple(gradients), False, False, (), True, True)
     else:
-        _engine_run_backward(tuple(roots), tuple(gradients), retain, False, tuple(only), True, True)
+        torch.autograd.backward(roots, gradients)
 
 
-def first_half(outputs: Sequence[Tensor], gradients: Sequence[Tensor], weights: Collection[Tensor]) -> list[Postponed]:
-    """Like `torch.autograd.backward`, except for some of `weights`, which get their gradient from what is returned."""
-    uses = nodes_below(outputs)
-    foreign = any(isinstance(node, BackwardCFunction) for node in uses) or any(t.grad_fn is None for t in outputs)
-    postponed = [] if foreign else list(filter(None, (_postpone(node, uses, weights) for node in uses)))
-    if not postponed:
-        backward(outputs, gradients)
-        return []
-    later = {weight for one in postponed for weight in one.weights}
-    now = [leaf for leaf in map(_leaf, uses) if leaf is not None and leaf not in later]
-    backward(outputs, gradients, now, retain=True)
-    return postponed
+def hooks_registered() -> int:
+    """A count that rises whenever a hook is registered, on a tensor, a node or anything else."""
+    return RemovableHandle.next_id
+
+
+def first_half(
+    roots: Sequence[Tensor], gradients: Sequence[Tensor], inputs: Sequence[Tensor], weights: Mapping[int, Tensor]
+) -> tuple[Gradients, SecondHalf] | None:
+    """The gradients of the leaves `inputs` and of the small `weights`, and what `second_half` needs for the rest.
+
+    `weights` are by `id`. If none can be put off, it computes nothing and returns None. The forward pass must have
+    registered no hook.
+    """
+    if not (_is_ordinary(roots) and (postponed := _find_postponed(roots, weights))):
+        return None
+    for weight in weights.values():
+        if weight.grad is not None or not weight.requires_grad or has_hook(weight):
+            return None
+    now, edges = dict(weights), []
+    for node, one in postponed.items():
+        edges.append(GradientEdge(node, 0))
+        for weight_id, _ in one.paths:
+            del now[weight_id]
+    wanted = (*edges, *now.values(), *inputs)
+    results = _engine_run_backward(tuple(roots), tuple(gradients), False, False, wanted, True, False)
+    found = {}
+    for leaf, gradient in zip(wanted[len(edges) :], results[len(edges) :], strict=True):
+        if gradient is not None:
+            found[id(leaf)] = gradient
+    for leaf in inputs:
+        if (gradient := found.get(id(leaf))) is not None:
+            # An addition hands one tensor to both its terms, and the layer before may change its gradient in place.
+            twice = list(map(id, results)).count(id(gradient)) > 1
+            found[id(leaf)] = _laid_out_like(leaf, gradient.clone() if twice else gradient)
+    return found, [pair for pair in zip(postponed.values(), results, strict=False) if pair[1] is not None]
+
+
+def second_half(work: SecondHalf) -> Gradients:
+    found = {}
+    for one, incoming in work:
+        if one.saved._version != one.version:
+            raise RuntimeError("A tensor that the gradient of a weight needs was changed by an in-place operation.")
+        gradients = one.formula(incoming, one.saved, *one.arguments)
+        for (weight_id, nodes), gradient in zip(one.paths, gradients, strict=True):
+            for node in nodes:
+                gradient = node(gradient)
+            found[weight_id] = gradient
+    return found
 
 
 def nodes_below(outputs: Sequence[Tensor]) -> Counter[Node]:
@@ -81,28 +120,145 @@ def nodes_below(outputs: Sequence[Tensor]) -> Counter[Node]:
     return uses
 
 
-def _postpone(node: Node, uses: Counter[Node], weights: Collection[Tensor]) -> Postponed | None:
-    if node.name() not in _PRODUCTS:
-        return None
-    branches = [following for following, _ in node.next_functions if following is not None]
-    found = []
-    for branch in branches:
-        end = branch.next_functions[0][0] if branch.name() == "TBackward0" else branch
-        if end is not None and uses[branch] == uses[end] == 1 and (leaf := _leaf(end)) is not None and leaf in weights:
-            found.append(leaf)
-    # With no other branch the first half would skip the node, and we would never see its gradient.
-    if not 0 < len(found) < len(branches) or any(map(has_hook, found)):
-        return None
-    postponed = Postponed(node, found)
-    # The hook must not own the node: Python cannot collect a cycle that passes through autograd.
-    intercept = weakref.WeakMethod(postponed.intercept)
-    node.register_prehook(lambda incoming: method(incoming) if (method := intercept()) else None)
-    return postponed
-
-
 def has_hook(weight: Tensor) -> bool:
     return bool(weight._backward_hooks or weight._post_accumulate_grad_hooks)
 
 
-def _leaf(node: Node) -> Tensor | None:
-    return getattr(node, "variable", None)
+def is_as_good_as_a_copy(tensor: Tensor) -> bool:
+    """Whether a dense tensor is aligned as a new one is, and no other tensor shares its memory."""
+    if not _ENGINE_KNOWN or type(tensor) is not Tensor or tensor.layout is not torch.strided:
+        return False
+    lazy = tensor.is_neg() or tensor.is_conj()
+    return not (lazy or tensor.storage_offset() or tensor.data_ptr() % 64) and _storage_users(tensor) == 1
+
+
+def _storage_users(tensor: Tensor) -> int:
+    storage = tensor.untyped_storage()
+    # Memory that cannot be resized is borrowed, or lent to NumPy. The Python object `storage` is a user too.
+    return torch._C._storage_Use_Count(storage._cdata) - 1 if storage.resizable() else 0
+
+
+def _is_ordinary(roots: Sequence[Tensor]) -> bool:
+    """An accelerator's backward pass runs on other threads, to which the public function hands Python's context."""
+    return _ENGINE_KNOWN and not has_torch_function(roots) and roots[0].is_cpu
+
+
+class _Graph:
+    """A layer's autograd graph. It is walked for every split pass, since it may depend on the layer's input."""
+
+    __slots__ = ("edges", "shared", "weights")
+
+    def __init__(self, roots: list[Any], weights: Mapping[int, Tensor]) -> None:
+        nodes, shared = list(dict.fromkeys(roots)), {None}
+        edges: dict[Any, _Edges] = dict.fromkeys([None, *nodes], ())
+        for node in nodes:
+            edges[node] = own = node.next_functions
+            for following, _ in own:
+                if following in edges:
+                    shared.add(following)
+                else:
+                    edges[following] = ()
+                    nodes.append(following)
+        self.edges, self.weights = edges, weights
+        self.shared = shared
+        """The nodes that more than one gradient flows into, and None, where an edge ends that needs no gradient."""
+
+    def path(self, node: Any) -> _Path | None:
+        nodes: list[Any] = []
+        while node not in self.shared:
+            name = type(node).__name__
+            if name == "AccumulateGrad":
+                weight = node.variable
+                ordinary = type(weight) is nn.Parameter and weight.is_floating_point()
+                return (id(weight), nodes) if ordinary and id(weight) in self.weights else None
+            if name not in ("TBackward0", "ToCopyBackward0"):
+                break
+            nodes.append(node)
+            node = self.edges[node][0][0]
+        return None
+
+
+def _find_postponed(roots: Sequence[Tensor], weights: Mapping[int, Tensor]) -> dict[Node, Postponed]:
+    if None in (nodes := [root.grad_fn for root in roots]):
+        return {}
+    graph, found = _Graph(nodes, weights), {}
+    if operations := _operations(frozenset(map(type, graph.edges))):
+        for node in graph.edges:
+            if type(node) in operations and (postponed := operations[type(node)](node, graph)):
+                found[node] = postponed
+    return found
+
+
+@cache
+def _operations(kinds: frozenset[type]) -> dict[type, Callable[[Any, _Graph], Postponed | None]]:
+    """How to put off each of these kinds of node, where it can be. Empty if one is a custom function."""
+    if any(issubclass(kind, BackwardCFunction) for kind in kinds):
+        return {}
+    known = {"AddmmBackward0": _addmm, "MmBackward0": _mm, "ConvolutionBackward0": _convolution}
+    return {kind: known[kind.__name__] for kind in kinds if kind.__name__ in known}
+
+
+# An unpack hook, as in activation checkpointing, is the user's code. It must not run outside autograd's engine.
+
+
+def _addmm(node: Any, graph: _Graph) -> Postponed | None:
+    """The bias is not put off, since its gradient is cheap while the output's is in the cache."""
+    path = graph.path(graph.edges[node][2][0])
+    if path is None or node._saved_alpha != 1 or node._raw_saved_mat1.unpack_hook is not None:
+        return None
+    return _product(node, node._saved_mat1, path)
+
+
+def _mm(node: Any, graph: _Graph) -> Postponed | None:
+    path = graph.path(graph.edges[node][1][0])
+    if path is None or node._raw_saved_self.unpack_hook is not None:
+        return None
+    return _product(node, node._saved_self, path)
+
+
+def _is_real_and_dense(tensor: Tensor) -> bool:
+    return type(tensor) is Tensor and tensor.layout is torch.strided and tensor.is_floating_point()
+
+
+def _product(node: Any, left: Tensor, path: _Path) -> Postponed | None:
+    if not _is_real_and_dense(left):
+        return None
+    column_major = node._saved_mat2_sym_strides == (1, left.size(1))
+    return Postponed(_right_factor_gradient, left.detach(), left._version, (column_major,), [path])
+
+
+def _right_factor_gradient(gradient: Tensor, left: Tensor, column_major: bool) -> Sequence[Tensor]:
+    """Autograd picks the product that gives the factor's own layout, and the two may round differently."""
+    if column_major and gradient.layout is torch.strided:
+        return (gradient.t().mm(left).t(),)
+    return (left.t().mm(gradient),)
+
+
+def _convolution(node: Any, graph: _Graph) -> Postponed | None:
+    """One kernel computes the gradients of the weight and the bias, so both are put off or neither."""
+    _, (weight, _), (bias, _) = graph.edges[node]
+    branches = [weight] if bias is None else [weight, bias]
+    paths = [path for path in map(graph.path, branches) if path]
+    if len(paths) < len(branches) or node._raw_saved_input.unpack_hook or node._raw_saved_weight.unpack_hook:
+        return None
+    if not _is_real_and_dense(source := node._saved_input):
+        return None
+    geometry = node._saved_stride, node._saved_padding, node._saved_dilation, node._saved_transposed
+    rest = node._saved_output_padding, node._saved_groups, (False, True, bias is not None)
+    arguments = node._saved_weight.detach(), node._saved_bias_sym_sizes_opt, *geometry, *rest
+    return Postponed(_convolution_gradients, source.detach(), source._version, arguments, paths)
+
+
+def _convolution_gradients(gradient: Tensor, source: Tensor, *arguments: Any) -> Sequence[Tensor]:
+    results = torch.ops.aten.convolution_backward.default(gradient, source, *arguments)
+    return [result for result, wanted in zip(results, arguments[-1], strict=True) if wanted]
+
+
+def _laid_out_like(leaf: Tensor, gradient: Tensor) -> Tensor:
+    """The gradient as it would be in `leaf.grad`. Strides can change the bits of the layer that takes it."""
+    if gradient.layout is not torch.strided or gradient.stride() == leaf.stride():
+        return gradient
+    strides = zip(leaf.shape, gradient.stride(), leaf.stride(), strict=True)
+    if all(own == wanted if size != 1 else own != 0 for size, own, wanted in strides):
+        return gradient
+    return gradient.new_empty_strided(leaf.shape, leaf.stride()).copy_(gradient)

@@ -37,6 +37,12 @@ def flatten(value: object, name: str, tensors: State) -> Any:
     match value:
         case _ if type(value) in SCALARS:  # Only faster: the state is flattened for each hash, three times a step.
             return value
+        case dict() if type(value) is dict and set(map(type, value)) <= {str}:  # Only faster too.
+            return {
+                "items": [
+                    [k, v if type(v) in SCALARS else flatten(v, f"{name}.{k}", tensors)] for k, v in value.items()
+                ]
+            }
         case Tensor(dtype=torch.float32, layout=torch.strided) if value.is_contiguous() and not value.is_neg():
             tensors[name] = value.detach()
             return {"tensor": name, "strides": value.stride(), "cpu": value.is_cpu}

@@ -9,10 +9,8 @@ next to it.
 import math
 import statistics
 import time
-from collections import defaultdict
 from collections.abc import Container, Sequence
-from contextlib import AbstractContextManager, nullcontext
-from dataclasses import dataclass
+from typing import Any
 
 import torch
 from torch import Tensor
@@ -20,11 +18,19 @@ from torch import Tensor
 from unbroken.exact import grid
 from unbroken.exact.batches import Batch, data_order, load_batch
 from unbroken.exact.model import Model, describe_part
-from unbroken.exact.outputs import checked_loss, checked_outputs
+from unbroken.exact.outputs import checked_loss, checked_outputs, suspect_sum
 from unbroken.exact.related_inputs import guarding
 from unbroken.exact.samples import Recording, Sampler
-from unbroken.exact.split import Postponed, backward, first_half
-from unbroken.exact.summation import Bucket, Slot
+from unbroken.exact.split import (
+    Gradients,
+    SecondHalf,
+    backward,
+    first_half,
+    hooks_registered,
+    is_as_good_as_a_copy,
+    second_half,
+)
+from unbroken.exact.summation import Bucket, Slot, add_gradients
 from unbroken.exact.tensors import Tensors, dense
 from unbroken.exact.verdict import Losses, Tally, Trouble, Verdict, data_hash
 
@@ -32,12 +38,38 @@ _RANGE_EVERY = 128
 """The range of the gradients is checked at steps 1, 2, 4 and so on, and once in so many steps."""
 
 
-@dataclass(frozen=True)
-class _Graph:
-    """What a layer's forward pass leaves for its backward pass."""
+class _Layer:
+    """One layer's share of a step. A pass begins with cold caches, so all that it needs is prepared in one place."""
 
-    inputs: Tensors
-    outputs: Tensors
+    __slots__ = (
+        "backward",
+        "backward_seconds",
+        "forward",
+        "forward_seconds",
+        "graphs",
+        "index",
+        "module",
+        "name",
+        "postponed",
+        "related",
+        "slots",
+        "weights",
+    )
+
+    def __init__(self, model: Model, index: int, step: int, slots: dict[int, Slot]) -> None:
+        self.index, self.name, self.module = index, model.name(index), model.layers[index]
+        self.related = model.related_inputs.get(index)
+        self.weights: dict[int, Tensor] = {id(p): p for p in self.module.parameters() if id(p) in slots}
+        self.slots = {key: slots[key] for key in self.weights}
+        """The parameters that are trained, and their sums. Both by the parameter's `id`."""
+        self.forward = model.calls.for_micro_batches(f"the forward pass of {self.name}", step, "forward", index)
+        self.backward = model.calls.for_micro_batches(f"the backward pass of {self.name}", step, "backward", index)
+        self.graphs: dict[int, tuple[Tensors, Tensors, bool]] = {}
+        """By micro-batch: the leaves that stand for the inputs, the outputs, and whether a hook was registered."""
+        self.postponed: dict[int, SecondHalf] = {}
+        self.forward_seconds: list[float] = []
+        self.backward_seconds: list[float] = []
+        """Split passes are left out."""
 
 
 class Step:
@@ -51,20 +83,11 @@ class Step:
         self._model = model
         self._order = data_order(model.job)
         self._last = len(model.job.layers) - 1
-        self._slots = {slot.trainable.parameter: slot for bucket in buckets for slot in bucket.slots}
-        self._parameters = {
-            index: [(p, slot) for p in module.parameters() if (slot := self._slots.get(p))]
-            for index, module in model.layers.items()
-        }
-        """Those of each layer that are trained, with their sums."""
-        self._names = {index: model.name(index) for index in model.layers}
-        self._graphs: dict[tuple[int, int], _Graph] = {}
-        self._postponed: dict[tuple[int, int], list[Postponed]] = {}
-        """Both by layer and micro-batch."""
+        self._slots = {id(slot.trainable.parameter): slot for bucket in buckets for slot in bucket.slots}
+        self._layers = {index: _Layer(model, index, number, self._slots) for index in model.layers}
+        self._loss = model.calls.for_micro_batches("the loss", number, "loss")
         self.summing = 0.0
         """Seconds spent on adding gradients to their sums."""
-        self._times: dict[tuple[int, bool], list[float]] = defaultdict(list)
-        """Seconds of each pass, by layer and by whether it was backward. Split passes are left out."""
         self.losses: Losses = {}
         self.examples: dict[int, tuple[int, ...]] = {}
         self._batch_hashes: dict[int, int] = {}
@@ -72,18 +95,18 @@ class Step:
         """By layer and micro-batch. They serve only to name the first layer whose output was not finite."""
         for bucket in buckets:
             bucket.clear(regrid, sample=number.bit_count() == 1 or number % _RANGE_EVERY == 0)
-        for parameter in self._slots:
-            parameter.grad = None  # A backward pass that raised may have left one.
+        for slot in self._slots.values():
+            slot.trainable.parameter.grad = None  # A backward pass that raised may have left one.
 
     def forward(self, layers: range, micro_batch: int, inputs: Tensors = ()) -> Tensors:
         """The first layer loads its own inputs. The last ends in the loss, and passes nothing on."""
         batch = None
         for index in layers:
-            start = time.perf_counter()
+            layer, start = self._layers[index], time.perf_counter()
             if batch is None and index in (0, self._last):
                 batch = load_batch(self._model, self._order, self.number, micro_batch)
-            inputs = self._forward(index, micro_batch, inputs, batch)
-            self._times[index, False].append(time.perf_counter() - start)
+            inputs = self._forward(layer, micro_batch, inputs, batch)
+            layer.forward_seconds.append(time.perf_counter() - start)
         return () if layers[-1] == self._last else inputs
 
     def backward(self, layers: range, micro_batch: int, gradients: Tensors = (), split: Container[int] = ()) -> Tensors:
@@ -92,25 +115,24 @@ class Step:
         The layers in `split` leave some of their work for `second_half`.
         """
         for index in reversed(layers):
-            start = time.perf_counter()
-            gradients = self._backward(index, micro_batch, gradients, index in split)
+            layer, start = self._layers[index], time.perf_counter()
+            gradients = self._backward(layer, micro_batch, gradients, index in split, index != layers[-1])
             if index not in split:
-                self._times[index, True].append(time.perf_counter() - start)
+                layer.backward_seconds.append(time.perf_counter() - start)
         return gradients
 
     def second_half(self, layers: range, micro_batch: int) -> None:
         """Computes the weights' gradients that a split backward pass put off."""
         for index in layers:
-            if postponed := self._postponed.pop((index, micro_batch), None):
-                with self._backward_call(index, micro_batch):
-                    for one in postponed:
-                        one.run()
-                self._add_gradients(index, micro_batch)
+            layer = self._layers[index]
+            if work := layer.postponed.pop(micro_batch, None):
+                returned = layer.backward.run(micro_batch, second_half, (work,), seeded=False)
+                self._add_gradients(layer, micro_batch, returned)
 
     def forget(self, layers: range, micro_batch: int) -> None:
         """Undoes a forward pass that did not reach the loss."""
         for index in layers:
-            del self._graphs[index, micro_batch]
+            del self._layers[index].graphs[micro_batch]
             if self.sampler:
                 self.sampler.forget(index, micro_batch)
         if layers[0] == 0:
@@ -118,11 +140,13 @@ class Step:
 
     def layer_seconds(self) -> dict[int, float]:
         """What a micro-batch has typically taken in each layer."""
-        times = {key: statistics.median(own) for key, own in self._times.items()}
-        return {index: times[index, False] + seconds for (index, backward), seconds in times.items() if backward}
+        timed = {index: layer for index, layer in self._layers.items() if layer.backward_seconds}
+        return {
+            i: statistics.median(x.forward_seconds) + statistics.median(x.backward_seconds) for i, x in timed.items()
+        }
 
     def slots_of(self, part: str) -> list[Slot]:
-        return [self._slots[trainable.parameter] for trainable in self._model.parts[part].trainables]
+        return [self._slots[id(trainable.parameter)] for trainable in self._model.parts[part].trainables]
 
     def tally(self) -> Tally:
         """What this process knows of the step, for `judge`. Call it once the buckets have been exchanged."""
@@ -157,7 +181,7 @@ class Step:
             if only is not None and name not in only:
                 continue
             for trainable in part.trainables:
-                slot = self._slots[trainable.parameter]
+                slot = self._slots[id(trainable.parameter)]
                 trainable.parameter.grad = slot.gradient(verdict.factor)
                 trainable.grid = grid.next_grid(trainable.grid, slot.peak)
             if part.optimizer is not None:
@@ -169,75 +193,88 @@ class Step:
             for trainable in part.trainables:
                 trainable.parameter.grad = None
 
-    def _forward(self, index: int, micro_batch: int, inputs: Tensors, batch: Batch | None) -> Tensors:
-        model, where, key = self._model, self._where(micro_batch), (self.number, micro_batch)
+    def _forward(self, layer: _Layer, micro_batch: int, inputs: Tensors, batch: Batch | None) -> Tensors:
         # The leaves cut the graph, and collect the inputs' gradients. The layer gets copies, which it may overwrite.
-        leaves = tuple(None if t is None else dense(t).requires_grad_(t.requires_grad) for t in inputs)
-        arguments = tuple(None if leaf is None else leaf.clone() for leaf in leaves)
+        leaves = tuple([None if t is None else dense(t).requires_grad_(t.requires_grad) for t in inputs])
+        arguments: Sequence[Any] = [None if leaf is None else leaf.clone() for leaf in leaves]
+        index, hooks = layer.index, hooks_registered()
         if index == 0 and batch is not None:
             arguments, self.examples[micro_batch] = batch.inputs, batch.examples
             self._batch_hashes[micro_batch] = batch.hash
-        related = model.related_inputs.get(index)
-        guard = guarding(related, arguments, self._names[index], where) if related else nullcontext()
-        with guard, model.calls(f"the forward pass of {self._names[index]}", where, "forward", index, *key):
-            output = model.layers[index](*arguments)
-        first = output[0] if isinstance(output, tuple) and output else output
-        if isinstance(first, Tensor) and first.is_floating_point():
-            self._output_sums[index, micro_batch] = first.detach().sum(dtype=torch.float32)
+        if layer.related:
+            with guarding(layer.related, arguments, layer.name, layer.forward.where(micro_batch)):
+                hooks = hooks_registered()  # Those of the guard are gone by the backward pass.
+                output = layer.forward.run(micro_batch, layer.module, arguments)
+        else:
+            output = layer.forward.run(micro_batch, layer.module, arguments)
+        if (total := suspect_sum(output)) is not None:
+            self._output_sums[index, micro_batch] = total
         if index == self._last and batch is not None:
-            with model.calls("the loss", where, "loss", *key):
-                result = model.job.loss(output, batch.target)
-            loss, count = checked_loss(result)
-            self.losses[micro_batch] = (loss.item(), count)
-            output = loss
-        outputs = checked_outputs(output, self._names[index])
-        self._graphs[index, micro_batch] = _Graph(leaves, outputs)
+            output, count = checked_loss(self._loss.run(micro_batch, self._model.job.loss, (output, batch.target)))
+            self.losses[micro_batch] = (output.item(), count)
+        outputs = checked_outputs(output, layer.name)
+        layer.graphs[micro_batch] = leaves, outputs, hooks != hooks_registered()
         if self.sampler and (recording := self.sampler.begin(index, micro_batch)):
             recording.forward(leaves, outputs, is_loss=index == self._last)
         return outputs
 
-    def _backward(self, index: int, micro_batch: int, gradients: Tensors, split: bool) -> Tensors:
-        graph = self._graphs.pop((index, micro_batch))
-        if index == self._last:
-            gradients = tuple(torch.ones_like(loss) for loss in graph.outputs if loss is not None)
-        # Copies here too: a hook may change a gradient in place, and a repair may need the original again.
-        roots = [
-            (output, gradient.clone())
-            for output, gradient in zip(graph.outputs, gradients, strict=True)
-            if output is not None and output.requires_grad and gradient is not None
-        ]
-        if roots:
-            outputs, seeds = [output for output, _ in roots], [gradient for _, gradient in roots]
-            with self._backward_call(index, micro_batch):
-                if split:
-                    self._postponed[index, micro_batch] = first_half(outputs, seeds, self._slots)
-                else:
-                    backward(outputs, seeds)
-        self._add_gradients(index, micro_batch)
-        results = tuple(None if leaf is None else leaf.grad for leaf in graph.inputs)
-        if recording := self._recording(index, micro_batch):
-            recording.backward(() if index == self._last else gradients, results)
+    def _backward(self, layer: _Layer, micro_batch: int, gradients: Tensors, split: bool, ours: bool) -> Tensors:
+        """`ours` says that the gradients come straight from the next layer, so that no caller has them."""
+        leaves, outputs, hooked = layer.graphs.pop(micro_batch)
+        if layer.index == self._last:
+            gradients, ours = tuple([torch.ones_like(loss) for loss in outputs if loss is not None]), True
+        recording = self._recording(layer.index, micro_batch)
+        roots, seeds = [], []
+        for output, gradient in zip(outputs, gradients, strict=True):
+            if output is not None and gradient is not None and output.requires_grad:
+                roots.append(output)
+                # A hook may change a gradient in place, and a repair or a recording may need the original.
+                seeds.append(
+                    gradient if ours and not recording and is_as_good_as_a_copy(gradient) else gradient.clone()
+                )
+        returned = None
+        if roots and split and not hooked:
+            returned = layer.backward.run(micro_batch, self._first_half, (layer, micro_batch, roots, seeds, leaves))
+        elif roots:
+            layer.backward.run(micro_batch, backward, (roots, seeds))
+        self._add_gradients(layer, micro_batch, returned)
+        if returned is None:
+            results = tuple([None if leaf is None else leaf.grad for leaf in leaves])
+        else:
+            results = tuple([None if leaf is None else returned.get(id(leaf)) for leaf in leaves])
+        if recording:
+            recording.backward(() if layer.index == self._last else gradients, results)
         return results
+
+    def _first_half(
+        self, layer: _Layer, micro_batch: int, roots: list[Tensor], seeds: list[Tensor], leaves: Tensors
+    ) -> Gradients | None:
+        """Returns None if it ran the whole pass instead."""
+        inputs = [leaf for leaf in leaves if leaf is not None and leaf.requires_grad]
+        if (halves := first_half(roots, seeds, inputs, layer.weights)) is None:
+            backward(roots, seeds)
+            return None
+        returned, layer.postponed[micro_batch] = halves
+        return returned
 
     def _recording(self, index: int, micro_batch: int) -> Recording | None:
         return self.sampler.recordings.get((index, micro_batch)) if self.sampler else None
 
-    def _backward_call(self, index: int, micro_batch: int) -> AbstractContextManager[None]:
-        name = f"the backward pass of {self._names[index]}"
-        return self._model.calls(name, self._where(micro_batch), "backward", index, self.number, micro_batch)
-
-    def _add_gradients(self, index: int, micro_batch: int) -> None:
-        if recording := self._recording(index, micro_batch):
-            recording.parameter_gradients(self._model.layers[index])
-        start = time.perf_counter()
-        for parameter, slot in self._parameters[index]:
-            if (gradient := parameter.grad) is not None:
-                parameter.grad = None
-                slot.add(gradient, index, micro_batch)
+    def _add_gradients(self, layer: _Layer, micro_batch: int, returned: Gradients | None) -> None:
+        """A whole backward pass leaves the gradients in `.grad`. Each half of a split one has `returned` some."""
+        if recording := self._recording(layer.index, micro_batch):
+            recording.parameter_gradients(layer.module, returned or {})
+        start, slots = time.perf_counter(), layer.slots
+        if returned is None:
+            gradients = []
+            for key, parameter in layer.weights.items():
+                if (gradient := parameter.grad) is not None:
+                    parameter.grad = None
+                    gradients.append((slots[key], gradient))
+        else:
+            gradients = [(slots[key], gradient) for key, gradient in returned.items() if key in slots]
+        add_gradients(gradients, layer.index, micro_batch)
         self.summing += time.perf_counter() - start
-
-    def _where(self, micro_batch: int) -> str:
-        return f"at step {self.number}, on micro-batch {micro_batch}"
 
     def _trouble(self, finite: bool) -> Trouble | None:
         """The first number that was not finite, in the order of computation: outputs, the loss, then gradients."""
@@ -245,12 +282,12 @@ class Step:
         if self._output_sums and not torch.stack(list(self._output_sums.values())).isfinite().all():
             for (index, micro_batch), total in self._output_sums.items():
                 if not total.isfinite():
-                    found.append((index, f"the output of {self._names[index]}", micro_batch))
+                    found.append((index, f"the output of {self._layers[index].name}", micro_batch))
         turning = self._last + 1  # The rank of the loss. Ranks go on rising as the gradients go back down the layers.
         found += [(turning, "the loss", m) for m, (loss, _) in self.losses.items() if not math.isfinite(loss)]
         for slot in () if finite else self._slots.values():
             for index, micro_batch in slot.not_finite_at():
-                what = f"the gradient of {slot.trainable.name} in {self._names[index]}"
+                what = f"the gradient of {slot.trainable.name} in {self._layers[index].name}"
                 found.append((2 * turning - index, what, micro_batch))
         if not found:
             return None

@@ -2,17 +2,18 @@
 
 import ctypes
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
-import numpy
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 
 from unbroken.exact import grid
 from unbroken.exact.parts import Part, Trainable
+from unbroken.exact.tensors import float32_address
 
 try:
     from unbroken.exact._fused import add as fused_add
+    from unbroken.exact._fused import add_all, scale_totals, square_totals
 except ImportError:  # It was installed without a C compiler.
     fused_add = None  # type: ignore[assignment]
 
@@ -22,6 +23,18 @@ _WIDEST_SHIFT = 120
 """2**this is within the range of float32."""
 _SAMPLED, _MANY_LOST = 1024, 0.01
 """About so many elements of a gradient are checked for its range, and this share of them is worth a warning."""
+
+
+class _Target(ctypes.Structure):
+    """What the C kernel needs to add a gradient to a slot, and the largest magnitude that it has seen there."""
+
+    _fields_ = (
+        ("cells", ctypes.c_void_p),
+        ("count", ctypes.c_ssize_t),
+        ("dense_gradients", ctypes.c_void_p),
+        ("scale", ctypes.c_float),
+        ("largest", ctypes.c_float),
+    )
 
 
 class Slot:
@@ -47,14 +60,15 @@ class Slot:
         self._precision = torch.promote_types(trainable.parameter.dtype.to_real(), torch.float32)
         fusable = fused_add is not None and cells.is_cpu and self._precision == torch.float32
         self._array = self._values.numpy() if fusable else None
-        self._floats = ctypes.c_float * self._size
-        """Makes a buffer of a gradient at a fraction of the cost of `Tensor.numpy`."""
-        self._plain = fusable and trainable.parameter.dtype == torch.float32 and not trainable.rows
+        self._plain = fusable and trainable.parameter.dtype == torch.float32
         """Whether it is an ordinary float32 parameter, for which `add` and `gradient` have quicker ways."""
-        self._scale = 0.0
+        counter = self._rows[-1:].data_ptr() if trainable.rows else None
+        self._target = _Target(self._values.data_ptr(), self._size, counter, 0.0, -1.0)
+        self._target_address = 0
         """Set for each step in which gradients can go straight to the fused kernel."""
         self._magnitudes: list[tuple[Tensor | float, int, int]] = []
-        """The largest magnitude of each gradient that was added, with its layer and micro-batch."""
+        """The largest magnitude, the layer and the micro-batch of each gradient that went the slower way or was not
+        finite. `_target` has the largest of the rest."""
         self._sampling = False
         self._sample: Tensor | None = None
         """Evenly spaced elements of the first micro-batch's gradient, on a step that checks their range."""
@@ -67,20 +81,19 @@ class Slot:
         elif not grid.fits(self.grid, self.peak):
             self.grid = self.peak
         shift = grid.shift(self.grid, self._contributions)
-        self._scale = 2.0**shift if self._plain and abs(shift) <= _WIDEST_SHIFT else 0.0
+        fused = self._plain and abs(shift) <= _WIDEST_SHIFT
+        self._target_address = ctypes.addressof(self._target) if fused else 0
+        self._target.scale, self._target.largest = 2.0**shift if fused else 0.0, -1.0
         self._magnitudes.clear()
         self._sampling, self._sample = sample, None
 
     def add(self, gradient: Tensor, layer: int, micro_batch: int) -> None:
-        if self._sampling and micro_batch == 0:
-            values = gradient.detach().to_dense()
-            values = torch.view_as_real(values.resolve_conj()) if values.is_complex() else values
-            self._sample = values.reshape(-1)[:: self._spacing].clone()
-        if self._scale and (address := _plain_address(gradient, self._size)):
-            magnitude = fused_add(self._array, self._floats.from_address(address), self._scale)
-            self._magnitudes.append((magnitude, layer, micro_batch))
-        else:
-            self._magnitudes.append((self._add_any(gradient), layer, micro_batch))
+        add_gradients([(self, gradient)], layer, micro_batch)
+
+    def _take_sample(self, gradient: Tensor) -> None:
+        values = gradient.detach().to_dense()
+        values = torch.view_as_real(values.resolve_conj()) if values.is_complex() else values
+        self._sample = values.reshape(-1)[:: self._spacing].clone()
 
     def _add_any(self, gradient: Tensor) -> Tensor | float:
         """The slower way, for any type and layout. Returns the gradient's largest magnitude."""
@@ -104,6 +117,8 @@ class Slot:
 
     def local_peak(self) -> int:
         values = [float(value) for value, _, _ in self._magnitudes]
+        if self._target.largest != -1:
+            values.append(self._target.largest)
         if not all(map(math.isfinite, values)):
             return grid.NOT_FINITE
         return grid.peak_of(max(values)) if values else grid.NO_GRADIENT
@@ -114,8 +129,8 @@ class Slot:
 
     def settle(self, peak: int) -> None:
         self.peak = peak
-        blocks = self._totals() if grid.fits(self.grid, peak) else ()  # Sums that did not fit mean nothing.
-        squares = math.fsum(block.square_().sum().item() for block in blocks)
+        blocks = self._total_blocks if grid.fits(self.grid, peak) else ()  # Sums that did not fit mean nothing.
+        squares = math.fsum([self._squares(block).sum().item() for block in blocks])
         self.norm = math.ldexp(math.sqrt(squares), -grid.shift(self.grid, self._contributions))
 
     def lost_share(self) -> float:
@@ -142,24 +157,31 @@ class Slot:
             return None
         parameter = self.trainable.parameter
         scale = math.ldexp(factor, -grid.shift(self.grid, self._contributions))
-        if self._plain and _plain_address(parameter, self._size):
+        sparse = self.trainable.rows and not self._total_rows[-1]  # Every contribution was.
+        if self._plain and not sparse and float32_address(parameter, self._size):
             # As below, but in one pass.
-            gradient, totals = torch.empty_like(parameter), self._total_values.float().numpy()
-            with numpy.errstate(all="ignore"):
-                numpy.multiply(totals, scale, out=gradient.numpy().reshape(-1), dtype=numpy.float64)
+            gradient, totals = torch.empty_like(parameter), self._total_values
+            scale_totals(gradient.data_ptr(), totals.data_ptr(), self._size, totals.dtype is torch.int64, scale)
             return gradient
         values = parameter.new_empty(self._size, dtype=parameter.dtype.to_real())
-        for out, block in zip(values.split(_BLOCK), self._totals(), strict=True):
-            out.copy_(block.mul_(scale))
+        for out, block in zip(values.split(_BLOCK), self._total_blocks, strict=True):
+            out.copy_(self._rounded(block).mul_(scale))
         gradient = values.view(parameter.dtype).view(parameter.shape)
-        if self.trainable.rows and not self._total_rows[-1]:  # Every contribution was sparse.
+        if sparse:
             rows = self._total_rows.nonzero().T
             return torch.sparse_coo_tensor(rows, gradient[rows[0]], parameter.shape, check_invariants=False)
         return gradient if gradient.stride() == parameter.stride() else torch.empty_like(parameter).copy_(gradient)
 
-    def _totals(self) -> Iterator[Tensor]:
-        # Rounded to the parameter's precision first, so that an exchange may return the total in that form.
-        return (block.to(self._precision).double() for block in self._total_blocks)
+    def _squares(self, totals: Tensor) -> Tensor:
+        if not self._plain:
+            return self._rounded(totals).square_()
+        squares = torch.empty_like(totals, dtype=torch.float64)
+        square_totals(squares.data_ptr(), totals.data_ptr(), totals.numel(), totals.dtype is torch.int64)
+        return squares
+
+    def _rounded(self, totals: Tensor) -> Tensor:
+        """Rounded to the parameter's precision first, so that an exchange may return the total in that form."""
+        return totals.to(self._precision).double()
 
 
 class Bucket:
@@ -192,11 +214,20 @@ class Bucket:
             slot.settle(peak)
 
 
-def _plain_address(tensor: Tensor, size: int) -> int:
-    """Where `size` float32 values lie in a row, or 0 if the tensor is anything else."""
-    plain = type(tensor) in (Tensor, nn.Parameter) and tensor.dtype is torch.float32 and tensor.layout is torch.strided
-    plain = plain and tensor.is_cpu and tensor.is_contiguous() and not tensor.is_neg() and tensor.numel() == size
-    return tensor.data_ptr() if plain else 0
+def add_gradients(gradients: Sequence[tuple[Slot, Tensor]], layer: int, micro_batch: int) -> None:
+    """Rounds each gradient into its slot. The ordinary ones share one call of the C kernel."""
+    addresses: list[int] = []
+    for slot, gradient in gradients:
+        if micro_batch == 0 and slot._sampling:
+            slot._take_sample(gradient)
+        if slot._target_address and (address := float32_address(gradient, slot._size)):
+            addresses += slot._target_address, address
+        else:
+            slot._magnitudes.append((slot._add_any(gradient), layer, micro_batch))
+    if addresses and not add_all(addresses):
+        for slot, gradient in gradients:
+            if slot._target_address in addresses and not gradient.to_dense().isfinite().all():
+                slot._magnitudes.append((math.nan, layer, micro_batch))
 
 
 def _times_power_of_two(values: Tensor, exponent: int) -> Tensor:

@@ -4,12 +4,13 @@ from collections.abc import Sequence
 from typing import Any
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 from unbroken.exact.digests import digest
 
 Tensors = tuple[Tensor | None, ...]
 """What passes between two layers, forward or backward."""
+_ORDINARY = (Tensor, nn.Parameter)
 
 
 def is_dense(shape: Sequence[int], strides: Sequence[int]) -> bool:
@@ -36,6 +37,13 @@ def memory_of(tensor: Tensor) -> Any:
         return tensor.numpy(force=True).reshape(-1).view("uint8")
     block = tensor.detach().as_strided((tensor.numel(),), (1,))
     return block.cpu().view(torch.uint8).numpy()
+
+
+def float32_address(tensor: Tensor, size: int) -> int:
+    """Where `size` float32 values lie in a row in the CPU's memory, or 0 if the tensor is anything else."""
+    plain = type(tensor) in _ORDINARY and tensor.dtype is torch.float32 and tensor.layout is torch.strided
+    plain = plain and tensor.is_cpu and tensor.is_contiguous() and not tensor.is_neg() and tensor.numel() == size
+    return tensor.data_ptr() if plain else 0
 
 
 def tensor_digest(tensor: Tensor) -> str:

@@ -10,9 +10,9 @@ from torch import Tensor
 
 from unbroken.errors import JobFailed
 from unbroken.exact.batches import data_order
-from unbroken.exact.calls import seed_everything
 from unbroken.exact.digests import combine
 from unbroken.exact.model import Model
+from unbroken.exact.seeds import seed_everything
 from unbroken.exact.step import Step
 from unbroken.exact.summation import Bucket
 from unbroken.exact.tensors import Tensors, dense, tensor_digest
@@ -77,7 +77,10 @@ class Trial:
     def _run(self, skipped: set[int], split: bool = False) -> Measured:
         model, layers = self._model, self._layers
         step, start = Step(model, [self.bucket], 1), _own_time()
-        outputs, storages = _watched_forward(step, layers, self._inputs)
+        if split:  # The hooks that measure activations would keep it from being split.
+            outputs, storages = step.forward(layers, 0, self._inputs), dict[int, int]()
+        else:
+            outputs, storages = _watched_forward(step, layers, self._inputs)
         forward = _own_time() - start
         kept = copies(outputs)
         seed_everything(self._index, model.device)
