@@ -86,8 +86,9 @@ def probe_layer(model: Model, index: int, samples: Samples, earlier: Sequence[Pr
     passes_on = typical and earlier[-1].make == make and _forms(first.outputs) == _forms(inputs)
     other_outputs, other_digest = (other_inputs, "") if passes_on else other_forward(model, index, other_inputs)
     if not typical:
-        split = trial.split()
-        passes += [trial.again() for _ in range(1 if first.forward + first.backward > _LONG_PASS else 2)]
+        repeats = 1 if first.forward + first.backward > _LONG_PASS else 2
+        split = trial.split(repeats)
+        passes += [trial.again() for _ in range(repeats)]
         # A running maximum, or a scale taken from the first input, shows only between different inputs.
         if other_digest != fresh_digest or len({one.digest for one in passes}) > 1:
             raise refusals.passes_differ(model, index)
@@ -191,7 +192,7 @@ def _deferrable(split: Measured | None, whole: list[Measured]) -> float:
     if split is None or split.digest != whole[0].digest:
         return 0.0
     share, first_half = split.second_half / split.backward, split.backward - split.second_half
-    # The split pass is timed only once, so it is compared with the slowest whole one.
+    # A pass that was disturbed must not rule the split out, so the slowest whole one is the measure.
     worthwhile = share > _LEAST_DEFERRED and first_half < max(one.backward for one in whole)
     return share * min(one.backward for one in whole) if worthwhile else 0.0
 

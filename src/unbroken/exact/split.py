@@ -88,7 +88,8 @@ def first_half(
         if gradient is not None:
             found[id(leaf)] = gradient
     for leaf in inputs:
-        if (gradient := found.get(id(leaf))) is not None:
+        if id(leaf) in found:
+            gradient = found[id(leaf)]
             # An addition hands one tensor to both its terms, and the layer before may change its gradient in place.
             twice = list(map(id, results)).count(id(gradient)) > 1
             found[id(leaf)] = _laid_out_like(leaf, gradient.clone() if twice else gradient)

@@ -59,10 +59,10 @@ class Trial:
     def again(self) -> Measured:
         return self._run(self._skipped)
 
-    def split(self) -> Measured | None:
-        """With the backward pass in two halves. None if the layer fails that way."""
+    def split(self, repeats: int) -> Measured | None:
+        """The quickest of some passes whose backward pass is in two halves. None if the layer fails that way."""
         try:
-            return self._run(self._skipped, split=True)
+            return min((self._run(self._skipped, split=True) for _ in range(repeats)), key=lambda one: one.backward)
         except JobFailed:
             return None
 
