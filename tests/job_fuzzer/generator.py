@@ -4,6 +4,7 @@ import ast
 import functools
 import random
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 
 from tests.job_fuzzer import features
@@ -67,19 +68,25 @@ def generate(seed: int) -> Case:
     title = f'"""Job {seed} of the fuzzer. Trap: {trap}. Features: {", ".join(chosen)}."""'
     # The planner chooses the cuts, so only a stage for each layer is sure to cut through a trap.
     stages = min(len(layers), 6 if trap and chosen[trap].layers else draw.randint(2, 4))
+    through_hook = _differentiates_through_hook(layers)
     return Case(
         seed=seed,
-        trap=trap,
+        trap=trap or (features.GRADIENT_THROUGH_HOOK if through_hook else None),
         features=tuple(chosen),
         source=_job_file(title, [feature.top for feature in chosen.values() if feature.top], code),
         low_precision=any(feature.low_precision for feature in chosen.values()),
-        must_be_refused=any(feature.must_be_refused for feature in chosen.values()),
+        must_be_refused=through_hook or any(feature.must_be_refused for feature in chosen.values()),
         steps=steps,
         resume_step=draw.randint(1, min(20, steps - 2)),
         pipeline=(stages, 1),
         before_resume=draw.choice([(1, 2), (1, 2), (1, 3), (2, 2)]),
         after_resume=draw.choice([(1, 1), (1, 2), (2, 1), (2, 2)]),
     )
+
+
+def _differentiates_through_hook(layers: list[str]) -> bool:
+    """Each of the two is harmless alone. But in a plain loop, torch.autograd.grad runs the earlier layer's hook."""
+    return ("ActivationHook", "OwnInputGradient") in pairwise(layer for layer in layers if layer != "nn.Identity")
 
 
 def _choose_features(draw: random.Random, trap: str | None, long: bool, sparse: bool) -> dict[str, Feature]:

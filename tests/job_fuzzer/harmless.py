@@ -138,6 +138,7 @@ class Detached(Block):
 
 
 class OwnInputGradient(Block):
+    @torch.enable_grad()  # An evaluation runs without gradients, in a plain loop too.
     def forward(self, h):
         x = h if h.requires_grad else h.detach().requires_grad_()
         return h + 0.1 * torch.autograd.grad(super().forward(x).square().sum(), x, create_graph=True)[0]

@@ -16,7 +16,7 @@ from unbroken.errors import CallRaised, Refused
 from unbroken.exact.digests import combine, digest, keyed
 from unbroken.exact.model import Model
 from unbroken.exact.order import DataOrder, HeldOut
-from unbroken.exact.related_inputs import UNRELATED, Relations, batch_relations
+from unbroken.exact.relations import UNRELATED, Relations, batch_relations
 from unbroken.exact.tensors import tensor_digest
 from unbroken.job import Job
 
@@ -89,7 +89,10 @@ def _collate(
         return copies[id(tensor)]
 
     originals, copies = list[Tensor](), dict[int, Tensor]()
-    inputs, target = tree_map_only(Tensor, copy, tuple(collated))
+    if type(collated[0]) is type(collated[1]) is Tensor:  # Only faster.
+        inputs, target = map(copy, collated)
+    else:
+        inputs, target = tree_map_only(Tensor, copy, tuple(collated))
     relations = batch_relations([copies[id(t)] for t in originals] if keep_aliases else originals, inputs)
     # A list with no tensor in it, such as one of strings, is a single argument.
     several = isinstance(inputs, tuple | list) and any(isinstance(item, Tensor) for item in inputs)

@@ -28,7 +28,8 @@ from unbroken.exact.hooks import check_hooks
 from unbroken.exact.model import Model, tie_names
 from unbroken.exact.optimizers import describe_optimizer, rehearse_update
 from unbroken.exact.outputs import checked_loss, checked_outputs
-from unbroken.exact.related_inputs import UNRELATED, Guard, Watch
+from unbroken.exact.related_inputs import Watch
+from unbroken.exact.relations import OUTSIDE, UNRELATED, RelatedInputs, output_relations, state_storages
 from unbroken.exact.schedulers import check_against_one_optimizer, rate_at
 from unbroken.exact.shared_memory import SharedMemory
 from unbroken.exact.sketches import Sketch, sketch, total
@@ -145,7 +146,10 @@ class _Chain:
         if self._window[0] == 0 or self._window[-1] == last:
             batch = load_batch(model, data_order(model.job), 1, micro_batch, keep_aliases=True)
         passing = _restarted(passing, with_graph=True)
-        self._relations = batch.relations if batch and self._window[0] == 0 else Guard({}).relations(passing)
+        self._relations = output_relations(passing)
+        if batch and self._window[0] == 0:
+            # A later window loads the target anew, so the comparison could not judge a write that reaches it.
+            self._relations = frozenset(one for one in batch.relations if one[2] != OUTSIDE or self._window[-1] == last)
         for index in self._window:
             self.inputs[index, turn] = copies(passing)
             if self._variant.copy_inputs:
@@ -179,7 +183,7 @@ class _Chain:
         arguments = batch.inputs if index == 0 and batch else inputs
         same_layout = _lie_like_copies([t for t in tree_leaves(arguments) if isinstance(t, Tensor)])
         uses = self._record.uses.setdefault(index, set())
-        watch = Watch(self._relations, arguments, lambda *use: uses.add(use), ()) if self._relations else None
+        watch = Watch(RelatedInputs(arguments, self._relations), lambda place, use: uses.add((place, use)))
         with model.calls(f"the forward pass of {model.name(index)}", "at step 1", "forward", index, *key):
             output = model.layers[index](*arguments)
         if index == len(model.job.layers) - 1 and batch:
@@ -190,9 +194,8 @@ class _Chain:
         else:
             outputs = checked_outputs(output, model.name(index))
             self._record.forwards[index, turn] = _described(outputs, {}, same_layout)
-        if watch:
-            watch.finish()
-        self._relations = Guard({}).relations(outputs, model.layers[index], watch)
+        watch.finish()
+        self._relations = output_relations(outputs, state_storages(model.layers[index]), watch.inputs)
         return outputs
 
 

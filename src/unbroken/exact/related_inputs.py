@@ -2,40 +2,31 @@
 
 The preflight refuses such a layer if it does so on the first micro-batches. This is for a relation, or a use of one,
 that comes only with a rare input. Computing that pass again would not find it, since every worker gets the same wrong
-result. So each forward pass works out how its outputs would be related in a plain loop, and tells the next layer.
-
-The relations travel as one more item in the tuple of tensors, so no transport has to know about them. A tuple of
-two or more items always ends with them, or with None if there are none. A lone tensor without relations goes alone.
+result. relations.py works out which inputs are related.
 """
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from enum import IntEnum
-from functools import partial
-from itertools import product
+from collections.abc import Callable, Sequence
+from functools import cached_property, partial
 from typing import Any
 
 import torch
 from torch import Tensor, nn
-from torch.autograd.graph import Node, get_gradient_edge
-from torch.utils._pytree import tree_leaves
 
 from unbroken.errors import JobFailed
 from unbroken.exact.facts import InputUse, InputUses
-from unbroken.exact.shared_memory import overlapping_pairs, storage_addresses
+from unbroken.exact.model import Model
+from unbroken.exact.relations import (
+    Edge,
+    RelatedInputs,
+    Relation,
+    Relations,
+    append_relations,
+    is_newly_computed,
+    output_relations,
+    state_storages,
+)
+from unbroken.exact.split import hooks_registered
 from unbroken.exact.tensors import Tensors
-
-
-class Kind(IntEnum):
-    SHARES_MEMORY = 0
-    UPSTREAM = 1
-    """The second tensor is the first, or autograd computed it from the first."""
-
-
-Relations = frozenset[tuple[int, int, int]]
-"""A kind, and two positions among a layer's inputs."""
-OUTSIDE = -1
-"""In place of the second position: the target, or an earlier layer's parameter, buffer or hook."""
-UNRELATED: Relations = frozenset()
 
 _IN_PLACE = (
     "changed its input {} in place. In a plain loop that would also change what shares its memory: another input, the "
@@ -61,33 +52,26 @@ _EXPLANATIONS = {
 class Watch:
     """Reports each use of a related input in one pass. Make it before the layer's call, and `finish` after the loss."""
 
-    def __init__(
-        self,
-        relations: Relations,
-        arguments: Sequence[Any],
-        report: Callable[[int, InputUse], None],
-        originals: Tensors,
-    ) -> None:
-        """`originals` are the tensors that `arguments` are copies of, if the caller has them."""
-        self.relations, self._report = relations, report
-        self.inputs = {place: t for place, t in enumerate(tree_leaves(arguments)) if isinstance(t, Tensor)}
-        self.edges = {place: _edge(t) for place, t in self.inputs.items() if t.requires_grad}
-        """Where each input was in the graph before the layer could overwrite it."""
-        shared, upstream = ({one for kind, one, _ in relations if kind == wanted} for wanted in Kind)
+    def __init__(self, inputs: RelatedInputs, report: Callable[[int, InputUse], None], originals: Tensors = ()) -> None:
+        """`originals` are the tensors that the inputs are copies of, if the caller has them."""
+        self.inputs, self._report = inputs, report
+        tensors = inputs.tensors
         self._before = {
-            place: (t._version, originals[place] if originals else t.detach().clone())
-            for place, t in self.inputs.items()
-            if place in shared
+            place: (tensors[place]._version, originals[place] if originals else tensors[place].detach().clone())
+            for place in sorted(inputs.having(Relation.SHARES_MEMORY))
         }
         self._gradients = {
-            place: _GradientWatch(self.inputs[place], partial(report, place)) for place in upstream & self.edges.keys()
+            place: _GradientWatch(tensors[place], partial(report, place))
+            for place in sorted(inputs.having(Relation.UPSTREAM) & inputs.edges.keys())
         }
+        self._hooks = hooks_registered()
 
     def finish(self) -> None:
+        layer_has_hooks = hooks_registered() != self._hooks
         for place, gradient in self._gradients.items():
-            gradient.finish(self.inputs[place], self.edges[place])
+            gradient.finish(self.inputs.edges[place], layer_has_hooks)
         for place, (version, original) in self._before.items():
-            now = self.inputs[place]
+            now = self.inputs.tensors[place]
             if original is not None and not _same_values(now, original):  # A write to `.data` leaves the version.
                 self._report(place, InputUse.CHANGED)
             if now._version != version and now.requires_grad:
@@ -101,16 +85,15 @@ class _GradientWatch:
         self._report = report
         self._arrived: Tensor | None = None
         had_hooks = tensor._backward_hooks is not None
-        self._handle = tensor.register_hook(self._arrive)  # type: ignore[no-untyped-call]
+        self._handle = tensor.register_hook(self._arrive)
         if not had_hooks and tensor.grad_fn is not None:
             # Our hook stays on the node. The layer's own hooks start a new list, as they would without ours.
             tensor._backward_hooks = None
-        self._hooks = len(tensor._backward_hooks or ())
 
-    def finish(self, tensor: Tensor, edge: tuple[Node, int]) -> None:
-        """A hook that only looks at the gradient is harmless, so the backward pass has to show what it does."""
+    def finish(self, edge: Edge, layer_has_hooks: bool) -> None:
+        """A hook that only looks at the gradient is harmless, so the backward pass has to show what a hook does."""
         differentiated, self._arrived = self._arrived is not None, None
-        if len(tensor._backward_hooks or ()) > self._hooks:
+        if layer_has_hooks:
             edge[0].register_prehook(partial(self._leave, edge[1]))
         else:
             self._handle.remove()
@@ -127,102 +110,34 @@ class _GradientWatch:
 
 
 class Guard:
-    """For the forward passes of one step or one evaluation."""
+    """For one layer's forward passes in a step or an evaluation. Fails the job at a use that is not `allowed`."""
 
-    def __init__(self, allowed: Mapping[int, InputUses]) -> None:
-        self._allowed = allowed
-        self._state: dict[nn.Module, dict[range, Tensor]] = {}
-        """Each layer's parameters and buffers, by the addresses of their storage."""
+    def __init__(self, layer: nn.Module, name: str, allowed: InputUses) -> None:
+        self._layer, self._name, self._allowed = layer, name, allowed
 
-    def watch(
-        self, index: int, name: str, where: str, relations: Relations, arguments: Sequence[Any], originals: Tensors
-    ) -> Watch:
-        return Watch(
-            relations, arguments, partial(_stop, self._allowed.get(index, frozenset()), name, where), originals
-        )
+    def watch(self, arguments: Sequence[Any], relations: Relations, originals: Tensors, where: str) -> Watch:
+        return Watch(RelatedInputs(arguments, relations), partial(self._check, where), originals)
 
-    def with_relations(self, outputs: Tensors, layer: nn.Module, watch: Watch | None) -> Tensors:
-        if watch is None and len(outputs) == 1 and (only := outputs[0]) is not None:
-            base = only._base
-            if (only if base is None else base).grad_fn is not None and not only._backward_hooks:
-                return outputs  # The usual case: one tensor, which the layer has just computed.
-        if relations := self.relations(outputs, layer, watch):
-            return (*outputs, torch.tensor(sorted(relations), dtype=torch.int32, device="cpu"))
-        return (*outputs, None) if len(outputs) > 1 else outputs
+    def with_relations(self, outputs: Tensors, watch: Watch | None) -> Tensors:
+        """What the next layer is sent."""
+        if watch is None and len(outputs) == 1 and (only := outputs[0]) is not None and is_newly_computed(only):
+            return outputs
+        return append_relations(outputs, output_relations(outputs, self._state, watch.inputs if watch else None))
 
-    def relations(self, outputs: Tensors, layer: nn.Module | None = None, watch: Watch | None = None) -> Relations:
-        """Those that the layer made, and those that its outputs inherit from its inputs."""
-        tensors = {place: t for place, t in enumerate(outputs) if t is not None}
-        state = self._state_of(layer) if layer is not None else {}
-        shared = {(place, OUTSIDE) for place, t in tensors.items() if storage_addresses(t) in state}
-        shared |= overlapping_pairs(tensors, tensors) - {(place, place) for place in tensors}
-        tracked = {place: t for place, t in tensors.items() if t.requires_grad}
-        upstream = {
-            (place, OUTSIDE) for place, t in tracked.items() if t._backward_hooks or isinstance(t, nn.Parameter)
-        }
-        edges = {place: _edge(t) for place, t in tracked.items()}
-        below = {place: _edges_below(edge) if len(edges) > 1 else {edge} for place, edge in edges.items()}
-        upstream |= {
-            (one, other) for one, other in product(edges, edges) if one != other and edges[one] in below[other]
-        }
-        if watch:
-            views = overlapping_pairs(tensors, watch.inputs)
-            shared.update(_inherited(watch.relations, Kind.SHARES_MEMORY, views, views))
-            pairs = list(product(edges, watch.edges))
-            same = {(out, into) for out, into in pairs if edges[out] == watch.edges[into]}
-            computed = {(out, into) for out, into in pairs if watch.edges[into] in below[out]}
-            upstream.update(_inherited(watch.relations, Kind.UPSTREAM, same, computed))
-        return frozenset((kind, *pair) for kind, pairs in zip(Kind, (shared, upstream), strict=True) for pair in pairs)
+    @cached_property
+    def _state(self) -> dict[range, Tensor]:
+        return state_storages(self._layer)
 
-    def _state_of(self, layer: nn.Module) -> dict[range, Tensor]:
-        if layer not in self._state:
-            tensors = (*layer.parameters(), *layer.buffers())
-            self._state[layer] = {addresses: t for t in tensors if (addresses := storage_addresses(t))}
-        return self._state[layer]
+    def _check(self, where: str, place: int, use: InputUse) -> None:
+        if (place, use) not in self._allowed:
+            raise JobFailed(f"The job failed {where}: {self._name} {_EXPLANATIONS[use].format(place)}")
 
 
-def without_relations(passed: Tensors) -> tuple[Tensors, Relations]:
-    """Takes a tuple of two or more items from `Guard.with_relations`."""
-    rows = passed[-1]
-    return passed[:-1], UNRELATED if rows is None else frozenset(map(tuple, rows.tolist()))
-
-
-def batch_relations(tensors: Sequence[Tensor], inputs: object) -> Relations:
-    """`tensors` are those of a collated batch, in order, and `inputs` is the part that the first layer gets."""
-    numbered = dict(enumerate(tensors))
-    if not (pairs := overlapping_pairs(numbered, numbered) - {(number, number) for number in numbered}):
-        return UNRELATED
-    places = dict(enumerate(place for place, item in enumerate(tree_leaves(inputs)) if isinstance(item, Tensor)))
-    return frozenset((Kind.SHARES_MEMORY, places[a], places.get(b, OUTSIDE)) for a, b in pairs if a in places)
-
-
-def _stop(allowed: InputUses, layer: str, where: str, place: int, use: InputUse) -> None:
-    if (place, use) not in allowed:
-        raise JobFailed(f"The job failed {where}: {layer} {_EXPLANATIONS[use].format(place)}")
-
-
-def _inherited(
-    relations: Relations, kind: Kind, firsts: set[tuple[int, int]], seconds: set[tuple[int, int]]
-) -> Iterator[tuple[int, int]]:
-    """`firsts` and `seconds` pair an output with an input whose side of a relation it takes over."""
-    for (one, first), (other, second) in product(firsts, {*seconds, (OUTSIDE, OUTSIDE)}):
-        if one != other and (kind, first, second) in relations:
-            yield one, other
-
-
-def _edge(tensor: Tensor) -> tuple[Node, int]:
-    return tensor.grad_fn or get_gradient_edge(tensor).node, tensor.output_nr
-
-
-def _edges_below(top: tuple[Node, int]) -> set[tuple[Node, int]]:
-    """With `top` itself. The outputs of one node, such as those of `chunk`, are different edges."""
-    found, unvisited = {top}, [top[0]]
-    while unvisited:
-        for node, position in unvisited.pop().next_functions:
-            if node is not None and (node, position) not in found:
-                found.add((node, position))
-                unvisited.append(node)
-    return found
+def guard_of(model: Model, index: int) -> Guard | None:
+    """The preflight and the spot checks run single layers, whose inputs come without relations, and so have none."""
+    if model.allowed_uses is None:
+        return None
+    return Guard(model.layers[index], model.name(index), model.allowed_uses.get(index, frozenset()))
 
 
 @torch.no_grad()

@@ -9,6 +9,7 @@ import weakref
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
+from itertools import pairwise
 from types import SimpleNamespace
 
 import numpy
@@ -87,6 +88,14 @@ def overlapping_pairs(ones: Mapping[int, Tensor], others: Mapping[int, Tensor]) 
         for other_key, other, block in blocks
         if own.start < block.stop and block.start < own.stop and (one is other or _overlap(one, other))
     }
+
+
+def overlapping_within(tensors: Mapping[int, Tensor]) -> set[tuple[int, int]]:
+    """The same for different tensors of one collection. Each pair is there in both orders."""
+    blocks = sorted((block.start, block.stop) for tensor in tensors.values() if (block := storage_addresses(tensor)))
+    if all(stop <= start for (_, stop), (start, _) in pairwise(blocks)):
+        return set()
+    return {(one, other) for one, other in overlapping_pairs(tensors, tensors) if one != other}
 
 
 def storage_addresses(tensor: Tensor) -> range:
