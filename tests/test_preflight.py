@@ -26,6 +26,7 @@ REFUSALS = {
     "an auxiliary gradient": rf"layer 1 \(Layer\) {OTHER_GRADIENT}auxiliary loss",
     "a global in the backward pass": rf"layer 0 \(Linear\) {OTHER_GRADIENT}through a global",
     "a gradient through earlier layers": rf"layer 1 \(Layer\) with the loss {OTHER_RESULTS}autograd.grad",
+    "a gradient through an earlier hook": rf"layer 1 \(Layer\) with the loss {OTHER_RESULTS}hook",
     "a skip that is overwritten": rf"layer 1 \(Layer\) {OTHER_RESULTS}in place",
     "a hook on one use of a tie": rf"layer 2 \(Linear\) {OTHER_GRADIENT}every use",
     "a hook on the second use of a tie": rf"layer 2 \(Linear\) {OTHER_GRADIENT}every use",

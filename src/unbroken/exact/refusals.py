@@ -134,7 +134,7 @@ def outputs_differ(layer: str) -> Refused:
         f"- It reads what another layer, a builder, the data set or an update left behind. {_PASS_IT_ON}\n"
         "- It changes an input in place that shares memory with another input or the target. It gets a "
         "separate copy of each, so use the operation that is not in place.\n"
-        f"- It differentiates through an earlier layer. {_ONE_GRAPH}\n"
+        f"- It differentiates through an earlier layer or its hook. {_ONE_GRAPH}\n"
         "- It keeps a view or a cached copy of a trained weight. Compute that from the parameter in each forward pass."
     )
 

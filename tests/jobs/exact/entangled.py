@@ -197,6 +197,21 @@ class ReturnsBuffer(nn.Linear):
         return self.default if len(x) == 1 else super().forward(x)
 
 
+class Positions(nn.Linear):
+    """Returns a mask and a view of a buffer, as Hugging Face's embeddings do."""
+
+    def __init__(self, *sizes: int) -> None:
+        super().__init__(*sizes)
+        self.register_buffer("positions", torch.arange(2 * WIDTH)[None])
+
+    def forward(self, x: Tensor) -> tuple[Tensor | None, ...]:
+        return super().forward(x), (x[:, :1] > 0).expand_as(x), None, self.positions[:, :WIDTH]
+
+
+def attend(f: Callable[[Tensor], Tensor], h: Tensor, mask: Tensor, cache: None, positions: Tensor) -> Any:
+    return f(h * mask + positions).tanh(), mask, cache, positions
+
+
 def always(use: Callable[[Tensor], object]) -> Callable[[], nn.Module]:
     """A layer that does something to its first input, and then merges it with the second."""
     return layer(lambda f, h, skip: (use(h), f(h) + skip)[1])
@@ -243,6 +258,9 @@ HARMFUL: dict[str, Callable[[], Changes]] = {
     },
     "a gradient through earlier layers": lambda: {
         "layers": [layer(lambda f, x: (f(x.requires_grad_()).tanh(), x)), layer(slope)]
+    },
+    "a gradient through an earlier hook": lambda: {
+        "layers": [layer(lambda f, x: halve_gradient(f(x))), layer(lambda f, h: slope(f, h, h))]
     },
     "a skip that is overwritten": lambda: {"layers": [FORK, layer(lambda f, h, skip: f(h.relu_()) + skip), linear]},
     "a hook on one use of a tie": lambda: {"layers": [masked, nn.Tanh, linear], "tied": TIE},
@@ -315,6 +333,9 @@ LATE: dict[str, Callable[[], Changes]] = {
     },
     "a hook on a skip later": lambda: {"layers": [FORK, rarely(halve_gradient), linear]},
     "a hook in place on a skip later": lambda: {"layers": [FORK, rarely(hooks(lambda g: g.mul_(0.5))), linear]},
+    "a hook on a skip's node later": lambda: {
+        "layers": [FORK, rarely(lambda h: h.grad_fn.register_prehook(lambda g: (g[0] / 2,))), linear]
+    },
     "a hook on a carried input later": lambda: {
         "layers": [linear, layer(lambda f, x: (x, f(x))), CARRY, rarely(halve_gradient)]
     },
@@ -375,6 +396,9 @@ LATE_AND_HARMLESS: dict[str, Callable[[], Changes]] = {
     "a rare alias that is only read": lambda: {"layers": [RARE_FORK, CARRY, always(Tensor.tanh), linear]},
     "a write once the alias is gone": lambda: {
         "layers": [RARE_FORK, layer(lambda f, h, skip: (h, skip + 1)), always(double)]
+    },
+    "a mask and positions from a buffer, carried": lambda: {
+        "layers": [partial(Positions, WIDTH, WIDTH), *[layer(attend)] * 2, layer(lambda *inputs: attend(*inputs)[0])]
     },
     "a write to an alias of an unused input": lambda: {"layers": [FORK, layer(lambda f, h, skip: f(double(h)))]},
     "a hook on an alias of an unused input": lambda: {"layers": [FORK, layer(lambda f, h, _: f(halve_gradient(h)))]},
