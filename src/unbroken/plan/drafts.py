@@ -28,7 +28,7 @@ _UPDATE_BYTES_PER_SECOND = 350e6
 """Of the sum, for clearing it, the norm, the update and the hashes."""
 _BULK_UPDATE_BYTES_PER_SECOND, _BULK_LOCAL_BYTES_PER_SECOND = 1200e6, 1500e6
 """The same for the bulk of large parts. Between hosts, bulk is no faster."""
-_DRAIN_COVER = float(__import__("os").environ.get("X_COVER", 1.5))
+_DRAIN_COVER = 1.5
 """Enough weight gradients are put off to fill so many times the pipeline's drain."""
 _SPLIT_GAIN = 0.7
 """The share of the drain that they can fill at best, since passes waver."""

@@ -22,6 +22,8 @@ VERY_SLOW = 0.3
 """A worker at this share of the usual speed, or less, may be left out."""
 _MANY_MACHINES, _FEWER_GAIN = 16, 0.15
 """On more machines than this, workers are left out if that takes this share off a step."""
+_FEWEST_REPLICAS = 3
+"""Of each stage, that must remain when workers are left out. Speed must not make a fault cost a restore."""
 _FINALISTS = 3
 _ROUNDS = 8
 """So many of the cheapest guesses are improved, by so many moves at most."""
@@ -81,12 +83,8 @@ class Planner:
         In a `hurry`, no other number of stages or spans is tried if the previous one will do.
         """
         best = self._best(workers, previous, hurry)
-        if not hurry and self._is_bound_by_messages(best, workers):
-            fastest = sorted(workers, key=lambda worker: (-worker.speed, not worker.parts))[: len(workers) // 2]
-            if len(self.usable(fastest)) == len(fastest):
-                fewer = self.plan(fastest, previous)
-                if fewer.seconds < (1 - _FEWER_GAIN) * best.seconds:
-                    return fewer
+        if not hurry and (fewer := self._with_half(best, workers, previous)):
+            return fewer
         # Even with no micro-batch, a worker has to exchange and update, so a very slow one holds up the rest.
         rest = [worker for worker in workers if worker.speed > VERY_SLOW]
         if len(rest) < len(workers) and len(self.usable(rest)) == len(rest) > 0:
@@ -94,10 +92,19 @@ class Planner:
             return min(options, key=lambda p: p.seconds * (1 + LONE_HOLDER * (min(map(len, p.layout.pools)) == 1)))
         return best
 
-    def _is_bound_by_messages(self, plan: Plan, workers: Sequence[Candidate]) -> bool:
-        """Whether so little of a step on many machines is computing that half of the workers may be faster."""
+    def _with_half(self, best: Plan, workers: Sequence[Candidate], previous: Layout | None) -> Plan | None:
+        """A plan for the faster half of many machines, if a step is mostly messages and enough replicas remain."""
         passes = self._batches * self._costs.seconds[0, -1] / sum(worker.speed for worker in workers)
-        return len({worker.host for worker in workers}) > _MANY_MACHINES and bool(4 * passes < plan.seconds)
+        if len({worker.host for worker in workers}) <= _MANY_MACHINES or 4 * passes > best.seconds:
+            return None
+        ranked = sorted(workers, key=lambda worker: (-worker.speed, not worker.parts))
+        fastest, others = ranked[: len(ranked) // 2], ranked[len(ranked) // 2 :]
+        held = frozenset[str]().union(*(worker.parts for worker in fastest))
+        if len(self.usable(fastest)) < len(fastest) or any(worker.parts - held for worker in others):
+            return None
+        fewer = self.plan(fastest, previous)
+        safe = min(map(len, fewer.layout.pools)) >= _FEWEST_REPLICAS
+        return fewer if safe and fewer.seconds < (1 - _FEWER_GAIN) * best.seconds else None
 
     def _best(self, workers: Sequence[Candidate], previous: Layout | None, hurry: bool) -> Plan:
         forecast = self._forecast(workers)
