@@ -15,9 +15,9 @@ from tests.surveying import outcomes
 from tests.test_bad_input import assert_one_message
 from unbroken.errors import JobFailed
 from unbroken.exact import reference
-from unbroken.exact.comparison import allowed_uses
+from unbroken.exact.comparison import allowed_uses, with_reads
 from unbroken.exact.model import Model
-from unbroken.exact.plain_loop import Variant, chained
+from unbroken.exact.plain_loop import Variant, chained, isolated
 from unbroken.exact.step import Step
 from unbroken.exact.summation import Bucket
 from unbroken.exact.survey import empty_model
@@ -37,6 +37,8 @@ STOPS = {
     "a hook that begins to clip": (1, HOOK),
     "a write to .data later": (1, IN_PLACE),
     "a write that begins to change values": (1, IN_PLACE),
+    "a write whose alias is rarely read": (1, IN_PLACE),
+    "a hook whose alias is rarely read": (1, HOOK),
     "a rare alias": (1, IN_PLACE),
     "a rare view, carried": (2, IN_PLACE),
     "a rare alias that is rarely hooked": (2, HOOK),
@@ -55,7 +57,8 @@ def built(case: str, guarded: bool, one_window: bool = True) -> Model:
     model, layers = empty_model(job), range(len(job.layers))
     if guarded:
         windows = [layers] if one_window else [[index] for index in layers]
-        records = [record for record, _ in chained(empty_model(job), windows, Variant())]
+        chains = zip(windows, chained(empty_model(job), windows, Variant()), strict=True)
+        records = [with_reads(one, isolated(empty_model(job), window, inputs)) for window, (one, inputs) in chains]
         model.allowed_uses = allowed_uses(probe(job), records)
     reference.build_whole(model)
     return model
@@ -117,8 +120,8 @@ def test_relations_reach_a_later_stage(case: str, tmp_path: Path) -> None:
     assert not done.all("step")
 
 
-def test_relations_that_come_and_go_between_stages_change_no_bit(tmp_path: Path) -> None:
-    case = "a rare alias that is only read"
+@pytest.mark.parametrize("case", ["a rare alias that is only read", "a write after its alias was read"])
+def test_relations_between_stages_change_no_bit(case: str, tmp_path: Path) -> None:
     flags = ["--workers", 3, "--stages", 3, "--dir", tmp_path / "run", "--json"]
     done = unbroken("run", ENTANGLED, *sets(case=case, steps=3), *flags)
     expected = unbroken("reference", ENTANGLED, *sets(case=case, steps=3), "--dir", tmp_path / "reference", "--json")

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
+import msgspec
 import torch
 
 from unbroken.errors import Refused
@@ -76,6 +77,12 @@ def compare_with_probes(job: Job, probes: Sequence[Probe], plain: Sequence[Recor
             if forward.same_layout:
                 raise refusals.outputs_differ(_name(job, by_layer[index], index))
             return  # From here on the inputs differ, perhaps only by rounding.
+
+
+def with_reads(plain: Record, alone: Record) -> Record:
+    """Adds which inputs were read, for each layer that used a related input."""
+    uses = {index: found and found | alone.uses[index] for index, found in plain.uses.items()}
+    return msgspec.structs.replace(plain, uses=uses)
 
 
 def allowed_uses(probes: Sequence[Probe], plain: Sequence[Record]) -> dict[int, InputUses]:

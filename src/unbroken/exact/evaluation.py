@@ -13,8 +13,8 @@ from torch import nn
 from unbroken.exact.batches import load_held_out
 from unbroken.exact.model import Model
 from unbroken.exact.outputs import checked_loss, checked_outputs
-from unbroken.exact.related_inputs import guard_of
-from unbroken.exact.relations import UNRELATED, split_relations
+from unbroken.exact.related_inputs import Watch, guard_of
+from unbroken.exact.relations import UNRELATED, RelatedInputs, split_relations
 from unbroken.exact.tensors import Tensors, dense
 from unbroken.exact.verdict import Losses
 
@@ -38,7 +38,7 @@ class Evaluation:
             arguments: Sequence[Any] = [t if t is None else t.clone() for t in inputs]
             if batch and index == 0:
                 arguments, relations = batch.inputs, batch.relations
-            watch = guard.watch(arguments, relations, inputs, where) if guard and relations else None
+            watch = Watch(RelatedInputs(arguments, relations), inputs) if guard and relations else None
             with model.calls(f"the forward pass of {name}", where, "evaluate", index, micro_batch), _eval_mode(module):
                 output = module(*arguments)
             if batch and index == last:
@@ -47,9 +47,9 @@ class Evaluation:
                 loss, count = checked_loss(result)
                 self.losses[micro_batch] = loss.item(), count
                 output = ()
-            if watch:
-                watch.finish()
             outputs = checked_outputs(output, name)
+            if guard and watch:
+                guard.check(watch, outputs, where)
             passed = guard.with_relations(outputs, watch) if guard else outputs
             inputs = tuple(t if t is None else dense(t) for t in passed)
         return inputs

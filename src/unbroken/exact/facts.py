@@ -60,7 +60,7 @@ class LayerFacts(msgspec.Struct, frozen=True):
 
 
 class InputUse(StrEnum):
-    """What a layer may do to an input that, in a plain loop, reaches beyond that input. See related_inputs.py."""
+    """What a layer may do to an input that, in a plain loop, may reach beyond it. See related_inputs.py."""
 
     CHANGED = "changed"
     """It gave the input other values, in place."""
@@ -69,6 +69,8 @@ class InputUse(StrEnum):
     DIFFERENTIATED = "differentiated"
     HOOKED = "hooked"
     """Its hook changed the input's gradient."""
+    READ = "read"
+    """Autograd computed an output from the input. This matters only beside another use of a related input."""
 
 
 InputUses = frozenset[tuple[int, InputUse]]

@@ -68,7 +68,8 @@ class Record(msgspec.Struct):
     kinds: dict[int, str] = {}
     """The class of each layer."""
     uses: dict[int, set[tuple[int, InputUse]]] = {}
-    """By layer: what it did to related inputs here, where the comparison judges the result."""
+    """By layer: what it did to related inputs here, where the comparison judges the result. Only `isolated` can tell
+    which inputs were read, since two inputs may be one tensor in the plain loop."""
     rate: float | None = None
     """What `learning_rate(0)` gave between the turns."""
     failure: tuple[int, str] | None = None
@@ -183,7 +184,7 @@ class _Chain:
         arguments = batch.inputs if index == 0 and batch else inputs
         same_layout = _lie_like_copies([t for t in tree_leaves(arguments) if isinstance(t, Tensor)])
         uses = self._record.uses.setdefault(index, set())
-        watch = Watch(RelatedInputs(arguments, self._relations), lambda place, use: uses.add((place, use)))
+        watch = Watch(RelatedInputs(arguments, self._relations))
         with model.calls(f"the forward pass of {model.name(index)}", "at step 1", "forward", index, *key):
             output = model.layers[index](*arguments)
         if index == len(model.job.layers) - 1 and batch:
@@ -194,7 +195,7 @@ class _Chain:
         else:
             outputs = checked_outputs(output, model.name(index))
             self._record.forwards[index, turn] = _described(outputs, {}, same_layout)
-        watch.finish()
+        watch.finish(lambda place, use: uses.add((place, use)))
         self._relations = output_relations(outputs, state_storages(model.layers[index]), watch.inputs)
         return outputs
 
@@ -212,6 +213,8 @@ def isolated(model: Model, window: Window, inputs: Inputs) -> Record:
                 step, layers, micro_batch = Step(model, [], 1), range(index, index + 1), _micro_batch(model.job, turn)
                 outputs = step.forward(layers, micro_batch, inputs.pop((index, turn)))
                 record.forwards[index, turn] = _described(outputs, step.losses)
+                read = step.inputs_read(index, micro_batch)
+                record.uses.setdefault(index, set()).update((place, InputUse.READ) for place in read)
                 above = gradients[turn] if turn in gradients else _seeds(outputs)
                 comparable = comparable and len(above) == len(outputs)
                 comparable = comparable and _backward(model, step, index, turn, above, gradients)

@@ -7,7 +7,6 @@ result. relations.py works out which inputs are related.
 
 from collections.abc import Callable, Sequence
 from functools import cached_property, partial
-from typing import Any
 
 import torch
 from torch import Tensor, nn
@@ -19,7 +18,6 @@ from unbroken.exact.relations import (
     Edge,
     RelatedInputs,
     Relation,
-    Relations,
     append_relations,
     is_newly_computed,
     output_relations,
@@ -50,39 +48,38 @@ _EXPLANATIONS = {
 
 
 class Watch:
-    """Reports each use of a related input in one pass. Make it before the layer's call, and `finish` after the loss."""
+    """Finds each use of a related input in one pass. Make it before the layer's call, and `finish` after the loss."""
 
-    def __init__(self, inputs: RelatedInputs, report: Callable[[int, InputUse], None], originals: Tensors = ()) -> None:
+    def __init__(self, inputs: RelatedInputs, originals: Tensors = ()) -> None:
         """`originals` are the tensors that the inputs are copies of, if the caller has them."""
-        self.inputs, self._report = inputs, report
-        tensors = inputs.tensors
+        self.inputs, tensors = inputs, inputs.tensors
         self._before = {
             place: (tensors[place]._version, originals[place] if originals else tensors[place].detach().clone())
             for place in sorted(inputs.having(Relation.SHARES_MEMORY))
         }
         self._gradients = {
-            place: _GradientWatch(tensors[place], partial(report, place))
+            place: _GradientWatch(tensors[place])
             for place in sorted(inputs.having(Relation.UPSTREAM) & inputs.edges.keys())
         }
         self._hooks = hooks_registered()
 
-    def finish(self) -> None:
+    def finish(self, report: Callable[[int, InputUse], None]) -> None:
+        """A hook is reported later, in the backward pass."""
         layer_has_hooks = hooks_registered() != self._hooks
         for place, gradient in self._gradients.items():
-            gradient.finish(self.inputs.edges[place], layer_has_hooks)
+            gradient.finish(self.inputs.edges[place], layer_has_hooks, partial(report, place))
         for place, (version, original) in self._before.items():
             now = self.inputs.tensors[place]
             if original is not None and not _same_values(now, original):  # A write to `.data` leaves the version.
-                self._report(place, InputUse.CHANGED)
+                report(place, InputUse.CHANGED)
             if now._version != version and now.requires_grad:
-                self._report(place, InputUse.WRITTEN)
+                report(place, InputUse.WRITTEN)
 
 
 class _GradientWatch:
     """It must not own the tensor or its node: Python cannot collect a cycle that passes through autograd."""
 
-    def __init__(self, tensor: Tensor, report: Callable[[InputUse], None]) -> None:
-        self._report = report
+    def __init__(self, tensor: Tensor) -> None:
         self._arrived: Tensor | None = None
         had_hooks = tensor._backward_hooks is not None
         self._handle = tensor.register_hook(self._arrive)
@@ -90,23 +87,23 @@ class _GradientWatch:
             # Our hook stays on the node. The layer's own hooks start a new list, as they would without ours.
             tensor._backward_hooks = None
 
-    def finish(self, edge: Edge, layer_has_hooks: bool) -> None:
+    def finish(self, edge: Edge, layer_has_hooks: bool, report: Callable[[InputUse], None]) -> None:
         """A hook that only looks at the gradient is harmless, so the backward pass has to show what a hook does."""
         differentiated, self._arrived = self._arrived is not None, None
         if layer_has_hooks:
-            edge[0].register_prehook(partial(self._leave, edge[1]))
+            edge[0].register_prehook(partial(self._leave, report, edge[1]))
         else:
             self._handle.remove()
         if differentiated:
-            self._report(InputUse.DIFFERENTIATED)
+            report(InputUse.DIFFERENTIATED)
 
     def _arrive(self, gradient: Tensor | None) -> None:
         self._arrived = None if gradient is None else gradient.detach().clone()
 
-    def _leave(self, position: int, gradients: Sequence[Tensor | None]) -> None:
+    def _leave(self, report: Callable[[InputUse], None], position: int, gradients: Sequence[Tensor | None]) -> None:
         arrived, leaving, self._arrived = self._arrived, gradients[position], None
         if arrived is not None and leaving is not None and not _same_values(arrived.to_dense(), leaving.to_dense()):
-            self._report(InputUse.HOOKED)
+            report(InputUse.HOOKED)
 
 
 class Guard:
@@ -115,8 +112,13 @@ class Guard:
     def __init__(self, layer: nn.Module, name: str, allowed: InputUses) -> None:
         self._layer, self._name, self._allowed = layer, name, allowed
 
-    def watch(self, arguments: Sequence[Any], relations: Relations, originals: Tensors, where: str) -> Watch:
-        return Watch(RelatedInputs(arguments, relations), partial(self._check, where), originals)
+    def check(self, watch: Watch, outputs: Tensors, where: str) -> None:
+        """A use may have been harmless in the preflight only because the layer did not read the related input there."""
+        if allowed := self._allowed:
+            newly_read = {place for place in watch.inputs.read_for(outputs) if (place, InputUse.READ) not in allowed}
+            affected = {first for _, first, second in watch.inputs.relations if second in newly_read}
+            allowed = frozenset((place, use) for place, use in allowed if place not in affected)
+        watch.finish(partial(self._fail_unless, allowed, where))
 
     def with_relations(self, outputs: Tensors, watch: Watch | None) -> Tensors:
         """What the next layer is sent."""
@@ -128,8 +130,8 @@ class Guard:
     def _state(self) -> dict[range, Tensor]:
         return state_storages(self._layer)
 
-    def _check(self, where: str, place: int, use: InputUse) -> None:
-        if (place, use) not in self._allowed:
+    def _fail_unless(self, allowed: InputUses, where: str, place: int, use: InputUse) -> None:
+        if (place, use) not in allowed:
             raise JobFailed(f"The job failed {where}: {self._name} {_EXPLANATIONS[use].format(place)}")
 
 

@@ -51,6 +51,11 @@ class RelatedInputs:
         """The positions that come first in such a relation."""
         return {first for relation, first, _ in self.relations if relation == wanted}
 
+    def read_for(self, outputs: Tensors) -> set[int]:
+        """The positions of the inputs from which autograd computed an output."""
+        below = {edge for t in outputs if t is not None and t.requires_grad for edge in _edges_below(_edge(t))}
+        return {place for place, edge in self.edges.items() if edge in below}
+
 
 def batch_relations(tensors: Sequence[Tensor], inputs: object) -> Relations:
     """`tensors` are those of a collated batch, in order, and `inputs` is the part that the first layer gets."""

@@ -19,8 +19,8 @@ from unbroken.exact import grid
 from unbroken.exact.batches import Batch, data_order, load_batch
 from unbroken.exact.model import Model, describe_part
 from unbroken.exact.outputs import checked_loss, checked_outputs, suspect_sum
-from unbroken.exact.related_inputs import guard_of
-from unbroken.exact.relations import UNRELATED, split_relations
+from unbroken.exact.related_inputs import Watch, guard_of
+from unbroken.exact.relations import UNRELATED, RelatedInputs, split_relations
 from unbroken.exact.samples import Recording, Sampler
 from unbroken.exact.split import (
     Gradients,
@@ -139,6 +139,11 @@ class Step:
         if layers[0] == 0:
             del self.examples[micro_batch], self._batch_hashes[micro_batch]
 
+    def inputs_read(self, index: int, micro_batch: int) -> set[int]:
+        """Between a layer's two passes: the positions of the inputs from which autograd computed an output."""
+        leaves, outputs, _ = self._layers[index].graphs[micro_batch]
+        return RelatedInputs(leaves, UNRELATED).read_for(outputs)
+
     def layer_seconds(self) -> dict[int, float]:
         """What a micro-batch has typically taken in each layer."""
         timed = {index: layer for index, layer in self._layers.items() if layer.backward_seconds}
@@ -205,7 +210,7 @@ class Step:
             arguments, self.examples[micro_batch] = batch.inputs, batch.examples
             self._batch_hashes[micro_batch], relations = batch.hash, batch.relations
         if guard and relations:
-            watch = guard.watch(arguments, relations, leaves, layer.forward.where(micro_batch))
+            watch = Watch(RelatedInputs(arguments, relations), leaves)
         hooks = hooks_registered()  # The watch removes its hooks again, unless the layer registers one.
         output = layer.forward.run(micro_batch, layer.module, arguments)
         if (total := suspect_sum(output)) is not None:
@@ -213,9 +218,9 @@ class Step:
         if index == self._last and batch is not None:
             output, count = checked_loss(self._loss.run(micro_batch, self._model.job.loss, (output, batch.target)))
             self.losses[micro_batch] = (output.item(), count)
-        if watch:
-            watch.finish()
         outputs = checked_outputs(output, layer.name)
+        if guard and watch:
+            guard.check(watch, outputs, layer.forward.where(micro_batch))
         layer.graphs[micro_batch] = leaves, outputs, hooks != hooks_registered()
         if self.sampler and (recording := self.sampler.begin(index, micro_batch)):
             recording.forward(leaves, outputs, is_loss=index == self._last)

@@ -9,7 +9,7 @@ from typing import TypeVar
 import msgspec
 
 from unbroken.errors import JobFailed
-from unbroken.exact.comparison import compare
+from unbroken.exact.comparison import compare, with_reads
 from unbroken.exact.model import Model
 from unbroken.exact.plain_loop import Record, Variant, Window, chained, isolated
 from unbroken.host.children import NoAnswer, in_child, limit_growth
@@ -55,7 +55,7 @@ class Comparer:
             if (alone := self._isolated(window, plain)).failure:
                 alone = self._isolated(window, plain)  # The error may have been a passing one, as in reading a file.
             compare(self.model.job, window, plain.record, alone, self._rounded(windows[:count], variant))
-            yield plain.record
+            yield with_reads(plain.record, alone)
 
     def _chained(self, windows: Sequence[Window], variant: Variant) -> Iterator[_Chained]:
         def produce() -> Iterator[_Chained]:

@@ -346,6 +346,12 @@ LATE: dict[str, Callable[[], Changes]] = {
     "a write that begins to change values": lambda: {
         "layers": [FORK, always(lambda h: h.mul_(2 if len(h) == 1 else 1)), linear]
     },
+    "a write whose alias is rarely read": lambda: {
+        "layers": [FORK, layer(lambda f, h, skip: f(double(h)) + (skip if len(h) == 1 else 0))]
+    },
+    "a hook whose alias is rarely read": lambda: {
+        "layers": [FORK, layer(lambda f, h, skip: f(halve_gradient(h)) + (skip if len(h) == 1 else 0))]
+    },
     "a rare alias": lambda: {"layers": [RARE_FORK, always(double), linear]},
     "a rare view, carried": lambda: {
         "layers": [layer(lambda f, x: (h := f(x), h[:, :1] if len(h) == 1 else h + 1)), CARRY, always(double)]
@@ -399,6 +405,9 @@ LATE_AND_HARMLESS: dict[str, Callable[[], Changes]] = {
     },
     "a mask and positions from a buffer, carried": lambda: {
         "layers": [partial(Positions, WIDTH, WIDTH), *[layer(attend)] * 2, layer(lambda *inputs: attend(*inputs)[0])]
+    },
+    "a write after its alias was read": lambda: {
+        "layers": [FORK, layer(lambda f, h, skip: (skip + 1) + f(double(h))), linear]
     },
     "a write to an alias of an unused input": lambda: {"layers": [FORK, layer(lambda f, h, skip: f(double(h)))]},
     "a hook on an alias of an unused input": lambda: {"layers": [FORK, layer(lambda f, h, _: f(halve_gradient(h)))]},
