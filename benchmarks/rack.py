@@ -280,6 +280,10 @@ def _tree(run: Run) -> Path:
     return ROOT / run.tree if (ROOT / run.tree / "src").is_dir() else ROOT.parent / run.tree
 
 
+def _has_kernels(tree: Path) -> bool:
+    return any((tree / "src").rglob("_native*.so"))
+
+
 def main() -> None:
     parser = ArgumentParser(description=__doc__.splitlines()[0])
     add_setting_flags(parser)
@@ -315,6 +319,8 @@ def main() -> None:
     plan = read_plan(flags.plan) if flags.plan else comparison(flags.compare, flags.rounds, like, ideal)
     if missing := [run.tree for run in plan if not (_tree(run) / "src").is_dir()]:
         parser.error(f"{missing[0]} has no src/. Make it with benchmarks/trees.py, and copy it to every host")
+    if any(_has_kernels(_tree(run)) != _has_kernels(ROOT) for run in plan):
+        parser.error("only some trees have src/**/*.so, so the ideal and the contenders would not get the same GEMM")
     host = Host(flags)
     with ExitStack() as held:
         if flags.serve and flags.index == len(hosts) - 1:
