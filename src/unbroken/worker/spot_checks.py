@@ -19,6 +19,7 @@ from functools import partial
 import msgspec
 import torch
 
+from unbroken.exact.digests import keyed
 from unbroken.exact.facts import Facts, layer_name
 from unbroken.exact.parts import is_stock
 from unbroken.exact.samples import Named, PassSample, Sample, Sampler, UpdateSample, chosen_micro_batch
@@ -42,6 +43,8 @@ _PATIENCE = 20.0
 """Seconds that training waits for an answer. After that it goes on unchecked, with a warning, until one comes."""
 _SMALL = 64 << 20
 """Bytes of samples that a worker may have waiting. A larger sample waits alone, and only if the host has room."""
+_LAST = 4 << 20
+"""In the last step, further layers go to another host only while their state adds up to fewer bytes than this."""
 _COPIES = 5
 """A check takes this many times its sample's memory: the file, the layer as it is built, gradients, activations."""
 _CHUNK = 4 << 20
@@ -92,8 +95,15 @@ class SpotChecks:
     def sampler(self, step: int, layers: Sequence[int]) -> Sampler:
         """All workers use the network for this in the same few steps, so that the others are not held up."""
         chosen = {layer: chosen_micro_batch(step, layer, self._facts.order.micro_batches) for layer in layers}
-        last = step == self._facts.steps and self._facts.state_bytes(self._facts.parts(tuple(layers))) < _SMALL
-        return Sampler(chosen, [layer for place, layer in enumerate(layers) if last or (step + place) % _PERIOD == 0])
+        if step == self._facts.steps:
+            return Sampler(chosen, self._last_layers(layers))
+        return Sampler(chosen, [layer for place, layer in enumerate(layers) if (step + place) % _PERIOD == 0])
+
+    def _last_layers(self, layers: Sequence[int]) -> list[int]:
+        """Those that another host checks in the run's last step, which waits for that. Replicas pick differently."""
+        order = sorted(layers, key=lambda layer: keyed(self._mail.me, layer))
+        sizes = itertools.accumulate(self._facts.state_bytes(self._facts.parts((layer,))) for layer in order)
+        return [layer for layer, size in zip(order, sizes, strict=True) if size < (_LAST, _SMALL)[layer == order[0]]]
 
     def submit(self, step: Step, replica: Replica, generation: int, peers: Callable[[], Collection[str]]) -> None:
         """Before the vote, once the state has been checked. In the run's last step it waits for every answer."""
@@ -152,10 +162,13 @@ class SpotChecks:
             self._send(samples, step.number, [], 0)
 
     def _other_hosts(self, peers: Collection[str], step: int) -> list[str]:
-        """One peer of each other host, those on other machines first. The order changes with each period."""
+        """One peer of each other host, those on other machines first. The order changes with each period.
+
+        Each worker starts after its own name, so that a group's samples do not all go to the same host.
+        """
         me = self._mail.me
         others = list({host_of(peer): peer for peer in sorted(peers) if host_of(peer) != host_of(me)}.values())
-        start = step // _PERIOD % len(others) if others else 0
+        start = (sum(peer < me for peer in others) + step // _PERIOD) % len(others) if others else 0
         return sorted(others[start:] + others[:start], key=lambda peer: machine_of(peer) == machine_of(me))
 
     def _has_room(self, tensors: Named, layer: int) -> bool:
