@@ -51,6 +51,28 @@ fresh process, so the spot checks miss them:
 - A layer leaves an auxiliary loss in a global, on rare inputs only (seeds 115 and 291). In another stage, the loss never sees it.
 - An optimizer looks across parameters, but only after some updates (seeds 151 and 506).
 
+## The full runs
+
+| seeds 0 to 1,999 | `4213cca` | `90920e0` | `6fcdb7c`, the 773 jobs with aliases, activation hooks, input gradients or several outputs |
+|---|---|---|---|
+| no trap, trained | 1,195 | 1,199 | 494 |
+| **no trap, false alarm** | **5** | 0 | 0 |
+| trap, refused | 611 | 612 | 215 |
+| trap, stopped | 158 | 163 | 50 |
+| trap, trained rightly | 26 | 26 | 14 |
+| **trap, equal bits but not the plain loop** | **5** | 0 | 0 |
+
+The second run took 732 s on 16 cores. The third followed a stricter rule for related inputs, whose need we found by reading
+the code, and not by fuzzing. The ten failures of the first had three causes:
+
+| seeds | cause | change |
+|---|---|---|
+| 736, 1091, 1446, 1625, 1980 | A layer hooks an input that is also another input, on rare inputs only. The run trained wrongly in silence. | Every forward pass now tracks [related inputs](preflight.md#related-inputs), and these runs stop at steps 4 to 27. |
+| 807, 1513, 1632, 1988 | The generator's mistake. A layer called `torch.autograd.grad` in an evaluation, which runs under `no_grad`, so PyTorch raised in the job's own code. | The layer uses `torch.enable_grad()`, as it must in a plain evaluation. These jobs still have to train, and do. |
+| 1014 | The generator's mistake. One layer hooks its output, and the next differentiates with respect to that tensor. A plain loop runs the hook within `autograd.grad`, so the refusal was right. | The generator labels that pair as a trap that must be refused. |
+
+The oracle and its tolerances did not change, and each seed gives the same features as before.
+
 ## Choices
 
 | question | chosen | rejected |
@@ -64,6 +86,7 @@ fresh process, so the spot checks miss them:
 - **Two or three stages will cut through a trap.** The planner put both halves of a channel between layers in one stage, and
   the job passed at `31758e7`. A job with a trap in its layers now gets a stage for each layer, up to six.
 - **Comparing with the plain loop is enough.** It overwrites every group's rate just as `31758e7` did. That job is now marked as one that must be refused.
+- **Harmless features are harmless together.** Seed 1014 made a trap of two.
 - **Warming up twice is harmless.** The second `compiler.do_without()` imported the compiler after all, and a job took 15 core-seconds.
 
 ## Not covered

@@ -62,10 +62,55 @@ Seconds for the whole preflight on one core of a busy machine, one run each:
 | a data set that changes as it is read | A second process reads the sampled examples backwards, each first under another seed. |
 | a `learning_rate` or a loss that counts calls | Called again and again with the same arguments, for 0.05 and 0.1 s at most. |
 | a mode that the job file leaves on | Read from PyTorch after loading. Autocast's cache of weights was what differed after a resume. |
-| an input overwritten or differentiated only on a rare branch | The plain loop notes which inputs share memory or descend from each other, and `Step` watches those. Spot checks cannot help here, since every process gets the same wrong result. |
+| an input overwritten or differentiated only on a rare branch | Every forward pass tracks [related inputs](#related-inputs). |
 
-Still missed: inputs that are related only on a rare branch, a hook that a layer puts on a related input only then, and
-differences in gradients below a layer whose backward pass draws random numbers, since one graph has no seed for each layer.
+Still missed: differences in gradients below a layer whose backward pass draws random numbers, since one graph has no seed for each layer.
+
+## Related inputs
+
+Each layer gets separate copies of its inputs. In a plain loop two of them may share memory, or one may be computed from
+another, and then a write, a hook or `torch.autograd.grad` on one reaches the other. If that happens only on a rare input, the
+comparison does not see it. Spot checks cannot either, since every process gets the same wrong result.
+
+| option | result |
+|---|---|
+| The preflight notes the related inputs, and `Step` watches those for writes and `autograd.grad`. | The first version. [The fuzzer](job-fuzzer.md) found 5 jobs that hook an alias on rare inputs and trained wrongly. It also missed inputs that are related only rarely, writes through `.data`, and evaluations. |
+| Also watch those inputs for hooks. | Not built. It would fix the 5 jobs, and none of the rest. |
+| Rebuild the aliases for the next layer. | Not built. Gradients would be summed in another order, which changes the bits of harmless jobs, and no graph can cross a stage boundary. |
+| **Each forward pass works out how its outputs would be related, and tells the next layer.** | Chosen. |
+
+`exact/relations.py` compares the outputs' addresses and walks the layer's graph, and carries over the relations of inputs
+that the layer passed on. The relations are one more item in the tuple of tensors, so they need no message of their own. A single
+newly computed output has none, and is sent as before. `exact/related_inputs.py` watches only the inputs that have a relation.
+It compares their values after the call, and their gradient before and after the layer's hooks, so a hook that only looks is allowed.
+
+A use that the comparison saw, and that gave the plain loop's results, stays allowed. Our first rule stopped there, and was wrong: a layer
+that always overwrites `h`, and reads its alias only on a rare input, would have passed. Now the use is allowed only while the layer's
+graph contains no related input that it lacked in the preflight. Any other use stops the run before the step's update,
+even where it happens to be harmless. The message names the layer and the remedy.
+
+`benchmarks/passes.py --turns 40` shows no cost, and equal weights. These are our whole passes over the plain loop's, in two runs each, +- 0.006 at most:
+
+| | `2582ca5` | with relations |
+|---|---|---|
+| `examples/gpt.py` | 1.056, 1.051 | 1.059, 1.052 |
+| `examples/llama.py` | 1.058, 1.062 | 1.061, 1.054 |
+
+The cost itself, in microseconds for a forward pass of a layer four wide with warm caches (medians of 200 turns). The last row grows with the layer's graph.
+
+| the layers pass on | unchecked | checked |
+|---|---|---|
+| one tensor | 20.2 | 20.8 |
+| also a mask, None and positions | 39 | 59 |
+| the same, with positions that are a view of a buffer | 42 | 113 |
+| also a skip connection from which the first was computed | 28 | 104 |
+
+Still missed, if they happen only on a rare input:
+
+- A layer tests two inputs with `is`, or reads a Python attribute that an earlier layer set on a tensor.
+- A layer overwrites an input that an earlier layer keeps in a plain attribute or a global, and not in a buffer.
+- An allowed use becomes harmful with no new input in the layer's graph: the alias needs no gradient, is read after the
+  write instead of before it, or is read only by a later layer.
 
 ## Hooks that are not linear are refused
 
