@@ -11,7 +11,7 @@ import pytest
 import torch
 from torch import nn
 
-from tests.harness import Event, sets, unbroken
+from tests.harness import JOBS, Event, sets, unbroken
 from tests.trial import VARIED, Trial, boss, pools, reference, settled
 from unbroken import Job, events
 from unbroken.errors import Refused
@@ -105,3 +105,10 @@ def test_a_host_that_was_out_of_touch_shows_the_evaluations_that_it_missed(tmp_p
         feed.put(event)
     feed.close()
     assert shown == [event.brief() if isinstance(event, events.Stepped) else event for event in story]
+
+
+def test_a_cache_that_outlives_an_evaluation_is_refused_unless_training_drops_it(tmp_path: Path) -> None:
+    job = JOBS / "eval_cache.py", "--dir", tmp_path
+    refusal = unbroken("reference", *job, *sets(drops=False), status=2).errors
+    assert "layer 1 (Cached)" in refusal and "earlier evaluations" in refusal
+    unbroken("reference", *job, *sets(drops=True))

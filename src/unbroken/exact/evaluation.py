@@ -31,7 +31,7 @@ class Evaluation:
         for index in layers:
             name, module = model.name(index), model.layers[index]
             arguments = batch.inputs if batch and index == 0 else [t if t is None else t.clone() for t in inputs]
-            with model.calls(f"the forward pass of {name}", where, "evaluate", index, micro_batch), _eval_mode(module):
+            with model.calls(f"the forward pass of {name}", where, "evaluate", index, micro_batch), eval_mode(module):
                 output = module(*arguments)
             if batch and index == last:
                 with model.calls("the loss", where, "held-out loss", micro_batch), torch.no_grad():
@@ -44,7 +44,7 @@ class Evaluation:
 
 
 @contextmanager
-def _eval_mode(layer: nn.Module) -> Iterator[None]:
+def eval_mode(layer: nn.Module) -> Iterator[None]:
     """Afterwards each module has its own mode again, since the builder may have put some in eval mode for good."""
     modes = {module: module.training for module in layer.modules()}
     layer.eval()

@@ -17,6 +17,7 @@ from unbroken.errors import JobFailed, Refused
 from unbroken.exact import grid, refusals
 from unbroken.exact.batches import data_order, load_batch
 from unbroken.exact.digests import combine, digest
+from unbroken.exact.evaluation import eval_mode
 from unbroken.exact.facts import Cost, LayerFacts
 from unbroken.exact.model import Model, tie_names
 from unbroken.exact.optimizers import check_optimizer, describe_optimizer
@@ -67,6 +68,13 @@ def probe_layer(model: Model, index: int, samples: Samples, earlier: Sequence[Pr
 
     If enough `earlier` layers were of the same make, this one gets only the pass and the update that its hash needs.
     """
+    probe, outputs = _probe(model, index, samples, earlier)
+    if model.job.eval_dataset is not None and sum(other.make == probe.make for other in earlier) < EXAMINED:
+        _check_evaluation(model, index, samples[0])
+    return probe, outputs
+
+
+def _probe(model: Model, index: int, samples: Samples, earlier: Sequence[Probe]) -> tuple[Probe, Samples]:
     inputs, other_inputs = samples
     switches = refusals.switches()
     _build(model, index)
@@ -170,6 +178,38 @@ def _check_loss(model: Model, index: int, inputs: Tensors) -> None:
                 raise refusals.loss_differs(model, index)
             if time.monotonic() > end:
                 return
+
+
+def _check_evaluation(model: Model, index: int, inputs: Tensors) -> None:
+    """An evaluation must not depend on an earlier one, which a worker that has resumed did not run."""
+
+    def evaluate() -> Tensors:
+        given = inputs if index else load_batch(model, data_order(model.job), 1, 0).inputs
+        name, layer = f"the forward pass of {model.name(index)}", model.layers[index]
+        with model.calls(name, "in an evaluation", "evaluate", index, 0), eval_mode(layer):
+            output = layer(*tree_map_only(Tensor, Tensor.clone, given))
+        return tuple(t for t in tree_leaves(output) if isinstance(t, Tensor) and t.layout == torch.strided)
+
+    def after_a_step(evaluated_before: bool) -> str:
+        model.keep(())
+        gc.collect()
+        _build(model, index)
+        if evaluated_before:
+            evaluate()
+        step = Trial(model, index, inputs).first().step
+        step.buckets[0].settle([max(peak, grid.ALL_ZERO) for peak in step.buckets[0].local_peaks()])
+        for part in model.parts.values():
+            _update(model, step, part, index)
+            for trainable in part.trainables:
+                trainable.parameter.detach().mul_(0.5)  # The first learning rate may be 0.
+        return outputs_digest(evaluate(), {})
+
+    with suppress(JobFailed):  # The layer need not cope with training inputs in eval mode.
+        if after_a_step(evaluated_before=True) != after_a_step(evaluated_before=False):
+            raise Refused(
+                f"{model.name(index)} cannot be made exact: in eval mode its output depends on earlier evaluations, "
+                "as with a cached copy of a weight. Compute that in each forward pass, or drop it in a training pass."
+            )
 
 
 def _update(model: Model, step: Step, part: Part, index: int) -> None:

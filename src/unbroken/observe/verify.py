@@ -59,9 +59,9 @@ def _judge(directory: str, against: str | None) -> Verification:
         found += _check_save(store, run, step, evidence.after[step])
     checked = {
         Promise.SAVES: f"every tensor of the saves of steps {saves} hashed again" if saves else "no save yet",
-        Promise.REPLICAS: f"{evidence.comparisons} pairs of hashes compared",
+        Promise.REPLICAS: f"{pairs} pairs of hashes compared" if (pairs := evidence.comparisons) else "none to compare",
         Promise.EXACT: f"{len(steps)} steps" + (f", {len(common)} of them compared with {against}" if against else ""),
-        Promise.MEMBERS: f"{evidence.updates} updates checked against the layout and the step before",
+        Promise.MEMBERS: f"{evidence.updates} updates checked against the layout and the step before (not the timing)",
     }
     if ours := history_checks.evaluations(reigns):
         compared = f", {len(ours.keys() & evaluated.keys())} of them compared" if against else ""
