@@ -10,9 +10,9 @@ from torch import Tensor
 
 from unbroken.errors import JobFailed
 from unbroken.exact.batches import data_order
-from unbroken.exact.calls import seed_everything
 from unbroken.exact.digests import combine
 from unbroken.exact.model import Model
+from unbroken.exact.seeds import seed_everything
 from unbroken.exact.step import Step
 from unbroken.exact.summation import Bucket
 from unbroken.exact.tensors import Tensors, dense, tensor_digest
@@ -59,10 +59,10 @@ class Trial:
     def again(self) -> Measured:
         return self._run(self._skipped)
 
-    def split(self) -> Measured | None:
-        """With the backward pass in two halves. None if the layer fails that way."""
+    def split(self, repeats: int) -> Measured | None:
+        """The quickest of some passes whose backward pass is in two halves. None if the layer fails that way."""
         try:
-            return self._run(self._skipped, split=True)
+            return min((self._run(self._skipped, split=True) for _ in range(repeats)), key=lambda one: one.backward)
         except JobFailed:
             return None
 
@@ -77,7 +77,10 @@ class Trial:
     def _run(self, skipped: set[int], split: bool = False) -> Measured:
         model, layers = self._model, self._layers
         step, start = Step(model, [self.bucket], 1), _own_time()
-        outputs, storages = _watched_forward(step, layers, self._inputs)
+        if split:  # The hooks that measure activations would keep it from being split.
+            outputs, storages = step.forward(layers, 0, self._inputs), dict[int, int]()
+        else:
+            outputs, storages = _watched_forward(step, layers, self._inputs)
         forward = _own_time() - start
         kept = copies(outputs)
         seed_everything(self._index, model.device)
@@ -143,7 +146,11 @@ def _noise(like: Tensor) -> Tensor:
 
 def _own_time() -> float:
     """A clock that stands still while this thread waits for a core, so that other programs do not move a cut."""
+    return time.perf_counter() - preempted_seconds()
+
+
+def preempted_seconds() -> float:
+    """For how long this thread has waited for a core so far. 0 where Linux does not count that."""
     with suppress(OSError), open("/proc/thread-self/schedstat", "rb") as numbers:
-        queued = int(numbers.read().split()[1]) / 1e9
-        return time.perf_counter() - queued
-    return time.perf_counter()
+        return int(numbers.read().split()[1]) / 1e9
+    return 0.0

@@ -2,7 +2,8 @@
 
 The training thread sends, and receives between its passes, so that no letter makes it give up the GIL. The network
 thread pings, and receives at each of its ticks. A connection that breaks may lose letters without a word, so each
-is numbered, and pings say how many there should have been.
+is numbered, and pings say how many there should have been. Any message shows that its sender is in reach, so a peer is
+pinged only when it has been sent nothing for a while.
 """
 
 import math
@@ -22,25 +23,29 @@ import zmq
 
 from unbroken.exact.tensors import Tensors
 from unbroken.wire import frames
-from unbroken.wire.sockets import Codec, Network, encode
+from unbroken.wire.sockets import Codec, Network, encode, has_message
 from unbroken.worker.outbox import Outbox
+from unbroken.worker.shared_buffers import Receiver
 
 T = TypeVar("T")
 Key = tuple[int | str, ...]
 
-_POLLIN = int(zmq.POLLIN)
+_MOST_SOURCES = 4
 _CPU = torch.device("cpu")
 # In deadlines.
 _UNHEARD = 0.6
 """A peer that has been silent for this long is reported."""
-_PINGS = 0.1
+_PINGS = 0.05
+"""Between two rounds of pings, for each unit of slack."""
+_LONGEST_GAP = 0.26
+"""A watched peer is sent something at least this often. Under half of `_UNHEARD`, so a healthy one is heard lately."""
 _IDLE = 4
 """A connection that has been unused for this long is closed."""
 _FIRST_CONTACT = 0.1
 """More, in a crowd, for a peer that we dial. It is all that the deadline leaves, after the coordinator's hearing."""
 
-_OVERDUE = 1.5
-"""Of the time between pings."""
+_OVERDUE = 0.1
+"""Training waits for the network thread if a round of pings is this late."""
 
 
 class Abandoned(BaseException):
@@ -74,7 +79,13 @@ class Mail:
     def __init__(self, network: Network, me: str, deadline: float) -> None:
         self.me = me
         self.inbox, self.address = network.listen(zmq.DEALER)
-        self._inboxes = [self.inbox, *filter(None, [network.listen_nearby(zmq.PULL, me)])]
+        inboxes = filter(None, [self.inbox, network.listen_nearby(zmq.PULL, me)])
+        self._inboxes = {inbox.fileno(): inbox for inbox in inboxes}
+        self._shared: Receiver | None = None
+        with suppress(OSError):  # The path may be too long.
+            self._shared = Receiver(network.folder, me) if network.folder else None
+        self._early: dict[tuple[str, int], tuple[_Piece, list[Any]]] = {}
+        """By sender and number: pieces from shared memory, until those that went before them through ZeroMQ are in."""
         self.generation = 0
         self.lost_from = ""
         """A peer from which a letter of this generation went missing."""
@@ -85,9 +96,9 @@ class Mail:
         self._codec = Codec[_Ping | _Piece](_Ping | _Piece)
         self._lock = threading.RLock()
         """Guards the sockets too."""
-        self._bell, self._asleep, self._alarms = os.eventfd(0), False, select.poll()
-        for descriptor in (self._bell, *(inbox.fileno() for inbox in self._inboxes)):
-            self._alarms.register(descriptor, select.POLLIN)
+        self._bell, self._asleep, self._alarms = os.eventfd(0), False, select.epoll()
+        for source in (self._bell, *self._inboxes, *filter(None, [self._shared])):
+            self._alarms.register(source, select.EPOLLIN)
         self._now = 0.0
         self._pinged = self._spoke = math.inf
         """When the network thread began its latest heartbeat, and the latest that it has finished."""
@@ -103,6 +114,8 @@ class Mail:
         """Watched peers that count as heard only because we have just begun to depend on them."""
         self._probed: Mapping[str, str] = {}
         self._used: dict[str, float] = {}
+        self._last_sent: dict[str, float] = {}
+        """When each peer was last sent a message of any kind, on its present connection."""
 
     # For the training thread.
 
@@ -152,16 +165,20 @@ class Mail:
         if generation != self.generation:
             raise Abandoned
 
+    def is_remote(self, peer: str) -> bool:
+        return self._outbox.is_remote(peer)
+
     def give_way(self) -> None:
         """Lets an overdue heartbeat out. Calls that hold the GIL leave the network thread too little between them."""
-        while time.monotonic() - self._spoke > _OVERDUE * self.ping_seconds:
+        while time.monotonic() - self._spoke > self.ping_seconds + _OVERDUE * self._deadline:
             time.sleep(0.001)
 
     def send(self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
         """Never blocks. The tensors must stay as they are until the peer has them."""
         if peer == self.me:
             return self._deliver(generation, key, lambda _: Letter(tensors, note))
-        forms, data = frames.pack(tensors)
+        # A step's keys start with its turn. State is not packed, since there may be no memory for a copy of it.
+        forms, data = frames.pack(tensors, compress=isinstance(next(iter(key), ""), int) and self.is_remote(peer))
         # A frame a piece, so that a slow transfer is not taken for silence, and is safe to hang up on: see outbox.py.
         pieces = [[frame] for frame in data] or [[]]
         with self._lock:
@@ -170,7 +187,7 @@ class Mail:
                 self._sent[peer] += 1
                 ending = (forms, note) if piece is pieces[-1] else (None, b"")
                 head = _Piece(self.me, generation, self._sent[peer], key, *ending)
-                self._post(peer, self._addresses[peer], [encode(head), *piece])
+                self._post(peer, self._addresses[peer], [encode(head), *piece], shared=True)
         return None
 
     def __contains__(self, key: object) -> bool:
@@ -186,24 +203,27 @@ class Mail:
                 if (answer := ready()) is not None:
                     return answer
                 self._asleep = True
-            if self._bell in dict(self._alarms.poll(every_ms)):
+            if self._bell in dict(self._alarms.poll(every_ms and every_ms / 1000, _MOST_SOURCES)):
                 os.eventfd_read(self._bell)
 
     def take(self, generation: int, key: Key, device: torch.device) -> Letter:
-        return self.wait(generation, lambda: self._letters.pop(key, None))(device)
+        with self._lock:
+            self.check(generation)
+            arrived = self._letters.pop(key, None)
+        return (arrived or self.wait(generation, lambda: self._letters.pop(key, None)))(device)
 
     # For the network thread.
 
     @property
     def ping_seconds(self) -> float:
-        return _PINGS * self._deadline * max(self.slack / 2, 1)
+        return _PINGS * self._deadline * self.slack
 
     def begin(self, generation: int) -> None:
         """Drops all that belongs to earlier generations, and wakes the training thread out of them."""
         with self._lock:
             if generation != self.generation:
                 self.generation, self.lost_from = generation, ""
-                for records in (self._letters, self._pieces, self._sent, self._received):
+                for records in (self._letters, self._pieces, self._early, self._sent, self._received):
                     records.clear()
                 self._ring()
 
@@ -221,7 +241,8 @@ class Mail:
         with self._lock:
             targets = {peer: self._addresses[peer] for peer in self._watched} | dict(self._probed)
             for peer, address in targets.items():
-                self._ping(peer, address, answer_to=self.address)
+                if self._needs_ping(peer):
+                    self._ping(peer, address, answer_to=self.address)
             self._heard = {
                 peer: heard for peer, heard in self._heard.items() if peer in targets or peer in self._outbox
             }
@@ -242,6 +263,13 @@ class Mail:
     def reached(self) -> tuple[str, ...]:
         return tuple(peer for peer in self._probed if self._lately(peer, _UNHEARD / 2))
 
+    def _needs_ping(self, peer: str) -> bool:
+        """A peer that does not watch us speaks only in answer to a ping, so we also ping one that is overdue."""
+        if peer in self._probed or peer in self._presumed or not self._lately(peer, _UNHEARD / 2):
+            return True
+        last = self._last_sent.get(peer, -math.inf)
+        return self._now + self.ping_seconds - last > _LONGEST_GAP * self._deadline
+
     def _grace(self, peer: str) -> float:
         return _FIRST_CONTACT * self._deadline if self.slack > 1 and peer not in self._outbox else 0
 
@@ -250,11 +278,28 @@ class Mail:
 
     def _collect(self) -> None:
         """A socket's descriptor announces only what arrives after it was found empty."""
-        for inbox in self._inboxes:
-            while int(inbox.get(zmq.EVENTS)) & _POLLIN:
-                first, *data = inbox.recv_multipart(copy=False)
-                if head := self._codec.decode(first.buffer):
-                    self._take_in(head, [frame.buffer for frame in data])
+        ready = self._alarms.poll(0, _MOST_SOURCES)
+        if not ready:
+            return
+        messages = []
+        for inbox in [self._inboxes[source] for source, _ in ready if source in self._inboxes]:
+            while has_message(inbox):
+                messages.append([frame.buffer for frame in inbox.recv_multipart(copy=False)])
+        # Second, so that it has all that was put there before those messages were sent.
+        for first, data in self._shared.receive() if self._shared else ():
+            if isinstance(head := self._codec.decode(first), _Piece):
+                self._heard[head.sender] = self._now
+                if head.generation == self.generation:
+                    self._early[head.sender, head.sent] = head, data
+                    self._take_early(head.sender)
+        for first, *data in messages:
+            if head := self._codec.decode(first):
+                self._take_in(head, data)
+                self._take_early(head.sender)
+
+    def _take_early(self, sender: str) -> None:
+        while self._early and (piece := self._early.pop((sender, self._received[sender] + 1), None)):
+            self._take_in(*piece)
 
     def _ring(self) -> None:
         if self._asleep:
@@ -292,9 +337,12 @@ class Mail:
     def _ping(self, peer: str, address: str, answer_to: str) -> None:
         self._post(peer, address, [encode(_Ping(self.me, self.generation, self._sent[peer], answer_to))])
 
-    def _post(self, peer: str, address: str, message: list[Any]) -> None:
+    def _post(self, peer: str, address: str, message: list[Any], shared: bool = False) -> None:
+        """Pings never go through shared memory: only one that follows a piece's own path can show that it was lost."""
         self._dial(peer, address)
-        self._outbox.send(peer, message)
+        if not (shared and self._outbox.share(peer, message)):
+            self._outbox.send(peer, message)
+        self._last_sent[peer] = self._now
 
     def _dial(self, peer: str, address: str) -> None:
         self._outbox.dial(peer, address)
@@ -303,3 +351,4 @@ class Mail:
     def _hang_up(self, peer: str) -> None:
         self._outbox.hang_up(peer)
         del self._used[peer]
+        self._last_sent.pop(peer, None)
