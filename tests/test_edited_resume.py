@@ -11,7 +11,7 @@ from tests.harness import JOBS, Command, sets, unbroken
 from unbroken import events
 from unbroken.observe.verify import verify
 from unbroken.saves import logs
-from unbroken.saves.catalogue import saved_steps
+from unbroken.saves.catalogue import KEPT, go_back, reinstate, saved_steps
 from unbroken.saves.manifest import folder
 from unbroken.saves.recorded import results_that_count
 from unbroken.saves.store import open_store
@@ -70,6 +70,27 @@ def test_a_step_that_comes_out_differently_stops_the_run(
     stopped = train(run, "--workers", 3, "--stages", 2, "--save-every", 1, "--from-save", from_save, edit=edit)
     assert f"Step {step} was computed again, and its {what} is" in stopped.errors and "Traceback" not in stopped.errors
     assert max(stopped.bits()) == (step if "held-out" in edit else step - 1)
+    assert saved_steps(open_store(str(run)))[-1] == STEPS
+
+
+def test_a_resume_that_is_refused_before_it_saves_leaves_every_checkpoint_as_it_was(run: Path) -> None:
+    before = files(run / "saves")
+    assert "Step 5 was computed again" in train(run, "--from-save", 0, edit="layer 5").errors
+    assert files(run / "saves") == before and saved_steps(open_store(str(run))) == [8, STEPS]
+
+
+def test_the_run_can_return_to_a_checkpoint_that_was_set_aside(run: Path) -> None:
+    train(run, "--from-save", 0, "--save-every", 1, steps=6)
+    assert saved_steps(open_store(str(run)))[-1] == 6 and len({path.parent for path in files(run / "saves")}) <= KEPT
+    assert list(train(run, "--from-save", STEPS).bits()) == [STEPS + 1, STEPS + 2]
+
+
+def test_a_checkpoint_in_doubt_is_never_reinstated(original: Path, tmp_path: Path) -> None:
+    store = open_store(str(shutil.copytree(original / "run", tmp_path / "run")))
+    go_back(store, 8)
+    go_back(store, 0, first_in_doubt=9)
+    reinstate(store)
+    assert saved_steps(store) == [8]
 
 
 def test_a_plain_resume_checks_the_steps_after_its_checkpoint_also_without_hashes_of_the_data(run: Path) -> None:

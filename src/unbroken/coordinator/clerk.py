@@ -8,7 +8,7 @@ from functools import partial
 
 from unbroken.coordinator.effects import FindSave, Seal, Tidy
 from unbroken.coordinator.machine import Coordinator
-from unbroken.errors import Damaged, UnbrokenError, vital
+from unbroken.errors import Damaged, Refused, UnbrokenError, vital
 from unbroken.events import Event, Failed, Stepped
 from unbroken.saves import catalogue, doubt, tries
 from unbroken.saves.logs import history_log, read_recorded
@@ -38,6 +38,8 @@ class Clerk:
         self._chores: list[FindSave | Seal] = []
         self._logged = self._spoiled = 0
         self._urgent = self._closing = self._in_doubt = self._has_read_recorded = False
+        self._refused = False
+        """Whether the run has been refused, and the checkpoints that --from-save set aside are yet to be reinstated."""
         self._untidy = threading.Event()
         self._tidying = threading.Lock()
         self._current = Turn(0, 0)
@@ -52,6 +54,7 @@ class Clerk:
     def record(self, event: Event) -> None:
         with self._changed:
             self._events.append(event)
+            self._refused |= isinstance(event, Failed) and event.status == Refused.status
             if not isinstance(event, Stepped):
                 self._urgent = True
                 self._changed.notify()
@@ -115,6 +118,10 @@ class Clerk:
             newest = tries.seal(self._store, seal.manifest, seal.turn) if self._has_arrived(seal) else tries.GIVEN_UP
             self._untidy.set()
             self._finish(seal, partial(self._machine.sealed, seal.manifest, newest))
+        if self._refused:
+            with self._tidying:
+                catalogue.reinstate(self._store)
+            self._refused = False
         if status := self.status:
             self.status = None
             write_status(self._store, status)
@@ -140,7 +147,7 @@ class Clerk:
     def _find(self, chore: FindSave) -> Manifest | UnbrokenError | None:
         try:
             if chore.go_back_to is not None:
-                save = catalogue.go_back(self._store, chore.go_back_to)
+                save = catalogue.go_back(self._store, chore.go_back_to, doubt.first_step(self._store))
                 doubt.unmark(self._store, chore.go_back_to)
                 return save
             save = catalogue.newest_save(self._store)

@@ -29,11 +29,11 @@ from unbroken.host.signals import Signals
 from unbroken.host.sources import read_sources
 from unbroken.host.uplink import Uplink
 from unbroken.plan.planner import Planner
-from unbroken.saves.catalogue import check_save_exists, saved_steps
+from unbroken.saves.catalogue import check_save_exists, saved_steps, set_aside
 from unbroken.saves.doubt import refuse_if_in_doubt
 from unbroken.saves.logs import highest_term
 from unbroken.saves.record import enrol
-from unbroken.saves.store import open_store
+from unbroken.saves.store import Store, open_store
 from unbroken.wire.clock import Stopwatch
 from unbroken.wire.etcd import Etcd, EtcdAway
 from unbroken.wire.messages import Incident, Watch
@@ -80,7 +80,7 @@ def host(
         patiently(lambda: refuse_if_in_doubt(store, settings.from_save))
         changed_data = partial(admission.changed_data, forker, store, settings, alone=local)
         run = patiently(lambda: enrol(store, survey, settings.workers > 0, changed_data))
-        started = _started(settings, survey.facts.steps, patiently(lambda: saved_steps(store)), dashboard)
+        started = patiently(lambda: _started(settings, survey.facts.steps, store, dashboard))
         membership, keys = Membership(run.id, token), Keys(token, run.id)
         election = Election(etcd, run.id, keys)
         end = MissedEnd(store, settings, survey.facts.steps)
@@ -120,9 +120,10 @@ def _set_up(settings: Settings, held: ExitStack) -> tuple[Settings, EtcdServer |
     return msgspec.structs.replace(settings, folder=folder), server
 
 
-def _started(settings: Settings, steps: int, saves: list[int], dashboard: str | None) -> events.Started:
+def _started(settings: Settings, steps: int, store: Store, dashboard: str | None) -> events.Started:
+    saves = saved_steps(store)
     if settings.from_save is not None:
-        check_save_exists(saves, settings.from_save)
+        check_save_exists(saves + [manifest.step for manifest in set_aside(store)], settings.from_save)
     from_step = max(saves, default=0) if settings.from_save is None else settings.from_save
     if from_step > steps:
         raise Refused(f"The run is saved at step {from_step}, beyond the job's {steps} steps. steps can only rise.")

@@ -4,8 +4,10 @@ A save is reported only after a receipt is written beside its manifest. The rece
 that a lost manifest is noticed, instead of looking like a save that was never finished.
 """
 
+import math
 import re
 from collections.abc import Collection, Iterable, Sequence
+from contextlib import suppress
 
 from unbroken.errors import Damaged, Refused
 from unbroken.exact.digests import digest
@@ -91,11 +93,13 @@ def clean(store: Store, keep: int = KEPT, dead: Collection[tuple[int, Turn]] = (
     files = store.list("saves")
     steps = _saved(files + store.list("receipts"))
     newest = max(steps, default=0)
-    kept = to_keep(steps, keep)
+    # Checkpoints that --from-save set aside count towards `keep`. The newest stays until the run has saved as far.
+    aside = _set_aside(store, files, newest)[-max(1, keep - len(steps)) :]
+    kept = to_keep(steps, max(1, keep - len(aside)))
     for step in (step for step in steps if step not in kept):
         store.delete(_receipt(step))
         store.delete(manifest_path(step))
-    wanted = {manifest_path(step) for step in kept}
+    wanted = {manifest_path(step) for step in kept} | {shard.path for one in aside for shard in one.shards}
     for step in kept:
         try:
             wanted.update(shard.path for shard in read_manifest(store, step).shards)
@@ -121,8 +125,9 @@ def to_keep(steps: Sequence[int], keep: int) -> list[int]:
     return sorted(list(wanted)[:keep])
 
 
-def go_back(store: Store, step: int) -> Manifest | None:
-    """Makes an older save the newest, on purpose. Newer manifests are set aside, not destroyed."""
+def go_back(store: Store, step: int, first_in_doubt: float = math.inf) -> Manifest | None:
+    """Makes the checkpoint of `step` the newest, on purpose. Newer ones are set aside, unless they are in doubt."""
+    reinstate(store, up_to=step)
     steps = saved_steps(store)
     check_save_exists(steps, step)
     manifest = _present(store, step) if step else None
@@ -132,10 +137,38 @@ def go_back(store: Store, step: int) -> Manifest | None:
         store.put(claim, b"")  # Given up, so that neither a successor nor a coordinator that wakes will seal it.
     for newer in (other for other in steps if other > step):
         if (data := store.get(manifest_path(newer), LARGEST_MANIFEST)) is not None:
-            store.put(f"set-aside/step-{newer:09}.json", data)
+            store.put(_set_aside_path(newer), data)
         store.delete(_receipt(newer))
         store.delete(manifest_path(newer))
+    for path in store.list("set-aside"):
+        if _step_of(path.removesuffix(".json")) >= first_in_doubt:
+            store.delete(path)
     return manifest
+
+
+def set_aside(store: Store) -> list[Manifest]:
+    """The checkpoints that --from-save passed over, and that can still be reinstated. Oldest first."""
+    return _set_aside(store, store.list("saves"), max(saved_steps(store), default=0))
+
+
+def reinstate(store: Store, up_to: float = math.inf) -> None:
+    """Undoes `go_back`: the checkpoints that it set aside count again."""
+    for manifest in set_aside(store):
+        if manifest.step <= up_to:
+            seal(store, manifest)
+
+
+def _set_aside(store: Store, files: Collection[str], newest: int) -> list[Manifest]:
+    found = []
+    for step in sorted({step for step in map(_step_of, files) if step > newest}):
+        with suppress(Damaged):
+            if data := store.get(_set_aside_path(step), LARGEST_MANIFEST):
+                found.append(decode_manifest(data, step))
+    return [manifest for manifest in found if {shard.path for shard in manifest.shards}.issubset(files)]
+
+
+def _set_aside_path(step: int) -> str:
+    return f"set-aside/step-{step:09}.json"
 
 
 def check_save_exists(steps: list[int], step: int) -> None:
@@ -158,7 +191,7 @@ def _receipt(step: int) -> str:
 
 
 def _step_of(path: str) -> int:
-    match = re.match(r"\w+/step-(\d{9,18})(/|$)", path)
+    match = re.match(r"[\w-]+/step-(\d{9,18})(/|$)", path)
     return int(match[1]) if match else 0
 
 

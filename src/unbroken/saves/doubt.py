@@ -4,6 +4,7 @@ The store gets a marker, so that nothing resumes from those steps or exports the
 removes the marker, and from then on the record of those steps no longer counts.
 """
 
+import math
 from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
@@ -39,6 +40,11 @@ def marked(store: Store) -> Failed | None:
         return msgspec.json.decode(data, type=Failed) if (data := store.get(_MARKER, 1 << 20)) else None
     except msgspec.DecodeError:
         raise Damaged(f"The run's record is damaged: {_MARKER} cannot be read.") from None
+
+
+def first_step(store: Store) -> float:
+    """The first step in doubt, or infinity if there is none."""
+    return failure.in_doubt[0] if (failure := marked(store)) and failure.in_doubt else math.inf
 
 
 def unmark(store: Store, step: int) -> None:
