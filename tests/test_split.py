@@ -8,8 +8,11 @@ from torch import Tensor, nn
 from torch.nn import functional
 from torch.utils.checkpoint import checkpoint
 
+from unbroken import Job
 from unbroken.exact.split import backward, first_half, hooks_registered, is_as_good_as_a_copy, second_half
+from unbroken.exact.survey import empty_model
 from unbroken.exact.tensors import tensor_digest
+from unbroken.exact.trial import Trial
 
 
 class Layer(nn.Module):
@@ -148,6 +151,23 @@ def test_two_halves_give_the_bits_of_the_whole(name: str, shape: tuple[int, ...]
     (whole, _), (halves, postponed) = gradients(LAYERS[name], False, shape), gradients(LAYERS[name], True, shape)
     assert halves == whole
     assert bool(postponed) == (name not in NEVER_SPLIT)
+
+
+@pytest.mark.parametrize("name", LAYERS)
+def test_a_step_that_is_asked_to_split_gives_the_bits_of_the_whole(name: str) -> None:
+    """It is the step that keeps a pass whole if a hook was registered. `gradients` only imitates that."""
+
+    def digest(split: bool) -> str:
+        layers = [nn.Identity, lambda: Layer(LAYERS[name]), nn.Identity]
+        sizes = {"global_batch": 1, "micro_batch": 1, "steps": 1}
+        job = Job(layers=layers, dataset=[0], loss=max, optimizer=torch.optim.SGD, **sizes)
+        (model := empty_model(job)).build(1, at_start=True)
+        trial = Trial(model, 1, (torch.randn(3, 4, 8, requires_grad=True),))
+        measured = trial.split(repeats=1) if split else trial.again()
+        assert measured is not None
+        return measured.digest
+
+    assert digest(split=True) == digest(split=False)
 
 
 @pytest.mark.parametrize("name", LAYERS)
