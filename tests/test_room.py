@@ -111,7 +111,10 @@ def test_a_successor_seals_what_a_dead_coordinator_had_claimed_but_not_after_fro
     assert catalogue.saved_steps(files) == [2]
     catalogue.go_back(files, 0)
     tries.tidy(files, KEPT, NEWER)
-    assert files.list("saves") == []
+    assert catalogue.saved_steps(files) == [] and [manifest.step for manifest in catalogue.set_aside(files)] == [2]
+    tries.seal(files, again := written(files, 2, NEWER), NEWER)
+    tries.tidy(files, KEPT, NEWER)
+    assert set(files.list("saves")) == {manifest_path(2), *(shard.path for shard in again.shards)}
 
 
 def test_from_save_does_not_let_a_coordinator_that_wakes_seal_what_was_given_up() -> None:

@@ -104,8 +104,8 @@ def _claim_nothing(real: Any, store: Any, step: int, turn: m.Turn, wish: bytes) 
     return wish
 
 
-def _skip_one(real: Any, quotas: Any, pipelines: int) -> list[int]:
-    places = real(quotas, pipelines)
+def _skip_one(real: Any, quotas: Any, pipelines: int, returning: bool = False) -> list[int]:
+    places = real(quotas, pipelines, returning)
     return places[:-1] if len(set(quotas)) > 1 else places
 
 

@@ -13,7 +13,7 @@ import pytest
 from tests.simulation.harm import ERRAND_MOMENTS
 from tests.simulation.planted import BUGS
 from tests.simulation.run import simulate
-from tests.simulation.scenario import AIMED, ERRANDS, EVALUATING, KINDS, RESTLESS, scenario_for, workers_for
+from tests.simulation.scenario import AIMED, ERRANDS, EVALUATING, KINDS, RESTLESS, TWO_WAY, scenario_for, workers_for
 from unbroken.coordinator.roster import Roster
 from unbroken.plan.layout import Schedule
 
@@ -37,18 +37,22 @@ _PATHS = (
     "voters called back",
     *(f"fault: {kind}" for kind in KINDS),
 )
+_SPAN_PATHS = [f"errand in {name}, {span} span" for name in get_args(Schedule) for span in ("first", "inner", "last")]
+_TWO_WAY_PATHS = tuple(path for path in _SPAN_PATHS if "two-way" in path)
 _ERRAND_PATHS = (
     "errand finished in a halt",
     *(f"fault: {kind}" for kind in ERRANDS),
     *(f"struck in: {moment}" for moment in ERRAND_MOMENTS),
-    *(f"errand in {schedule}, {span} span" for schedule in get_args(Schedule) for span in ("first", "inner", "last")),
+    *(path for path in _SPAN_PATHS if path not in _TWO_WAY_PATHS),
     *("errand in 1f1b, only span", "errand in a repair", "quotas changed with no halt", "repair of a repair"),
     *("repair of another coordinator's step", "balance off: tensors of a corrupt state"),
 )
 
 
 @pytest.mark.parametrize(
-    ("seeds", "required"), [(range(1000), _PATHS), (RESTLESS[:300], _ERRAND_PATHS)], ids=["steady", "restless"]
+    ("seeds", "required"),
+    [(range(1000), _PATHS), (RESTLESS[:300], _ERRAND_PATHS), (TWO_WAY[:100], _TWO_WAY_PATHS)],
+    ids=["steady", "restless", "two-way"],
 )
 def test_the_promises_hold_in_a_sample_whose_faults_bite(seeds: range, required: tuple[str, ...]) -> None:
     paths = Counter[str]()

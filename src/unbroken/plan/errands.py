@@ -70,6 +70,10 @@ class Pace:
                 costs = [(x.forward, x.backward, x.deferrable) for x in facts.layers[span.start : span.stop]]
                 self._work[index] = tuple(map(math.fsum, zip(*costs, strict=True)))
         self.each = sum(map(self.of_errand, self._work)) or 1e-9
+        forward = sum(work[Kind.FORWARD] for work in self._work.values()) / self.each
+        # GPipe runs all forward passes first, and a micro-batch that has reached the loss cannot be handed over.
+        self.earliest = _EARLIEST * (forward if layout.schedule == "gpipe" else 1)
+        """The share of a step's work that a worker does before it may ask for help."""
         self._horizon = _MEMORY * self.each * facts.order.micro_batches / len(layout.pools[stage])
         self._seconds = self._done = 0.0
         self.usual = 0.0
@@ -146,7 +150,7 @@ class Errands:
     def ran(self, one: Pass, split: bool, seconds: float) -> None:
         self._work += self._pace.ran(one, split, seconds)
         self._seconds += seconds
-        if self._asked or not self._mates or self._work < _EARLIEST * self._planned:
+        if self._asked or not self._mates or self._work < self._pace.earliest * self._planned:
             return
         left = (self._pace.factor or 0.0) * self._pace.left(self._agenda)
         if self._seconds + left > _LATE * self._pace.usual + _LEAST_SECONDS and left > 2 * _LEAST_SECONDS:
