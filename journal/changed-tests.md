@@ -365,3 +365,28 @@ The reader also replaced the two remaining races. These two changes, and the thr
 |---|---|
 | `test_room.py`: a slow store whose writers and coordinators die | A writer is held between its upload and its report until the victim is dead, and the missing manifest is asserted. The link, the victims and the limit on folders are unchanged. The victim's whole shard is now always left behind. |
 | `test_memory.py`: a model twice the limit | The loss waits at a gate until the test has read the workers' limits. |
+
+## A second reader: those replacements, and the work on speed
+
+Checked by someone who wrote none of them. With the table above, this covers every test file that was modified between 31758e7 and d78275b.
+
+| test | verdict |
+|---|---|
+| The first reader's five changes | As strict or stricter. `outlasts` and the "data set" trap only gained conditions. `test_replay.py` keeps every assertion. `test_room.py` asserts the state that it used to poll for, and `test_memory.py` only holds the run. |
+| `test_butterfly.py`, `test_frames.py`, `test_fused.py`, `loopback.py` | Additions only. Every old case is still run. |
+| `test_exchange.py`: slices by quota | As strict. The same sums and peaks are asserted, and `test_butterfly.py` still covers equal slices. |
+| `test_split.py` (7ea8840) | **Looser, and tightened.** A pass with a hook is no longer split, but the test's own helper made that decision, so six cases compared a whole pass with itself. A new test goes through `Step`. With its check for hooks taken out, three cases fail. The fallback for other versions of PyTorch no longer splits, and must still give the same bits. |
+| `test_plans.py`: `layout.stages` in place of the number of pools (6cf108b) | **Looser, and only partly restored.** It trusted the planner's own count. The test now counts the workers on each micro-batch's route. That fails for a two-way pipeline in which one worker has over half of the micro-batches, which is excused. A two-way pipeline also meets `--stages S` with fewer than S different sets of layers, and `auto` may choose one between machines. |
+| `simulation/mail.py`, `seat.py`, `trainer.py` (0389617) | As strict. They follow the real worker: peers are heard less often, and the state is checked at the earliest moment that it can be. No check or limit changed. |
+| `simulation/scenario.py`: `_FIRST_SCHEDULES` | As strict for the old seeds, but no test ran the two-way seeds. 100 of them run now. |
+
+Three tests of the simulation had been failing since 6cf108b.
+
+| test | cause | now |
+|---|---|---|
+| The restless sample | It asked for two-way errands, which its seeds cannot draw. It also found a real loss: under GPipe, errands in the last chunk fell from 99 of 900 runs to 1, since a worker asked for help only after its forward passes. | The two-way sample must reach those paths. The worker asks sooner under GPipe, and the restless sample's seeds and other paths are unchanged. |
+| The planted "a skipped micro-batch" | The planted function lacked the new parameter of `deal`. | It has it. |
+| A report that comes late | With other layouts, seed 78035 no longer needs the stamps, so ignoring them went unnoticed. | **Replaced.** The test searches an aimed series for a run that fails without the stamps and passes with them. 4 of the first 2,500 seeds fail so, and none with the stamps. |
+
+`test_room.py`'s test of a successor after `--from-save` was **replaced** too, since the shards of a checkpoint that is set aside now stay. It asserts that
+no checkpoint counts, and that the shards go once the run has saved that step again. These two replacements have yet to be checked by someone else.

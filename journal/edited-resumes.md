@@ -18,7 +18,7 @@ edits one thing at one step. We trained 12 steps, made the edit, and resumed to 
 | Hash the whole data set at the start | It takes as long as an epoch's loading, on every host, and sees no edit to code. Not built. |
 | Recompute the steps before going back | One process would need the whole model, and the time of all workers together. Not built. |
 | **Record a hash of each batch, and load the batches again on a resume** | It finds edited data before any checkpoint is given up. |
-| **Compare each recomputed step with the history** | It finds any edit that changes a recorded result, also in runs of older versions. But it finds it only after `--from-save` has given up the newer checkpoints. |
+| **Compare each recomputed step with the history** | It finds any edit that changes a recorded result, also in runs of older versions. But it finds it only after `--from-save` has set aside the newer checkpoints. |
 
 We do the last two. The hash is of the collated micro-batch, and costs 10 µs for the GPT example and 15 µs for the convnet:
 0.005% and 0.012% of a micro-batch on one core. A step's hashes are summed, so the layout does not matter. The sum goes into the history, not into
@@ -32,6 +32,20 @@ and it loads the job once more. A host that joins a live run skips it.
 - Comparing hashes after the update is not enough: by then the workers have written evidence that contradicts the old. So the loss, count and norm
   are compared before the commit. An edited optimizer shows only afterwards. The `failed` event then names the step as `rejected`, and `verify` leaves out that evidence.
 - We took this for a fault of `--from-save`. A plain resume recomputes steps too, and so does `reference` in a directory that has a record.
+
+## A refused resume destroyed checkpoints
+
+`--from-save` removed the newer manifests at once, and their shards before its first checkpoint. If an edit then showed, the run
+exited 2, and all progress since the older checkpoint was lost. We chose among these by reasoning.
+
+| option | why, or why not |
+|---|---|
+| Leave the newer checkpoints in place until the run has passed them | The newest checkpoint would not be the run's, and a failover or a restore would jump to it, though it may be the damaged one. |
+| Keep all their shards beside the new ones | A store with room for four checkpoints would take no more. |
+| **Keep their shards within `--keep-saves`, and put the manifests back on a refusal** | Until the run saves, nothing is removed. After that the usual rotation applies, but spares the newest. |
+
+Checkpoints in doubt are not kept, since the run may compute their steps with other results. While one is set aside, there is
+room for one fewer of the run's own, so the checkpoint that a spot check names may be older than usual.
 
 ## Limits
 

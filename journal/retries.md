@@ -42,3 +42,5 @@ Seeds 0 to 2999 give the same counts of events and paths as before. `tests/test_
 
 **Not done.** The counts live in the coordinator, so a successor lets a bad host back early, and needs three more errors to evict it.
 In the preflight and in `reference`, an exception outside the data set is not retried.
+A review left both as they are. A successor still evicts the host, and no bit depends on when. The preflight and `reference` have no other
+worker to tell a transient error from a bug, and their failure costs a run no trained step.

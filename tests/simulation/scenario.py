@@ -50,6 +50,8 @@ ERRANDS = tuple(f"{harm}_in_errand" for harm in ("kill", "freeze", "hiccup", "cu
 WITNESSED = ("miscompute", "missum", "flip_among_three", "slow_store", "flaky_store", "lose_letter", "jump_clock")
 """A wrong update can be found only by a replica that contradicts it, so none of these takes the last one away."""
 ENDLESS = 10**6
+LATE_REPORTS = 23 * 10**9
+"""The first seed in which workers freeze while the network delays messages."""
 RAISING, MOUNTLESS, BUGGY = 20 * 10**9, 21 * 10**9, 22 * 10**9
 """The first seeds with exceptions in the user's code: transient ones, on one host always, and on every host."""
 AIMED = {
@@ -69,6 +71,7 @@ AIMED = {
     RAISING: ("raise_once", "raise_once", "raise_once", "kill_coordinator", "kill_worker", "hiccup", "rival", "join"),
     MOUNTLESS: ("lose_mount", "lose_mount", "kill_coordinator", "slow_worker", "raise_once"),
     BUGGY: ("plant_bug", "plant_bug", "raise_once", "kill_coordinator", "kill_worker"),
+    LATE_REPORTS: ("bad_network", "freeze_worker"),
 }
 """By their first seed, scenarios for what chance seldom reaches."""
 RELAYED = range(6 * 10**9, 7 * 10**9)

@@ -13,7 +13,17 @@ import pytest
 from tests.simulation.harm import ERRAND_MOMENTS
 from tests.simulation.planted import BUGS
 from tests.simulation.run import simulate
-from tests.simulation.scenario import AIMED, ERRANDS, EVALUATING, KINDS, RESTLESS, TWO_WAY, scenario_for, workers_for
+from tests.simulation.scenario import (
+    AIMED,
+    ERRANDS,
+    EVALUATING,
+    KINDS,
+    LATE_REPORTS,
+    RESTLESS,
+    TWO_WAY,
+    scenario_for,
+    workers_for,
+)
 from unbroken.coordinator.roster import Roster
 from unbroken.plan.layout import Schedule
 
@@ -111,9 +121,13 @@ def test_a_coordinator_that_cannot_seal_steps_down_although_only_its_own_host_wr
 
 
 def test_a_report_that_comes_late_does_not_put_off_an_eviction(monkeypatch: pytest.MonkeyPatch) -> None:
+    """About one run in 600 needs the stamps, and any change to the planner moves it, so the test searches for one."""
     assert not simulate(78035).check
-    monkeypatch.setattr(Roster, "_age", lambda *_: 0.0)
-    assert simulate(78035).check == "unreported"
+    with monkeypatch.context() as patch:
+        patch.setattr(Roster, "_age", lambda *_: 0.0)
+        seeds = (seed for seed in range(LATE_REPORTS, LATE_REPORTS + 5000) if workers_for(seed) < 12)
+        seed = next(seed for seed in seeds if simulate(seed).check == "unreported")
+    assert not simulate(seed).check
 
 
 def test_an_eviction_for_stamps_that_are_hardly_old_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -23,7 +23,7 @@ from unbroken.saves.store import Store, open_store
 from unbroken.wire.settings import Settings
 
 _RESUME_SECONDS, _GOING_BACK_SECONDS = 1.0, 60.0
-"""Time for loading batches. --from-save gets more, since it gives up checkpoints."""
+"""Time for loading batches. --from-save gets more, since it sets checkpoints aside."""
 
 
 def changed_data(settings: Settings, patience: float) -> str:
