@@ -146,8 +146,8 @@ def _addressed(settings: Settings) -> Settings:
 def _warn_of_risks(settings: Settings, etcd: Etcd, feed: Feed, local: bool) -> None:
     if settings.exchange != "zeromq":
         feed.warn(
-            f"--exchange {settings.exchange} sends gradients without encryption or authentication. Use it only on a "
-            "network that you trust, or use --exchange zeromq (see SECURITY.md)."
+            f"--exchange {settings.exchange} sends activations and gradients without encryption or authentication. "
+            "Use it only on a network that you trust, or use --exchange zeromq (see SECURITY.md)."
         )
     with suppress(EtcdAway):
         if not local and (version := etcd.version()) in ("3.5.0", "3.5.1", "3.5.2"):

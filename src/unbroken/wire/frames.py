@@ -39,11 +39,25 @@ def pack(tensors: Tensors) -> tuple[Forms, list[Any]]:
             forms.append(None)
             continue
         block = dense(tensor)
-        dtype = str(block.dtype).removeprefix("torch.")
-        forms.append(Form(dtype, tuple(block.shape), block.stride(), tensor.requires_grad))
+        forms.append(_form_of(block, tensor.requires_grad))
         memory = memory_of(block)
         frames += [memory[start : start + _FRAME] for start in range(0, len(memory), _FRAME)]
     return tuple(forms), frames
+
+
+def describe(tensors: Tensors) -> Forms:
+    """The forms of dense tensors, for a transport that carries their memory itself."""
+    return tuple(None if tensor is None else _form_of(tensor, tensor.requires_grad) for tensor in tensors)
+
+
+def allocate(forms: Forms, device: torch.device) -> Tensors:
+    """Tensors of these forms, for such a transport to fill."""
+
+    def empty(form: Form) -> torch.Tensor:
+        tensor = torch.empty_strided(form.shape, form.strides, dtype=_checked_dtype(form), device=device)
+        return tensor.requires_grad_(form.requires_grad)
+
+    return tuple(None if form is None else empty(form) for form in forms)
 
 
 def unpack(forms: Forms, frames: Sequence[Any], device: torch.device) -> Tensors:
@@ -63,6 +77,10 @@ def unpack(forms: Forms, frames: Sequence[Any], device: torch.device) -> Tensors
         except (RuntimeError, ValueError, TypeError, StopIteration) as error:
             raise Malformed(str(error)) from None
     return tuple(tensors)
+
+
+def _form_of(block: torch.Tensor, requires_grad: bool) -> Form:
+    return Form(str(block.dtype).removeprefix("torch."), tuple(block.shape), block.stride(), requires_grad)
 
 
 def _tensor(form: Form, dtype: torch.dtype, frames: Iterator[Any]) -> torch.Tensor:

@@ -14,6 +14,7 @@ from unbroken.exact.verdict import Losses
 from unbroken.plan.layout import Layout
 from unbroken.wire.messages import Turn
 from unbroken.worker.mail import Key, Mail
+from unbroken.worker.p2p import Send
 
 _WINDOW = 2
 """Outputs of one span that may be on their way."""
@@ -29,8 +30,8 @@ class _Lane:
 
 
 class Evaluating:
-    def __init__(self, model: Model, layout: Layout, mail: Mail, turn: Turn, step: int) -> None:
-        self._evaluation, self._device = Evaluation(model, step), model.device
+    def __init__(self, model: Model, layout: Layout, mail: Mail, send: Send, turn: Turn, step: int) -> None:
+        self._evaluation, self._device, self._send = Evaluation(model, step), model.device, send
         self._spans, self._routes, self._mail, self._turn = layout.spans, layout.routes(), mail, turn
 
     def run(self, micro_batches: int) -> Losses:
@@ -63,10 +64,10 @@ class Evaluating:
         mail, generation, span = self._mail, self._turn.generation, lane.span
         inputs = mail.take(generation, self._key("inputs", span, micro_batch), self._device).tensors if span else ()
         if span:
-            mail.send(generation, self._owner(span - 1, micro_batch), self._key("receipt", span - 1, micro_batch))
+            self._send(generation, self._owner(span - 1, micro_batch), self._key("receipt", span - 1, micro_batch))
         outputs = self._evaluation.forward(self._spans[span].layers, micro_batch, inputs)
         if span + 1 < len(self._spans):
-            mail.send(
+            self._send(
                 generation, self._owner(span + 1, micro_batch), self._key("inputs", span + 1, micro_batch), outputs
             )
             lane.unreceipted.append(micro_batch)

@@ -9,7 +9,8 @@ from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 
-_SO_ATTACH_FILTER, _SO_PEERNAME, _TCP_SYN_SENT = 26, 28, 2  # Linux's numbers, which Python lacks.
+# Linux's numbers, which Python lacks.
+_SO_ATTACH_FILTER, _SO_DETACH_FILTER, _SO_PEERNAME, _TCP_SYN_SENT = 26, 27, 28, 2
 _DROP_EVERY_PACKET = struct.pack("HBBI", 0x06, 0, 0, 0)  # One BPF instruction: return 0.
 
 
@@ -29,12 +30,17 @@ class GlooPort:
     def seal(self) -> None:
         """Let nobody else connect. Gloo aborts the process if its listener is shut, so make it deaf."""
         program = ctypes.create_string_buffer(_DROP_EVERY_PACKET)
-        code = struct.pack("HP", 1, ctypes.addressof(program))
+        self._set_option(_SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(program)))
+
+    def unseal(self) -> None:
+        self._set_option(_SO_DETACH_FILTER, struct.pack("i", 0))
+
+    def _set_option(self, option: int, value: bytes) -> None:
         for found in _sockets():
             with suppress(OSError):
                 listens = found.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN)
                 if listens and found.getsockname() == self.address:
-                    found.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, code)
+                    found.setsockopt(socket.SOL_SOCKET, option, value)
 
     def stand_in_for_peers(self) -> None:
         """Greet Gloo as each member and leave, which ends its wait for one that will never connect."""

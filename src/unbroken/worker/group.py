@@ -21,7 +21,7 @@ from torch._C._distributed_c10d import ProcessGroupGloo, ReduceOp, Store
 
 from unbroken.worker.gloo_port import GlooPort, hang_up_dialling
 
-_Gloo: Any = ProcessGroupGloo  # PyTorch's type stubs lack most of its methods.
+Gloo: Any = ProcessGroupGloo  # PyTorch's type stubs lack most of its methods.
 _Start = Callable[[Any, timedelta], Any]
 """Begins a collective on a backend, with a timeout, and returns its work."""
 
@@ -30,7 +30,7 @@ class GroupFailed(Exception):
     """A member died, stalled or left, or the group was closed. Close it and form another."""
 
 
-class _Rendezvous(Store):
+class Rendezvous(Store):
     def __init__(self, put: Callable[[str, bytes], None], fetch: Callable[[str], bytes]) -> None:
         super().__init__()
         self._put, self._fetch = put, fetch
@@ -62,12 +62,11 @@ class Group:
         self._lingers = False
         """Whether it has ended, and whoever finishes the last call has to free it."""
         self._port: GlooPort | None = None
-        self._device: Any = None
+        self._options: Any = None
         self._backend: Any = None
-        self._store = _Rendezvous(self._put, self._fetch)  # The backend does not keep its Python half alive.
+        self._store = Rendezvous(self._put, self._fetch)  # The backend does not keep its Python half alive.
         self._formed = self._begin()
         self._began = time.monotonic()
-        _quieten()
         threading.Thread(target=self._form, name="group-forming", daemon=True).start()
 
     def learn(self, key: str, value: bytes) -> None:
@@ -164,7 +163,7 @@ class Group:
 
     def _free(self) -> None:
         """Never on one of Gloo's threads, which the backend's destructor joins."""
-        self._backend = self._device = None
+        self._backend = self._options = None
         del self._store
 
     def _wake_gloo(self) -> None:
@@ -186,13 +185,8 @@ class Group:
         self._finish(self._formed, failure)
 
     def _connect(self) -> None:
-        self._device = _Gloo.create_device(hostname=self._address, lazy_init=False)
-        options = _Gloo._Options()
-        options._devices, options._threads = [self._device], 1
-        # We keep the deadline. After a timeout of its own, Gloo hands a late connection to freed memory.
-        options._timeout = timedelta(days=30)
-        _skip_greetings(options)
-        self._backend = _Gloo(self._store, self._rank, self._size, options)
+        self._options = gloo_options(self._address, threads=1, lazy=False)
+        self._backend = Gloo(self._store, self._rank, self._size, self._options)
         if self._port:
             self._port.seal()
 
@@ -209,6 +203,17 @@ class Group:
             return self._known[key]
 
 
+def gloo_options(address: str, threads: int, lazy: bool) -> Any:
+    """They hold a new device, which listens on `address`. `threads` run collectives. A `lazy` group connects on use."""
+    _quieten()
+    options = Gloo._Options()
+    options._devices, options._threads = [Gloo.create_device(hostname=address, lazy_init=lazy)], threads
+    # We keep the deadline. After a timeout of its own, Gloo hands a late connection to freed memory.
+    options._timeout = timedelta(days=30)
+    _skip_greetings(options)
+    return options
+
+
 def _error_in(outcome: Any) -> Exception | None:
     try:
         outcome.value()
@@ -223,9 +228,9 @@ def _skip_greetings(options: Any) -> None:
     def give_up(*_: object) -> NoReturn:
         raise GroupFailed
 
-    store = _Rendezvous(give_up, give_up)
+    store = Rendezvous(give_up, give_up)
     with suppress(GroupFailed):
-        _Gloo(store, 0, 256 + secrets.randbelow(2048), options)
+        Gloo(store, 0, 256 + secrets.randbelow(2048), options)
 
 
 def _quieten() -> None:

@@ -13,6 +13,7 @@ from unbroken.plan.schedule import Kind, Pass
 from unbroken.wire.messages import Repair, Turn
 from unbroken.worker.attempt import Attempt
 from unbroken.worker.mail import Key, Mail
+from unbroken.worker.p2p import Send
 
 _STANDING = msgspec.msgpack.Decoder(Standing)
 
@@ -52,7 +53,10 @@ class Post:
         mates: Mates,
         errands: Errands,
         device: torch.device,
+        send: Send | None = None,
     ) -> None:
+        """`send` carries the passes' inputs, if the mail does not. They arrive in the mail either way."""
+        self._send_tensors = send or mail.send
         self.turn, self.errands = turn, errands
         self.awaited: set[Pass] = set()
         """Results of errands, which we pass on."""
@@ -132,7 +136,7 @@ class Post:
         return self._mail.take(self.turn.generation, self._key(one), self._device).tensors
 
     def _send(self, taker: str, one: Pass, inputs: Tensors) -> None:
-        self._mail.send(self.turn.generation, taker, self._key(one), inputs)
+        self._send_tensors(self.turn.generation, taker, self._key(one), inputs)
 
     def _key(self, one: Pass) -> Key:
         return (self.turn.number, one.span, one.micro_batch, int(one.kind))

@@ -20,6 +20,7 @@ from unbroken.wire.settings import Settings
 from unbroken.worker.attempt import Attempt
 from unbroken.worker.exchange import Exchange
 from unbroken.worker.mail import Abandoned, Key, Mail
+from unbroken.worker.p2p import Send
 from unbroken.worker.post import Mates, Post
 from unbroken.worker.torch_exchange import Shelf, make_exchange
 from unbroken.worker.trace import Trace
@@ -42,6 +43,7 @@ class Seat:
         facts: Facts,
         order: Assign,
         mail: Mail,
+        send: Send,
         shelf: Shelf,
         settings: Settings,
         earlier: Attempt | None,
@@ -50,7 +52,7 @@ class Seat:
         layout = self.layout = order.layout
         self.stage = layout.stage_of(mail.me)
         self.shares = _shares(facts, layout, self.stage)
-        self.attempt = earlier
+        self.attempt, self._send = earlier, send
         self._costs, self._memory = Costs(facts), settings.memory
         self._repairs = self._costs.allowance(layout, self.stage, settings.memory, settings.repair).repairs
         """Whether there is room to keep what a repair needs. Our own sums then stay apart from the totals."""
@@ -106,7 +108,7 @@ class Seat:
         own = lanes(self.layout, routes, self._spans)[self._mail.me] if repair else self._lanes
         agenda = Agenda(self.layout, own, self.attempt.done, self.attempt.halves)
         errands = Errands(turn.number, agenda, self._pace, self._mates.names, self.allowance.errands)
-        post = Post(self._mail, turn, routes, repair, self._mates, errands, self._model.device)
+        post = Post(self._mail, turn, routes, repair, self._mates, errands, self._model.device, self._send)
         for following, tensors in self.attempt.sent.items():  # In a repair, for the passes that were lost.
             post.send(following, tensors)
         post.tell()

@@ -31,8 +31,10 @@ from unbroken.worker.board import Board
 from unbroken.worker.call_timer import CallTimer
 from unbroken.worker.mail import Mail
 from unbroken.worker.member import Member, Task
+from unbroken.worker.p2p import PointToPoint
 from unbroken.worker.spot_checks import SpotChecks
 from unbroken.worker.tether import Tether
+from unbroken.worker.torch_exchange import GROUP_PATIENCE
 from unbroken.worker.trainer import Trainer
 from unbroken.worker.writer import Writer
 
@@ -58,7 +60,7 @@ def work(
     timer = CallTimer(settings.deadline, settings.call_timeout, survey.call_times, restarted)
     shell = _Shell(settings, survey.facts, peer, network, mail, host, Board(board), timer)
     trainer = Trainer(
-        job, survey.facts, settings, mail, Board(board), timer, shell.store, shell.writer, shell.spot_checks
+        job, survey.facts, settings, mail, shell.p2p, Board(board), timer, shell.store, shell.writer, shell.spot_checks
     )
     signal.signal(signal.SIGTERM, lambda *_: None)
     signal.set_wakeup_fd(shell.signals)  # Handlers run on this thread, which may be busy for long.
@@ -99,6 +101,7 @@ class _Shell:
             self.store, peer.id, lambda writing: self.inbox.post(partial(self.member.wrote, writing)), settings.deadline
         )
         self.spot_checks = SpotChecks(facts, mail, host, self.inbox.post)
+        self.p2p = PointToPoint(mail, GROUP_PATIENCE * settings.deadline)
         self._signalled, self.signals = os.pipe2(os.O_NONBLOCK)
         self._deadline, self._mail = settings.deadline, mail
         self._tick_ms = math.ceil(1000 * min(settings.deadline, settings.call_timeout or math.inf) / _TICKS)
@@ -120,6 +123,8 @@ class _Shell:
             if self._mail.lost_from:
                 lost = f"a message from {self._mail.lost_from} was lost"
                 self.member.trouble(m.Problem("broken", lost, self.member.turn.generation))
+            if failure := self.p2p.tick():
+                self.member.trouble(m.Problem("group", failure, self.member.turn.generation))
             if self.spot_checks.mismatch:
                 self.member.trouble(m.Problem("mismatch", self.spot_checks.mismatch, self.member.turn.generation))
             if now >= ping:

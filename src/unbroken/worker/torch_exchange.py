@@ -16,7 +16,7 @@ from unbroken.worker.exchange import Exchange
 from unbroken.worker.group import Group
 from unbroken.worker.mail import Abandoned, Key, Mail
 
-_GROUP_PATIENCE = 12
+GROUP_PATIENCE = 12
 """Deadlines after which torch.distributed gives up by itself. A dead peer is noticed long before, by others."""
 
 
@@ -230,4 +230,4 @@ def make_exchange(
     if settings.exchange == "zeromq":
         return Exchange(mail, generation, name, members, bucket)
     kind = TorchExchange if settings.exchange == "torch" else TorchGridExchange
-    return kind(mail, generation, name, members, bucket, _GROUP_PATIENCE * settings.deadline, shelf, earlier)
+    return kind(mail, generation, name, members, bucket, GROUP_PATIENCE * settings.deadline, shelf, earlier)

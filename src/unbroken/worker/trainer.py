@@ -33,6 +33,7 @@ from unbroken.worker.heap import trim_after
 from unbroken.worker.loading import Loading
 from unbroken.worker.mail import Abandoned, Mail
 from unbroken.worker.member import Apply, CatchUp, Check, Compute, Load, Outcome, Snapshot, Task, Teach
+from unbroken.worker.p2p import PointToPoint
 from unbroken.worker.replica import Corrupt, Replica
 from unbroken.worker.seat import Seat
 from unbroken.worker.spot_checks import SpotChecks
@@ -52,6 +53,7 @@ class Trainer:
         facts: Facts,
         settings: Settings,
         mail: Mail,
+        p2p: PointToPoint,
         board: Board,
         timer: CallTimer,
         store: Store,
@@ -60,7 +62,7 @@ class Trainer:
     ) -> None:
         self._facts, self._settings, self._timer, self._spot_checks = facts, settings, timer, spot_checks
         self._mail, self._board, self._store, self._writer = mail, board, store, writer
-        self._readers = Readers()
+        self._readers, self._p2p = Readers(), p2p
         device = torch.get_default_device()
         self._model = Model(job, Calls(job.seed, device, self._announce), device)
         self._model.calls.retries_loads = False
@@ -159,7 +161,8 @@ class Trainer:
 
     def _evaluate(self, seat: Seat, task: Compute) -> Losses:
         assert self._facts.held_out is not None
-        evaluating = Evaluating(self._model, seat.layout, self._mail, task.turn, self._replica.holding.step)
+        step = self._replica.holding.step
+        evaluating = Evaluating(self._model, seat.layout, self._mail, self._p2p.send, task.turn, step)
         with self._trace("compute", "evaluation"):
             return evaluating.run(self._facts.held_out.micro_batches)
 
@@ -215,10 +218,14 @@ class Trainer:
         loading = Loading(order, self._replica, mail, self._store, self._readers, self._writer, self._settings)
         loading.run(self._trace)
         if loading.layers:
-            self._seat = Seat(self._model, self._facts, order, mail, self._shelf, self._settings, self._attempt)
+            self._seat = Seat(
+                self._model, self._facts, order, mail, self._p2p.send, self._shelf, self._settings, self._attempt
+            )
             self._stage = self._seat.stage
             self._replica.kept.fit(self._seat.allowance.room)
             mail.connect(generation, order.addresses, loading.partners | self._seat.peers())
+            if self._settings.exchange != "zeromq" and not order.without_groups:
+                self._p2p.open(generation, self._model.device)
             self._seat.open()
         self._shelf.clear()
 
@@ -274,6 +281,7 @@ class Trainer:
         """Leaves our place in the layout, and keeps the state."""
         if self._seat is not None:
             self._seat.close()
+        self._p2p.close()
         self._seat = self._applied = None
 
     def _forget(self) -> None:

@@ -1,0 +1,278 @@
+"""Activations and their gradients through torch.distributed's send and receive.
+
+The sender starts its sends, and then sends a header by ZeroMQ with the message's key and shapes. The receiver starts
+matching receives in the order of the headers. So no tags are needed, and no receive waits for a send that has not
+begun. A finished message is put in the mail, where the training thread waits for it as for any other.
+
+Two workers form a link when one first has a tensor for the other, and keep it until the generation ends. One thread
+makes all the calls that block. journal/activations-on-gloo.md has the alternatives and the race.
+"""
+
+import math
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+from functools import partial
+from queue import SimpleQueue
+from typing import Protocol
+
+import msgspec
+import torch
+from torch import Tensor
+
+from unbroken.exact.tensors import Tensors, dense
+from unbroken.wire import frames
+from unbroken.worker.gloo_link import Address, Endpoint, Link, Transfer
+from unbroken.worker.mail import Abandoned, Key, Letter, Mail
+
+_KIND = "p2p"
+_ACK_DELAY = 1.0
+"""Seconds for which an acknowledgement waits for a header to ride on. Until it arrives, the sender keeps the tensors."""
+
+
+class Send(Protocol):
+    """`Mail.send`, or `PointToPoint.send`."""
+
+    def __call__(self, generation: int, peer: str, key: Key, tensors: Tensors = ()) -> None: ...
+
+
+class _Hello(msgspec.Struct, tag=True, array_like=True):
+    address: Address
+
+
+class _Header(msgspec.Struct, tag=True, array_like=True):
+    received: int
+    """How many messages have arrived whole in the other direction."""
+    key: Key | None = None
+    """None if this is only an acknowledgement."""
+    forms: frames.Forms = ()
+
+
+_NOTES = msgspec.msgpack.Decoder(_Hello | _Header)
+
+
+class PointToPoint:
+    """A worker has one. Until `open`, and after `close`, `send` goes by ZeroMQ."""
+
+    def __init__(self, mail: Mail, patience: float) -> None:
+        """`patience` is the seconds after which connecting a link, or one transfer, counts as failed."""
+        self._mail, self._patience = mail, patience
+        self._links: _Links | None = None
+        self._early: list[tuple[int, str, _Hello | _Header]] = []
+        """From peers that opened a generation before we did."""
+        self._lock = threading.Lock()
+        mail.subscribe(_KIND, self._hear)
+
+    def open(self, generation: int, device: torch.device) -> None:
+        """Call it after `Mail.connect`. It waits for no peer."""
+        self.close()
+        links = _Links(self._mail, generation, device, self._patience)
+        with self._lock:
+            self._links, early, self._early = links, self._early, []
+        for _, peer, note in (message for message in early if message[0] == generation):
+            links.hear(peer, note)
+
+    def close(self) -> None:
+        """Abandons all transfers, and frees everything in the background."""
+        links, self._links = self._links, None
+        if links:
+            links.close()
+
+    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = ()) -> None:
+        """Like `Mail.send`, but messages can overtake those that it sends."""
+        if self._links is None or peer == self._mail.me:
+            self._mail.send(generation, peer, key, tensors)
+        else:
+            self._mail.check(generation)
+            self._links.send(peer, key, tensors)
+
+    def tick(self) -> str:
+        """For the network thread. Returns why a link of the present generation has failed, if one has."""
+        links = self._links
+        return links.tick() if links and links.generation == self._mail.generation else ""
+
+    def _hear(self, generation: int, peer: str, _: Key, letter: Letter) -> None:
+        with suppress(msgspec.DecodeError):
+            note = _NOTES.decode(letter.note)
+            with self._lock:
+                if (links := self._links) is None or links.generation != generation:
+                    self._early = [*(old for old in self._early if old[0] == generation), (generation, peer, note)]
+                    return
+            links.hear(peer, note)
+
+
+@dataclass
+class _Peer:
+    name: str
+    link: Link
+    backlog: deque[Callable[[], None]] | None = field(default_factory=deque)
+    """The sends and receives that wait for the link to connect, in order. None once it has."""
+    connect_by: float = math.inf
+    unacknowledged: deque[Transfer] = field(default_factory=deque)
+    acknowledged: int = 0
+    received: int = 0
+    acknowledge_by: float = math.inf
+
+
+class _Links:
+    """The links of one generation. The mail calls us under its lock, so we never call the mail under ours."""
+
+    def __init__(self, mail: Mail, generation: int, device: torch.device, patience: float) -> None:
+        self.generation = generation
+        self._mail, self._device, self._patience = mail, device, patience
+        self._lock = threading.Lock()
+        self._peers: dict[str, _Peer] = {}
+        self._endpoint: Endpoint | None = None
+        self._failure, self._closed = "", False
+        self._calls: SimpleQueue[tuple[_Peer, Callable[[], None]] | None] = SimpleQueue()
+        self._blocked_on: _Peer | None = None
+        with self._reporting("its peers"):
+            self._endpoint = Endpoint(mail.address.rpartition(":")[0])
+        threading.Thread(target=self._serve, name="p2p", daemon=True).start()
+
+    def send(self, name: str, key: Key, tensors: Tensors) -> None:
+        packed = tuple(None if t is None else dense(t).requires_grad_(t.requires_grad) for t in tensors)
+        if name not in self._peers and all(tensor is None for tensor in packed):
+            self._mail.send(self.generation, name, key, packed)  # It is not worth a link.
+            return
+        with self._reporting(name):
+            if peer := self._meet(name):
+                self._once_connected(peer, partial(self._start_send, peer, key, packed))
+
+    def hear(self, name: str, note: _Hello | _Header) -> None:
+        with self._reporting(name):
+            if (peer := self._meet(name)) is None:
+                return
+            if isinstance(note, _Hello):
+                peer.connect_by = time.monotonic() + self._patience
+                self._calls.put((peer, partial(self._connect, peer, note.address)))
+                return
+            while peer.acknowledged < note.received and peer.unacknowledged:
+                peer.unacknowledged.popleft()
+                peer.acknowledged += 1
+            if note.key is not None:
+                self._once_connected(peer, partial(self._start_receive, peer, note.key, note.forms))
+
+    def tick(self) -> str:
+        now = time.monotonic()
+        for peer in list(self._peers.values()):
+            with self._reporting(peer.name):
+                if now > peer.connect_by:
+                    raise TimeoutError(f"no connection after {self._patience:g} s")
+                if now > peer.acknowledge_by:
+                    self._send_header(peer)
+        return self._failure
+
+    def close(self) -> None:
+        with self._lock:
+            self._closed = True
+        self._calls.put(None)
+        if self._blocked_on:
+            threading.Thread(target=self._interrupt, name="p2p-ending", daemon=True).start()
+
+    # These run on any thread, and do not block.
+
+    def _meet(self, name: str) -> _Peer | None:
+        """Begins a link, unless there is one. It is harmless if both ends begin at once."""
+        with self._lock:
+            if self._closed or self._endpoint is None:
+                return None
+            if name in self._peers:
+                return self._peers[name]
+            self._endpoint.listen(True)
+            peer = self._peers[name] = _Peer(name, Link(self._endpoint, int(self._mail.me > name)))
+        self._tell(peer, _Hello(peer.link.address))
+        return peer
+
+    def _once_connected(self, peer: _Peer, start: Callable[[], None]) -> None:
+        with self._lock:
+            if peer.backlog is not None:
+                peer.backlog.append(start)
+                return
+        start()
+
+    def _start_send(self, peer: _Peer, key: Key, tensors: Tensors) -> None:
+        peer.unacknowledged.append(peer.link.send([block.to(Endpoint.device) for block in _bytes_of(tensors)]))
+        self._send_header(peer, key, frames.describe(tensors))
+
+    def _start_receive(self, peer: _Peer, key: Key, forms: frames.Forms) -> None:
+        tensors = frames.allocate(forms, Endpoint.device)
+        transfer = peer.link.receive(_bytes_of(tensors))
+        self._calls.put((peer, partial(self._finish_receive, peer, key, tensors, transfer)))
+
+    def _send_header(self, peer: _Peer, key: Key | None = None, forms: frames.Forms = ()) -> None:
+        peer.acknowledge_by = math.inf
+        self._tell(peer, _Header(peer.received, key, forms))
+
+    def _tell(self, peer: _Peer, note: _Hello | _Header) -> None:
+        with suppress(Abandoned):
+            self._mail.send(self.generation, peer.name, (_KIND,), note=msgspec.msgpack.encode(note))
+
+    @contextmanager
+    def _reporting(self, name: str) -> Iterator[None]:
+        """A failure is for `tick` to report. Training goes on with the inputs that it has, until the run halts."""
+        try:
+            yield
+        except Exception as error:
+            self._failure = self._failure or f"The torch.distributed link to {name} failed: {error}"
+
+    # These run on our own threads.
+
+    def _serve(self) -> None:
+        while self._make_next_call():
+            pass
+        with self._lock:
+            peers, self._peers, self._endpoint, self._calls = self._peers, {}, None, SimpleQueue()
+        for peer in peers.values():
+            if peer.connect_by == math.inf:
+                peer.link.interrupt()  # Gloo must be done with the tensors before they are freed.
+            peer.backlog = deque()  # Its calls refer to the peer.
+
+    def _make_next_call(self) -> bool:
+        call = self._calls.get()
+        with self._lock:
+            if call is None or self._closed:
+                return False
+            self._blocked_on = call[0]
+        with self._reporting(call[0].name):
+            call[1]()
+        self._blocked_on = None
+        return True
+
+    def _connect(self, peer: _Peer, address: Address) -> None:
+        peer.link.connect(address)
+        peer.connect_by = math.inf
+        while True:
+            with self._lock:
+                if not peer.backlog:
+                    peer.backlog = None
+                    if self._endpoint and all(other.backlog is None for other in self._peers.values()):
+                        self._endpoint.listen(False)
+                    return
+                start = peer.backlog.popleft()
+            start()
+
+    def _finish_receive(self, peer: _Peer, key: Key, tensors: Tensors, transfer: Transfer) -> None:
+        peer.link.wait(transfer, self._patience)
+        peer.received += 1
+        peer.acknowledge_by = min(peer.acknowledge_by, time.monotonic() + _ACK_DELAY)
+        ours = (None if t is None else t.detach().to(self._device).requires_grad_(t.requires_grad) for t in tensors)
+        self._mail.send(self.generation, self._mail.me, key, tuple(ours))
+
+    def _interrupt(self) -> None:
+        """Ends our thread's call. Only a timeout ends a wait for half of a transfer's last packet, so it gives up."""
+        while peer := self._blocked_on:
+            connected = peer.backlog is None
+            peer.link.interrupt()
+            if connected:
+                return
+            time.sleep(0.02)
+
+
+def _bytes_of(tensors: Tensors) -> list[Tensor]:
+    """Views of dense tensors' memory. Every backend can send bytes, whatever types it knows."""
+    present = [tensor.detach() for tensor in tensors if tensor is not None and tensor.numel()]
+    return [tensor.as_strided((tensor.numel(),), (1,)).view(torch.uint8) for tensor in present]
