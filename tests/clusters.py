@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -32,7 +33,7 @@ class Cluster:
 
 
 @contextmanager
-def cluster(folder: Path, workers: list[int], *flags: object) -> Iterator[Cluster]:
+def cluster(folder: Path, workers: list[int], *flags: object, **given: Any) -> Iterator[Cluster]:
     """Host N reaches the run's directory through the link `folder`/doorN."""
 
     def join(host: int) -> Command:
@@ -41,7 +42,7 @@ def cluster(folder: Path, workers: list[int], *flags: object) -> Iterator[Cluste
 
     if reason := why_no_cuts():
         pytest.skip(reason)
-    with Network(len(workers) + 1) as network, Trial(folder, *flags) as trial:
+    with Network(len(workers) + 1) as network, Trial(folder, *flags, **given) as trial:
         endpoint = f"{network.address(len(workers))}:2379"
         urls = [f"--{kind}-client-urls=http://{endpoint}" for kind in ("listen", "advertise")]
         command = [*network.prefix(len(workers)), etcd_binary(), f"--data-dir={folder / 'etcd'}", *urls]

@@ -135,10 +135,10 @@ def test_a_group_that_does_not_form_fails_though_no_letter_comes(holders: list[H
 
 
 def test_a_weight_tied_across_stages_takes_no_group_of_its_own(tmp_path: Path) -> None:
-    """Each group has one thread for its sockets."""
+    """Each group has one thread for its sockets, and all the links for activations share another."""
     with Trial(tmp_path, "--stages", 2, "--max-stages", 2, "--schedule", "1f1b", "--exchange", "torch") as trial:
         run = trial.run(4)
         for pid in pids(settled(run, 4)):
             threads = [name.read_text().strip() for name in Path(f"/proc/{pid}/task").glob("*/comm")]
-            assert threads.count("gloo_tcp_loop") == 1
+            assert threads.count("gloo_tcp_loop") == 2
         trial.finish(run)

@@ -91,19 +91,19 @@ class Member:
             time.sleep(0.01)
 
 
-def serve(line: Connection, output: str) -> None:
+def serve(line: Connection, output: str, kind: type[Member]) -> None:
     for descriptor in (1, 2):
         os.dup2(os.open(output, os.O_WRONLY | os.O_APPEND | os.O_CREAT), descriptor)
-    member = Member()
+    member = kind()
     while True:
         name, arguments = line.recv()
         line.send(getattr(member, name)(*arguments))
 
 
 class Remote:
-    def __init__(self, output: str) -> None:
+    def __init__(self, output: str, kind: type[Member] = Member) -> None:
         self.line, theirs = PROCESSES.Pipe()
-        self.process = PROCESSES.Process(target=serve, args=(theirs, output), daemon=True)
+        self.process = PROCESSES.Process(target=serve, args=(theirs, output, kind), daemon=True)
         self.process.start()
         theirs.close()
 

@@ -1,26 +1,22 @@
 """Gloo's send and receive between two workers, in a form that either can abandon. All that p2p.py knows of Gloo.
 
-A link is a process group of two. A worker's links share one endpoint, which has Gloo's listener and socket thread, so a
+A link is a group of two. A worker's links share one endpoint, which has Gloo's listener and socket thread, so a formed
 link costs one descriptor and no thread. journal/activations-on-gloo.md has the reasons.
 """
 
-from collections.abc import Sequence
-from contextlib import suppress
+from collections import deque
+from collections.abc import Callable, Sequence
 from datetime import timedelta
 from typing import Any
 
 import torch
 from torch import Tensor
 
-from unbroken.worker.gloo_port import GlooPort, hang_up_dialling
-from unbroken.worker.group import Gloo, Rendezvous, gloo_options
+from unbroken.worker.gloo_port import GlooPort
+from unbroken.worker.group import Gloo, Group, GroupFailed, Rendezvous, gloo_options
 
-Transfer = list[Any]
-"""The torch.distributed works of one message. They keep its memory alive, and must live until it has arrived."""
-Address = tuple[str, bytes]
-"""What one end of a link has to tell the other: a key of the rendezvous store, and its value."""
-
-_TAG, _UNUSED_TAG = 0, 1
+_TAG = 1
+"""Of every transfer. `Group` ends a connection with a receive on tag 0, which nothing may match."""
 
 
 class Endpoint:
@@ -29,9 +25,12 @@ class Endpoint:
     device = torch.device("cpu")
     """Where the tensors of a transfer have to be."""
 
-    def __init__(self, host: str) -> None:
-        self.options = gloo_options(host, threads=0, lazy=True)
-        self._port = GlooPort.parse(Link(self, 0).address[1])
+    def __init__(self, address: str) -> None:
+        self.address, self.options = address, gloo_options(address, threads=0)
+        published: dict[str, bytes] = {}
+        store = Rendezvous(published.__setitem__, published.__getitem__)
+        Gloo(store, 0, 1, self.options)  # Only a group tells which port Gloo chose.
+        self._port = GlooPort.parse(published.popitem()[1])
         self.listen(False)
 
     def listen(self, accepts: bool) -> None:
@@ -41,50 +40,55 @@ class Endpoint:
             self._port.seal()
 
 
-class Link:
-    """The n-th receive at one end takes the n-th send of the other. Errors are RuntimeErrors."""
+class Link(Group):
+    """Once it has formed, the n-th receive at one end takes the n-th send of the other. Only `wait` blocks."""
 
-    def __init__(self, endpoint: Endpoint, rank: int) -> None:
-        """Does not block."""
-        self._other, self._connected = 1 - rank, False
-        self._known: dict[str, bytes] = {}
-        self._store = Rendezvous(self._known.__setitem__, self._known.__getitem__)  # The backend does not keep it.
-        self._backend = Gloo(self._store, rank, 2, endpoint.options)
-        self.address: Address = next(iter(self._known.items()))
-        self._handshake: Transfer = []
+    def __init__(self, endpoint: Endpoint, rank: int, publish: Callable[[str, bytes], None], patience: float) -> None:
+        self._endpoint: Endpoint | None = endpoint
+        self._sends: deque[list[Any]] = deque()
+        self._receives: deque[list[Any]] = deque()
+        """Each message's works, which hold its memory while Gloo may use it."""
+        self._released = 0
+        super().__init__(rank, 2, endpoint.address, publish, patience)
 
-    def connect(self, theirs: Address) -> None:
-        """Blocks until the peer calls it too, but only at the end that listens.
+    def send(self, blocks: Sequence[Tensor]) -> None:
+        self._sends.append([self._backend.send([block], 1 - self._rank, _TAG) for block in (*blocks, _trailer())])
 
-        Gloo orders all endpoints by their addresses, and that order says who dials. So workers that each connect one
-        link at a time cannot wait for each other in a circle.
-        """
-        self._known[theirs[0]] = theirs[1]
-        self._handshake = self.send([]) if self._other else self.receive([])  # Gloo connects at the first call.
-        self._connected = True
+    def receive(self, blocks: Sequence[Tensor]) -> None:
+        self._receives.append([self._backend.recv([block], 1 - self._rank, _TAG) for block in (*blocks, _trailer())])
 
-    def send(self, blocks: Sequence[Tensor]) -> Transfer:
-        """Does not block."""
-        return [self._backend.send([block], self._other, _TAG) for block in (*blocks, _one_byte())]
+    def release(self, count: int) -> None:
+        """Lets go of the first `count` messages ever sent, which the peer has. No thread need wait for a send."""
+        while self._released < count and self._sends:
+            self._sends.popleft()
+            self._released += 1
 
-    def receive(self, blocks: Sequence[Tensor]) -> Transfer:
-        """Does not block."""
-        return [self._backend.recv([block], self._other, _TAG) for block in (*blocks, _one_byte())]
+    def wait(self) -> None:
+        """For the oldest unfinished receive. Gloo gives it no future, and a wait that times out ends the connection."""
+        if (done := self._begin()) in self._unfinished:
+            failure = None
+            try:
+                for work in reversed(self._receives[0]):
+                    work.wait(timedelta(seconds=self._patience))
+                self._receives.popleft()
+            except RuntimeError as error:
+                failure = GroupFailed(str(error))
+            self._finish(done, failure)
+        if done.exception():
+            raise self._failure()
 
-    def wait(self, transfer: Transfer, seconds: float) -> None:
-        """Gloo does not fail a half-received block when its connection ends, but does fail the byte behind it."""
-        for work in reversed(transfer):
-            work.wait(timedelta(seconds=seconds))
+    def _connect(self) -> None:
+        endpoint, self._endpoint = self._endpoint, None
+        assert endpoint is not None
+        self._backend = Gloo(self._store, self._rank, self._size, endpoint.options)
 
-    def interrupt(self) -> None:
-        """From any thread, ends the link and its `wait`. A `connect` may need it more than once."""
-        if self._connected:
-            with suppress(RuntimeError):  # A receive that times out makes Gloo drop the connection.
-                self._backend.recv([_one_byte()], self._other, _UNUSED_TAG).wait(timedelta(milliseconds=1))
-        elif len(ports := [GlooPort.parse(value) for value in list(self._known.values())]) > 1:
-            ports[0].stand_in_for_peers()
-            hang_up_dialling(ports[1:])
+    def _free(self) -> None:
+        if self._backend is not None:
+            self._wake_gloo()  # The connection must end before the memory of its transfers is freed.
+        self._sends, self._receives = deque(), deque()
+        super()._free()
 
 
-def _one_byte() -> Tensor:
+def _trailer() -> Tensor:
+    """One byte behind each message. When a connection ends, Gloo fails the receives that have not begun to arrive."""
     return torch.zeros(1, dtype=torch.uint8, device=Endpoint.device)

@@ -185,7 +185,7 @@ class Group:
         self._finish(self._formed, failure)
 
     def _connect(self) -> None:
-        self._options = gloo_options(self._address, threads=1, lazy=False)
+        self._options = gloo_options(self._address, threads=1)
         self._backend = Gloo(self._store, self._rank, self._size, self._options)
         if self._port:
             self._port.seal()
@@ -203,11 +203,11 @@ class Group:
             return self._known[key]
 
 
-def gloo_options(address: str, threads: int, lazy: bool) -> Any:
-    """They hold a new device, which listens on `address`. `threads` run collectives. A `lazy` group connects on use."""
+def gloo_options(address: str, threads: int) -> Any:
+    """They hold a new device, which listens on `address`. `threads` run collectives."""
     _quieten()
     options = Gloo._Options()
-    options._devices, options._threads = [Gloo.create_device(hostname=address, lazy_init=lazy)], threads
+    options._devices, options._threads = [Gloo.create_device(hostname=address, lazy_init=False)], threads
     # We keep the deadline. After a timeout of its own, Gloo hands a late connection to freed memory.
     options._timeout = timedelta(days=30)
     _skip_greetings(options)

@@ -5,7 +5,7 @@ matching receives in the order of the headers. So no tags are needed, and no rec
 begun. A finished message is put in the mail, where the training thread waits for it as for any other.
 
 Two workers form a link when one first has a tensor for the other, and keep it until the generation ends. One thread
-makes all the calls that block. journal/activations-on-gloo.md has the alternatives and the race.
+waits for the receives. journal/activations-on-gloo.md has the alternatives and the race.
 """
 
 import math
@@ -13,6 +13,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -25,12 +26,12 @@ from torch import Tensor
 
 from unbroken.exact.tensors import Tensors, dense
 from unbroken.wire import frames
-from unbroken.worker.gloo_link import Address, Endpoint, Link, Transfer
+from unbroken.worker.gloo_link import Endpoint, Link
 from unbroken.worker.mail import Abandoned, Key, Letter, Mail
 
 _KIND = "p2p"
 _ACK_DELAY = 1.0
-"""Seconds for which an acknowledgement waits for a header to ride on. Until it arrives, the sender keeps the tensors."""
+"""Seconds that an acknowledgement waits for a header to ride on. Until it arrives, the sender keeps the tensors."""
 
 
 class Send(Protocol):
@@ -40,7 +41,10 @@ class Send(Protocol):
 
 
 class _Hello(msgspec.Struct, tag=True, array_like=True):
-    address: Address
+    """An entry of a link's rendezvous store, with the address of the sender's end."""
+
+    key: str
+    value: bytes
 
 
 class _Header(msgspec.Struct, tag=True, array_like=True):
@@ -111,8 +115,6 @@ class _Peer:
     backlog: deque[Callable[[], None]] | None = field(default_factory=deque)
     """The sends and receives that wait for the link to connect, in order. None once it has."""
     connect_by: float = math.inf
-    unacknowledged: deque[Transfer] = field(default_factory=deque)
-    acknowledged: int = 0
     received: int = 0
     acknowledge_by: float = math.inf
 
@@ -126,9 +128,10 @@ class _Links:
         self._lock = threading.Lock()
         self._peers: dict[str, _Peer] = {}
         self._endpoint: Endpoint | None = None
-        self._failure, self._closed = "", False
-        self._calls: SimpleQueue[tuple[_Peer, Callable[[], None]] | None] = SimpleQueue()
-        self._blocked_on: _Peer | None = None
+        """None once closed."""
+        self._failure = ""
+        self._receives: SimpleQueue[Callable[[], None] | None] = SimpleQueue()
+        """A call for each receive under way, which waits for it."""
         with self._reporting("its peers"):
             self._endpoint = Endpoint(mail.address.rpartition(":")[0])
         threading.Thread(target=self._serve, name="p2p", daemon=True).start()
@@ -148,44 +151,46 @@ class _Links:
                 return
             if isinstance(note, _Hello):
                 peer.connect_by = time.monotonic() + self._patience
-                self._calls.put((peer, partial(self._connect, peer, note.address)))
+                peer.link.learn(note.key, note.value)
                 return
-            while peer.acknowledged < note.received and peer.unacknowledged:
-                peer.unacknowledged.popleft()
-                peer.acknowledged += 1
+            peer.link.release(note.received)
             if note.key is not None:
                 self._once_connected(peer, partial(self._start_receive, peer, note.key, note.forms))
 
     def tick(self) -> str:
         now = time.monotonic()
         for peer in list(self._peers.values()):
-            with self._reporting(peer.name):
-                if now > peer.connect_by:
-                    raise TimeoutError(f"no connection after {self._patience:g} s")
-                if now > peer.acknowledge_by:
-                    self._send_header(peer)
+            if now > peer.connect_by:
+                self._fail(peer.name, f"no connection after {self._patience:g} s. Does a firewall block Gloo's ports?")
+            if now > peer.acknowledge_by:
+                self._send_header(peer)
         return self._failure
 
     def close(self) -> None:
         with self._lock:
-            self._closed = True
-        self._calls.put(None)
-        if self._blocked_on:
-            threading.Thread(target=self._interrupt, name="p2p-ending", daemon=True).start()
+            peers, self._peers, self._endpoint = self._peers.values(), {}, None
+            for peer in peers:
+                peer.backlog = None  # Its calls refer to the peer.
+        for peer in peers:
+            peer.link.close()
+        self._receives.put(None)
 
     # These run on any thread, and do not block.
 
     def _meet(self, name: str) -> _Peer | None:
         """Begins a link, unless there is one. It is harmless if both ends begin at once."""
         with self._lock:
-            if self._closed or self._endpoint is None:
-                return None
-            if name in self._peers:
-                return self._peers[name]
+            if name in self._peers or self._endpoint is None:
+                return self._peers.get(name)
             self._endpoint.listen(True)
-            peer = self._peers[name] = _Peer(name, Link(self._endpoint, int(self._mail.me > name)))
-        self._tell(peer, _Hello(peer.link.address))
+            publish = partial(self._say_hello, name)
+            link = Link(self._endpoint, int(self._mail.me > name), publish, self._patience)
+            peer = self._peers[name] = _Peer(name, link)
+        link.formed().add_done_callback(partial(self._formed, name))
         return peer
+
+    def _say_hello(self, name: str, key: str, value: bytes) -> None:
+        self._tell(name, _Hello(key, value))
 
     def _once_connected(self, peer: _Peer, start: Callable[[], None]) -> None:
         with self._lock:
@@ -195,81 +200,68 @@ class _Links:
         start()
 
     def _start_send(self, peer: _Peer, key: Key, tensors: Tensors) -> None:
-        peer.unacknowledged.append(peer.link.send([block.to(Endpoint.device) for block in _bytes_of(tensors)]))
+        peer.link.send([block.to(Endpoint.device) for block in _bytes_of(tensors)])
         self._send_header(peer, key, frames.describe(tensors))
 
     def _start_receive(self, peer: _Peer, key: Key, forms: frames.Forms) -> None:
         tensors = frames.allocate(forms, Endpoint.device)
-        transfer = peer.link.receive(_bytes_of(tensors))
-        self._calls.put((peer, partial(self._finish_receive, peer, key, tensors, transfer)))
+        peer.link.receive(_bytes_of(tensors))
+        self._receives.put(partial(self._finish_receive, peer, key, tensors))
 
     def _send_header(self, peer: _Peer, key: Key | None = None, forms: frames.Forms = ()) -> None:
         peer.acknowledge_by = math.inf
-        self._tell(peer, _Header(peer.received, key, forms))
+        self._tell(peer.name, _Header(peer.received, key, forms))
 
-    def _tell(self, peer: _Peer, note: _Hello | _Header) -> None:
+    def _tell(self, name: str, note: _Hello | _Header) -> None:
         with suppress(Abandoned):
-            self._mail.send(self.generation, peer.name, (_KIND,), note=msgspec.msgpack.encode(note))
+            self._mail.send(self.generation, name, (_KIND,), note=msgspec.msgpack.encode(note))
+
+    def _formed(self, name: str, outcome: Future[None]) -> None:
+        if (peer := self._peers.get(name)) is None:
+            return
+        peer.connect_by = math.inf
+        if error := outcome.exception():
+            self._fail(peer.name, error)
+            return
+        with self._reporting(peer.name):
+            while start := self._next_in_backlog(peer):
+                start()
+
+    def _next_in_backlog(self, peer: _Peer) -> Callable[[], None] | None:
+        with self._lock:
+            if peer.backlog:
+                return peer.backlog.popleft()
+            peer.backlog = None
+            if self._endpoint and all(other.backlog is None for other in self._peers.values()):
+                self._endpoint.listen(False)
+            return None
 
     @contextmanager
     def _reporting(self, name: str) -> Iterator[None]:
-        """A failure is for `tick` to report. Training goes on with the inputs that it has, until the run halts."""
         try:
             yield
         except Exception as error:
-            self._failure = self._failure or f"The torch.distributed link to {name} failed: {error}"
+            self._fail(name, error)
 
-    # These run on our own threads.
+    def _fail(self, name: str, error: object) -> None:
+        """It is for `tick` to report. Training goes on with the inputs that it has, until the run halts."""
+        self._failure = self._failure or f"The torch.distributed link to {name} failed: {error}"
+
+    # These run on our thread.
 
     def _serve(self) -> None:
-        while self._make_next_call():
-            pass
-        with self._lock:
-            peers, self._peers, self._endpoint, self._calls = self._peers, {}, None, SimpleQueue()
-        for peer in peers.values():
-            if peer.connect_by == math.inf:
-                peer.link.interrupt()  # Gloo must be done with the tensors before they are freed.
-            peer.backlog = deque()  # Its calls refer to the peer.
+        while finish := self._receives.get():
+            finish()
+            del finish  # It holds the tensors.
+        self._receives = SimpleQueue()  # Drops any receive that began while we closed.
 
-    def _make_next_call(self) -> bool:
-        call = self._calls.get()
-        with self._lock:
-            if call is None or self._closed:
-                return False
-            self._blocked_on = call[0]
-        with self._reporting(call[0].name):
-            call[1]()
-        self._blocked_on = None
-        return True
-
-    def _connect(self, peer: _Peer, address: Address) -> None:
-        peer.link.connect(address)
-        peer.connect_by = math.inf
-        while True:
-            with self._lock:
-                if not peer.backlog:
-                    peer.backlog = None
-                    if self._endpoint and all(other.backlog is None for other in self._peers.values()):
-                        self._endpoint.listen(False)
-                    return
-                start = peer.backlog.popleft()
-            start()
-
-    def _finish_receive(self, peer: _Peer, key: Key, tensors: Tensors, transfer: Transfer) -> None:
-        peer.link.wait(transfer, self._patience)
-        peer.received += 1
-        peer.acknowledge_by = min(peer.acknowledge_by, time.monotonic() + _ACK_DELAY)
-        ours = (None if t is None else t.detach().to(self._device).requires_grad_(t.requires_grad) for t in tensors)
-        self._mail.send(self.generation, self._mail.me, key, tuple(ours))
-
-    def _interrupt(self) -> None:
-        """Ends our thread's call. Only a timeout ends a wait for half of a transfer's last packet, so it gives up."""
-        while peer := self._blocked_on:
-            connected = peer.backlog is None
-            peer.link.interrupt()
-            if connected:
-                return
-            time.sleep(0.02)
+    def _finish_receive(self, peer: _Peer, key: Key, tensors: Tensors) -> None:
+        with self._reporting(peer.name):
+            peer.link.wait()
+            peer.received += 1
+            peer.acknowledge_by = min(peer.acknowledge_by, time.monotonic() + _ACK_DELAY)
+            ours = (None if t is None else t.detach().to(self._device).requires_grad_(t.requires_grad) for t in tensors)
+            self._mail.send(self.generation, self._mail.me, key, tuple(ours))
 
 
 def _bytes_of(tensors: Tensors) -> list[Tensor]:
