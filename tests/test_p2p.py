@@ -3,6 +3,7 @@
 import os
 import signal
 import socket
+import threading
 import time
 import weakref
 from collections.abc import Iterator
@@ -161,9 +162,10 @@ class Workers:
 
 @pytest.fixture
 def workers(request: pytest.FixtureRequest) -> Iterator[Workers]:
-    workers = Workers(getattr(request, "param", LONG))
+    threads, workers = set(threading.enumerate()), Workers(getattr(request, "param", LONG))
     yield workers
     workers.close()
+    eventually(lambda: set(threading.enumerate()) <= threads, "the links' threads to end")
     for mail in workers.mails.values():
         mail.begin(-1)
     workers.network.context.destroy()

@@ -66,16 +66,19 @@ class Link(Group):
     def wait(self) -> None:
         """For the oldest unfinished receive. Gloo gives it no future, and a wait that times out ends the connection."""
         if (done := self._begin()) in self._unfinished:
-            failure = None
-            try:
-                for work in reversed(self._receives[0]):
-                    work.wait(timedelta(seconds=self._patience))
-                self._receives.popleft()
-            except RuntimeError as error:
-                failure = GroupFailed(str(error))
-            self._finish(done, failure)
+            self._finish(done, self._wait_for_oldest())
         if done.exception():
             raise self._failure()
+
+    def _wait_for_oldest(self) -> GroupFailed | None:
+        """Returns its error, since a traceback would keep the works, and so the endpoint, alive."""
+        try:
+            for work in reversed(self._receives[0]):
+                work.wait(timedelta(seconds=self._patience))
+        except RuntimeError as error:
+            return GroupFailed(str(error))
+        self._receives.popleft()
+        return None
 
     def _connect(self) -> None:
         endpoint, self._endpoint = self._endpoint, None
