@@ -431,11 +431,15 @@ class Phases:
         self.halt()
 
     def stop_in_doubt(self, finding: str, step: int) -> None:
-        """A spot check has failed, on a worker that has reached `step`. Sampling may have missed earlier faults."""
+        """A spot check has failed, on a worker that has computed `step`. Sampling may have missed earlier faults."""
         last = min(max(step, self.state.step, self.ledger.progress) + 1, self.charter.facts.steps)
-        first = max(min(step + 1, last) - DOUBT_STEPS + 1, 1)
-        message = f"A spot check failed, so steps {first} to {last} are in doubt: {finding}"
+        first = max(min(step, last) - DOUBT_STEPS + 1, 1)
+        message = f"{events.describe_doubt(first, last)}{finding}"
         self._end(events.Failed(self.out.wall, message, JobFailed.status, (first, last)))
+
+    def repeat_finding(self, failure: events.Failed) -> None:
+        """An earlier coordinator marked the store, and may have died before the history had the event."""
+        self._end(events.Failed(self.out.wall, failure.message, failure.status, failure.in_doubt))
 
     def leave_out(self, worker: str, writes_on: bool = False) -> None:
         if not writes_on:

@@ -31,6 +31,8 @@ from unbroken.exact.verdict import Verdict
 
 _LONG_PASS = 0.05
 """Seconds beyond which two passes are enough to time a layer."""
+_LEAST_DEFERRED = 0.1
+"""The share of a backward pass that a split must put off. The split itself costs about 0.04 of that pass."""
 EXAMINED = 3
 """Layers of one make that are timed and tested for exactness. The rest are only hashed."""
 _LOSS_CALLS, _LOSS_SECONDS = 1024, 0.1
@@ -84,8 +86,9 @@ def probe_layer(model: Model, index: int, samples: Samples, earlier: Sequence[Pr
     passes_on = typical and earlier[-1].make == make and _forms(first.outputs) == _forms(inputs)
     other_outputs, other_digest = (other_inputs, "") if passes_on else other_forward(model, index, other_inputs)
     if not typical:
-        split = trial.split()
-        passes += [trial.again() for _ in range(1 if first.forward + first.backward > _LONG_PASS else 2)]
+        repeats = 1 if first.forward + first.backward > _LONG_PASS else 2
+        split = trial.split(repeats)
+        passes += [trial.again() for _ in range(repeats)]
         # A running maximum, or a scale taken from the first input, shows only between different inputs.
         if other_digest != fresh_digest or len({one.digest for one in passes}) > 1:
             raise refusals.passes_differ(model, index)
@@ -185,11 +188,12 @@ def _update(model: Model, step: Step, part: Part, index: int) -> None:
 
 
 def _deferrable(split: Measured | None, whole: list[Measured]) -> float:
-    """A layer is split only if that gives the same bits, and clearly shortens the first half."""
+    """A layer is split only if that gives the same bits, puts off a fair share, and does shorten the first half."""
     if split is None or split.digest != whole[0].digest:
         return 0.0
-    share = split.second_half / split.backward
-    worthwhile = share > 0.1 and split.backward < 2 * max(one.backward for one in whole)
+    share, first_half = split.second_half / split.backward, split.backward - split.second_half
+    # A pass that was disturbed must not rule the split out, so the slowest whole one is the measure.
+    worthwhile = share > _LEAST_DEFERRED and first_half < max(one.backward for one in whole)
     return share * min(one.backward for one in whole) if worthwhile else 0.0
 
 

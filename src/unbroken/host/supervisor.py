@@ -26,6 +26,7 @@ from unbroken.host.linux import adopt_orphans, allow_many_descriptors
 from unbroken.host.missed_end import MissedEnd
 from unbroken.host.relay import RelayProcess
 from unbroken.host.signals import Signals
+from unbroken.host.sources import read_sources
 from unbroken.host.uplink import Uplink
 from unbroken.plan.planner import Planner
 from unbroken.saves.catalogue import check_save_exists, saved_steps
@@ -44,6 +45,8 @@ _SETTLE = 0.5
 """Seconds for which a new cluster waits for more hosts before its first layout."""
 _BEATS, _TICKS = 10, 100
 """In a deadline."""
+_CALM_TICKS = 2.5
+"""How many times longer a tick may be while there is nothing to time. On a one-core host each interrupts training."""
 _LAST_RELAYING = 0.3
 """The share of the deadline for which a host that ends stays for those that it relays for."""
 
@@ -68,6 +71,7 @@ def host(
         feed = Feed(store, show)
         held.callback(feed.close)
         survey = admission.survey_job(forker, settings)
+        checker = Checker(settings, survey, read_sources(survey))
         Planner(survey.facts, settings.wishes).check(settings.memory)
         patiently = partial(admission.patiently, deadline=settings.deadline, warn=feed.warn)
         admission.claim_directory(store, settings.directory, held, alone=local)
@@ -99,7 +103,7 @@ def host(
         start_relay = partial(RelayProcess, forker, Relayer(settings, membership))
         uplink = Uplink(crew.name, random.random(), network, settings, feed.warn, start_relay)
         liaison = Liaison(uplink, election, forker, candidacy, feed.warn)
-        checkers = Checkers(partial(forker.start, Checker(settings, survey)), uplink.poller, settings, feed.warn)
+        checkers = Checkers(partial(forker.start, checker), uplink.poller, settings, feed.warn)
         if not local:
             end.watch(lambda: liaison.silence)
         signals.patient = True
@@ -223,7 +227,7 @@ class _Host:
 
     def _tick(self) -> None:
         liaison = self._liaison
-        ready = dict(liaison.uplink.poller.poll(min(math.ceil(1000 * self._deadline / _TICKS), 50)))
+        ready = dict(liaison.uplink.poller.poll(math.ceil(1000 * self._tick_seconds())))
         now = self._clock.advance(time.monotonic())
         if self._server is not None:
             self._server.revive()
@@ -239,6 +243,13 @@ class _Host:
         self._crew.follow(liaison.uplink.way)
         if incidents or now >= self._watch_due or liaison.uplink.impatient:
             self._send_watch(now, incidents)
+
+    def _tick_seconds(self) -> float:
+        """Short while several workers may have to be moved, one has to be restarted, or a heartbeat is unanswered."""
+        tick, until_watch = min(self._deadline / _TICKS, 0.05), self._watch_due - self._clock.now
+        answered = self._liaison.silence <= self._deadline / _BEATS - until_watch
+        calm = answered and len(self._crew.children) == self._candidacy.settings.workers <= 1
+        return max(min(_CALM_TICKS * tick, until_watch), tick) if calm else tick
 
     def _take(self, event: events.Event) -> None:
         if self._ended or (self._signals.received and isinstance(event, events.Paused)):

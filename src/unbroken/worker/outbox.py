@@ -11,6 +11,7 @@ from typing import Any
 import zmq
 
 from unbroken.wire.sockets import Network, Socket
+from unbroken.worker.shared_buffers import Sender
 
 _COPIED_BYTES = 1 << 20
 """Shorter frames are copied. One that is lent to ZeroMQ comes back through a further thread, which takes the GIL."""
@@ -21,6 +22,14 @@ ZeroMQ aborts the process if a connection breaks after it was cut short in mid-m
 link the linger only puts that off. So a message is a short head and one frame, which ZeroMQ all but always takes from
 the queue together.
 """
+_LAST, _MORE = int(zmq.NOBLOCK), int(zmq.NOBLOCK | zmq.SNDMORE)
+
+
+def _send_frames(socket: Socket, message: list[Any]) -> None:
+    """Like `send_multipart`, without its checks and its arithmetic on enums, which cost more than a short message."""
+    for frame in message[:-1]:
+        socket.send(frame, _MORE, copy=False)
+    socket.send(message[-1], _LAST, copy=False)
 
 
 @dataclass(frozen=True)
@@ -39,11 +48,16 @@ class Outbox:
         self._far: dict[str, _Far] = {}
         self._near: dict[str, Socket] = {}
         """Nothing gives up on a frozen process of this host, so only a socket of its own is safe to close."""
+        self._shared: dict[str, Sender] = {}
         self._routes = (b"r%d" % number for number in itertools.count())
         """Each is new, since ZeroMQ keeps a name until its connection has closed."""
 
     def __contains__(self, peer: str) -> bool:
         return peer in self._near or peer in self._far
+
+    def is_remote(self, peer: str) -> bool:
+        """Whether we have a connection to it, and that leads to another host."""
+        return peer in self._far
 
     def dial(self, peer: str, address: str) -> None:
         """Does nothing if we have a connection to it, or if the address is none."""
@@ -52,22 +66,30 @@ class Outbox:
         with suppress(zmq.ZMQError):
             if socket := self._network.dial_nearby(zmq.PUSH, peer):
                 socket.copy_threshold, self._near[peer] = _COPIED_BYTES, socket
+                with suppress(OSError):
+                    self._shared[peer] = Sender(self._network.folder, peer)
             else:
                 self._far[peer] = self._connect(address)
+
+    def share(self, peer: str, message: list[Any]) -> bool:
+        """Sends a header and at most one frame through shared memory, if it can. That may overtake earlier messages."""
+        return peer in self._shared and self._shared[peer].send(*message)
 
     def send(self, peer: str, message: list[Any]) -> None:
         """Loses the message if there is no connection, or ZeroMQ has given up on it. Then dial again."""
         far = self._far.get(peer)
         try:
             if far:
-                self._router.send_multipart([far.route, *message], zmq.NOBLOCK, copy=False)
+                _send_frames(self._router, [far.route, *message])
             elif peer in self._near:
-                self._near[peer].send_multipart(message, zmq.NOBLOCK, copy=False)
+                _send_frames(self._near[peer], message)
         except zmq.ZMQError:
             self.hang_up(peer)
 
     def hang_up(self, peer: str) -> None:
         """What it has not been sent yet may be lost, or come after later messages."""
+        if sender := self._shared.pop(peer, None):
+            sender.close()
         if socket := self._near.pop(peer, None):
             socket.close()
         elif far := self._far.pop(peer, None):
@@ -78,7 +100,7 @@ class Outbox:
     def tend(self) -> None:
         """ZeroMQ finishes closing a connection only in a later call on its socket. One that fails will do."""
         with suppress(zmq.ZMQError):
-            self._router.send(b"nobody", zmq.NOBLOCK | zmq.SNDMORE)
+            self._router.send(b"nobody", _MORE)
 
     def _connect(self, address: str) -> _Far:
         """A peer that has taken a dead one's port must not get its connection, which junk may have ruined for good.

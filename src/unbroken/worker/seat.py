@@ -1,7 +1,7 @@
 """A worker's place in one layout: its lanes, its neighbours and its sums. It computes steps."""
 
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -59,7 +59,6 @@ class Seat:
         self._model, self._mail, self._generation, self._repair = model, mail, order.turn.generation, order.repair
         self._splittable = {index for index, layer in enumerate(facts.layers) if layer.deferrable}
         self._spans = [index for index, span in enumerate(layout.spans) if span.stage == self.stage]
-        self.deal(layout.quotas)
         self._mates = Mates(mail, self._generation, mates_of(layout, mail.me))
         self._pace = Pace(facts, layout, self.stage)
         batches, parts = facts.order.micro_batches, [[model.parts[p] for p in share.parts] for share in self.shares]
@@ -73,6 +72,7 @@ class Seat:
             way = settings if holders == layout.pools[self.stage] and not order.without_groups else by_letters
             exchange = make_exchange(way, mail, shelf, self._generation, name, holders, bucket, self._exchanges)
             self._exchanges.append(exchange)
+        self.deal(layout.quotas)
 
     def peers(self) -> set[str]:
         """All the workers that a step depends on."""
@@ -87,6 +87,9 @@ class Seat:
         self._routes = layout.routes()
         self._lanes = lanes(layout, self._routes, self._spans)[self._mail.me]
         self.allowance = self._costs.allowance(layout, self.stage, self._memory, self._repairs)
+        for share, exchange in zip(self.shares, self._exchanges, strict=True):
+            if share.holders == layout.pools[self.stage]:
+                exchange.balance(quotas[self.stage])
 
     def open(self) -> None:
         for exchange in self._exchanges:
@@ -96,8 +99,13 @@ class Seat:
         for exchange in self._exchanges:
             exchange.close()
 
-    def compute(self, turn: Turn, number: int, regrid: bool, trace: Trace, sampler: Sampler) -> float:
-        """Runs our passes of a step, and sums the gradients over all holders. Returns `Errands.busy`."""
+    def compute(
+        self, turn: Turn, number: int, regrid: bool, trace: Trace, sampler: Sampler, after_passes: Callable[[], None]
+    ) -> float:
+        """Runs our passes of a step, and sums the gradients over all holders. Returns `Errands.busy`.
+
+        `after_passes` is called once, after our last pass: while the all-reduce waits for a peer, or else at its end.
+        """
         repair, self._repair = self._repair, None
         if repair is None or self.attempt is None:
             with trace("update", "clear"):
@@ -113,20 +121,23 @@ class Seat:
             post.send(following, tensors)
         post.tell()
         try:
-            self._work_off(agenda, self.attempt, post, trace)
+            self._work_off(agenda, self.attempt, post, trace, after_passes)
         except Abandoned:
             if rest := post.rest_of_errand(self.attempt.done):
                 self.attempt.run(*rest, None)
             raise
-        return errands.busy
+        return errands.finish()
 
-    def _work_off(self, agenda: Agenda, attempt: Attempt, post: Post, trace: Trace) -> None:
+    def _work_off(
+        self, agenda: Agenda, attempt: Attempt, post: Post, trace: Trace, after_passes: Callable[[], None]
+    ) -> None:
         """Each share's exchange starts when its passes are done, and goes on between the others."""
         unstarted = dict(zip(self._exchanges, self.shares, strict=True))
         waiting: dict[Key, Iterator[Key]] = {}  # Exchanges under way, by the letter that each waits for.
+        chores = [after_passes]
 
-        def ready() -> Post | Pass | Iterator[Key] | None:
-            """The most urgent: errands, a pass, an exchange that can go on or start, and last a second half."""
+        def ready() -> Post | Pass | Iterator[Key] | Callable[[], None] | None:
+            """The most urgent: errands, a pass, an exchange that can go on or start, a second half, a chore."""
             if post.needs_attention():
                 return post
             if chosen := agenda.take(post, idle=False):
@@ -137,7 +148,7 @@ class Seat:
                 if all(map(post.errands.has_finished, share.spans)):
                     del unstarted[exchange]
                     return exchange.run(post.turn.number)
-            return agenda.take(post)
+            return agenda.take(post) or (chores.pop() if chores and not unstarted else None)
 
         while unstarted or waiting or post.awaited:
             with trace("exchange" if agenda.finished else "bubble", "wait"):
@@ -146,10 +157,14 @@ class Seat:
                 post.attend(attempt)
             elif isinstance(chosen, Pass):
                 self._run(chosen, agenda.splits(chosen), attempt, post, trace)
-            else:
+            elif isinstance(chosen, Iterator):
                 with trace("exchange"):
                     if (awaited := next(chosen, None)) is not None:
                         waiting[awaited] = chosen
+            else:
+                chosen()
+        for chore in chores:
+            chore()
 
     def _run(self, one: Pass, split: bool, attempt: Attempt, post: Post, trace: Trace) -> None:
         start, began, summed = time.perf_counter(), time.time(), attempt.step.summing
