@@ -4,8 +4,9 @@ python benchmarks/desk.py local-12 --peers ""
 python benchmarks/desk.py local-12 --peers torchrun,torchft-flat --schedules dualpipe-v --gemm stock
 python benchmarks/desk.py local-12 --peers "" --unbroken "old=31758e7" --unbroken "gpipe=--schedule gpipe"
 python benchmarks/desk.py convnet --schedules zbv --unbroken "now=" --unbroken "first=first-version"
+python benchmarks/desk.py llama --peers "" --unbroken old=31758e7 --unbroken now= --same-bits
 
-The last line of output has each contender's share of the ideal.
+The last line of output has each contender's share of the ideal. The line before it compares the variants of Unbroken.
 """
 
 import sys
@@ -13,6 +14,7 @@ from argparse import ArgumentParser, Namespace
 from collections.abc import Sequence
 from dataclasses import asdict, replace
 from pathlib import Path
+from statistics import median
 
 from contenders import Contender, Variant, describe, time_once, variant
 from goodput import Trial, add_trial_flags, chosen_trial
@@ -43,13 +45,30 @@ def alternate(contenders: Sequence[Contender], trial: Trial, seconds: Sequence[f
         first = turn % len(contenders)  # So that nobody always runs just after the same other.
         for contender in [*contenders[first:], *contenders[:first]]:
             if timed := time_once(contender, trial, seconds, ideal.total):
-                add_run(runs[contender.name], asdict(timed))
+                add_run(runs[contender.name], asdict(timed) | {"round": turn + 1})
                 print(
                     f"round {turn + 1}: {contender.name} {timed.share:.1%}, {timed.median_step} s a step",
                     flush=True,
                 )
             failures += timed is None
     return {"ideal": ideals, "ideal_micro_batch": size, "gemm": chosen_gemm(), "failures": failures, "runs": runs}
+
+
+def compare_variants(runs: dict[str, dict]) -> tuple[str, bool]:
+    """Each variant's goodput over the first's, round by round, and whether all their runs had the same bits."""
+    ours = {name: own for name, own in runs.items() if "bits" in own}
+    digests, parts = {digest for own in ours.values() for digest in own["bits"]}, []
+    for name in list(ours)[1:]:
+        first = next(iter(ours))
+        baseline = dict(zip(ours[first]["round"], ours[first]["goodput"], strict=True))
+        pairs = zip(ours[name]["round"], ours[name]["goodput"], strict=True)
+        if ratios := [goodput / baseline[turn] for turn, goodput in pairs if turn in baseline]:
+            parts.append(f"{name} is {median(ratios):.3f} times {first} ({min(ratios):.3f} to {max(ratios):.3f})")
+    if len(digests) > 1:
+        parts.append("THE BITS DIFFER: " + ", ".join(f"{name} {' '.join(own['bits'])}" for name, own in ours.items()))
+    elif digests:
+        parts.append(f"the same bits in every step of {sum(len(own['bits']) for own in ours.values())} runs")
+    return " | ".join(parts), len(digests) == 1
 
 
 def add_contender_flags(parser: ArgumentParser) -> None:
@@ -77,6 +96,7 @@ def main() -> None:
     add = parser.add_argument
     add("--rounds", type=int, default=3, help="runs of each (default: 3)")
     add("--schedules", type=_names, default=list(SCHEDULES), help=f"to race for the peers: {','.join(SCHEDULES)}")
+    add("--same-bits", action="store_true", help="fail unless all runs of Unbroken have the same losses and hashes")
     flags = parser.parse_args()
     choose_gemm(flags.gemm)
     trial = chosen_trial(flags)
@@ -91,8 +111,10 @@ def main() -> None:
     runs = record["runs"]
     fewest = min((count for own in runs.values() for count in own.get("trained", [])), default=0)
     notes = f"{record['gemm']} GEMM, at least {fewest:g} workers trained, {record['failures']} runs failed"
+    comparison, same_bits = compare_variants(runs)
+    print(comparison)
     print(summary(title, record["ideal"], {name: own.get("share", []) for name, own in runs.items()}, notes))
-    sys.exit(1 if record["failures"] else 0)
+    sys.exit(1 if record["failures"] or (flags.same_bits and not same_bits) else 0)
 
 
 if __name__ == "__main__":

@@ -42,6 +42,8 @@ SETTINGS = {
     "oversize": Setting("examples/gpt.py", _gpt(38, 32, 16, 1, width=1536), workers=22, stages=10, save_every="10"),
     "convnet": Setting("examples/convnet.py", (), workers=12, stages=4, save_every="10"),
     "gru": Setting("examples/gru.py", (), workers=12, stages=4, save_every="10"),
+    "moe": Setting("benchmarks/jobs/moe.py", (), workers=12, stages=4, save_every="10"),
+    "llama": Setting("benchmarks/jobs/llama.py", (), workers=12, stages=4, save_every="10"),
 }
 SETTINGS |= {
     "local-12": SETTINGS["desk"],

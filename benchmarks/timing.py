@@ -1,5 +1,6 @@
 """Times a trainer by the events that it prints. Unbroken and the peers print the same ones, so one clock serves all."""
 
+import hashlib
 import json
 import math
 import statistics
@@ -56,6 +57,8 @@ class Timing:
     peak_mib: int
     """Of the largest worker."""
     last_loss: float
+    bits: str | None
+    """A digest of every step's loss, gradient norm and hash of the parameters. The peers report no hashes."""
     trained: float
     """How many workers took part in a timed step, on average."""
     slowed_share: float | None
@@ -128,6 +131,11 @@ def mean_trained(events: Sequence[Event], warm_up: int) -> float:
     return round(statistics.fmean([workers(later) for _, later in pairs], spans), 2)
 
 
+def _digest(steps: Sequence[Event]) -> str:
+    values = [[step[name] for name in ("step", "loss", "grad_norm", "count", "hash")] for step in steps]
+    return hashlib.sha256(json.dumps(values).encode()).hexdigest()[:12]
+
+
 def timing(watched: Watched, warm_up: int, ideal: float | None, workers: int, slowdown: Slowdown | None) -> Timing:
     steps = first_reports(watched.events)
     timed = steps[warm_up:]
@@ -145,6 +153,7 @@ def timing(watched: Watched, warm_up: int, ideal: float | None, workers: int, sl
         first_step=round(steps[0]["time"] - watched.start, 2),
         peak_mib=max(watched.peak_memory, default=0) >> 20,
         last_loss=round(steps[-1]["loss"], 3),
+        bits=_digest(steps) if "hash" in steps[-1] else None,
         trained=mean_trained(watched.events, warm_up),
         slowed_share=slowed and round(slowed, 4),
         step_seconds=[round(span, 3) for span in seconds],

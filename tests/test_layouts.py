@@ -51,6 +51,7 @@ def run(job: Path, directory: Path, shape: Shape, **arguments: object) -> Comman
         apart = [layers for layers in pools(layout) if layers[-1] - layers[0] >= len(layers)]
         assert bool(apart) == (shape.schedule in ("interleaved", "zb-v"))
     assert "Traceback" not in done.errors
+    assert not any("keeps failing" in warning["message"] for warning in done.all("warning")), "it fell back to ZeroMQ"
     return done
 
 
@@ -73,6 +74,7 @@ SCHEDULES = [
     Shape(7, 3, "zb-h1"),
     Shape(3, 3, "zb-v"),
     Shape(5, 2, "zb-v", "torch-grid"),
+    Shape(3, 3, "zb-h1", "torch"),
 ]
 
 

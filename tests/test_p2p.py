@@ -8,6 +8,7 @@ import time
 import weakref
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import permutations
 from pathlib import Path
 from queue import SimpleQueue
@@ -15,11 +16,14 @@ from queue import SimpleQueue
 import psutil
 import pytest
 import torch
+from zmq.utils.garbage import gc as zmq_collector
 
 from tests.clusters import cluster
+from tests.harness import JOBS, sets, unbroken
 from tests.jobs.traps import ACTIONS
 from tests.servers import eventually
 from tests.test_crashes import replaced
+from tests.test_evaluation import scores
 from tests.test_group import LONG, Member, Remote, footprint, form
 from tests.trial import VARIED, Trial, evicted_in_time, evictions, pids, settled
 from unbroken.exact.arithmetic import Arithmetic, JobFile
@@ -165,7 +169,7 @@ def workers(request: pytest.FixtureRequest) -> Iterator[Workers]:
     threads, workers = set(threading.enumerate()), Workers(getattr(request, "param", LONG))
     yield workers
     workers.close()
-    eventually(lambda: set(threading.enumerate()) <= threads, "the links' threads to end")
+    eventually(lambda: set(threading.enumerate()) <= {*threads, zmq_collector.thread}, "the links' threads to end")
     for mail in workers.mails.values():
         mail.begin(-1)
     workers.network.context.destroy()
@@ -229,6 +233,10 @@ def test_a_link_that_a_firewall_blocks_is_reported(workers: Workers, monkeypatch
     monkeypatch.setattr(Endpoint, "listen", lambda *_: None)
     workers.p2p["a"].send(1, "b", ("x",), (torch.ones(3),))
     assert "no connection after 0.3 s" in eventually(workers.tick, "the failure")
+    ports = [p2p._links._endpoint._port for p2p in workers.p2p.values() if p2p._links and p2p._links._endpoint]
+    workers.close()
+    for port in ports:  # Unlike a firewall, the filter also blocks the worker's own connection, which wakes Gloo.
+        port.unseal()
 
 
 def test_generations_that_end_at_any_moment_leak_nothing(workers: Workers) -> None:
@@ -251,13 +259,69 @@ def test_generations_that_end_at_any_moment_leak_nothing(workers: Workers) -> No
 # Whole runs.
 
 
+def gloo_threads(pid: int) -> int:
+    """One for each endpoint and each group."""
+    names = []
+    for path in Path(f"/proc/{pid}/task").glob("*/comm"):
+        with suppress(OSError):
+            names.append(path.read_text().strip())
+    return names.count("gloo_tcp_loop")
+
+
+def listening_ports(process: psutil.Process) -> int:
+    return sum(connection.status == psutil.CONN_LISTEN for connection in process.net_connections("tcp"))
+
+
+def test_the_default_backend_starts_nothing_of_gloo(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--stages", 2) as trial:
+        run = trial.run(2)
+        assert not any(map(gloo_threads, pids(settled(run, 2))))
+        trial.finish(run)
+
+
+@pytest.mark.parametrize(("schedule", "stages"), [("two-way", 4), ("1f1b", 2)])
+def test_offloading_and_evaluation_give_the_bits_of_the_reference(tmp_path: Path, schedule: str, stages: int) -> None:
+    flags = ("--stages", stages, "--max-stages", stages, "--schedule", schedule, "--exchange", "torch")
+    given = {"name": "varied.py", "steps": 40, "every": 10}
+    with Trial(tmp_path, *flags, deadline=60, job=JOBS / "restless.py", **given) as trial:
+        sends = trial.arm("gloo-send", "sleep", 0, again=True)
+        run = trial.run(4)
+        eventually(lambda: len({entry.details[0] for entry in trial.diary("hand")}) >= 2, "offloading in two chunks")
+        layout = settled(run, 4)
+        trial.finish(run)
+    assert layout["schedule"] == schedule and {firing.pid for firing in sends.firings()} == pids(layout)
+    assert not run.all("evicted") and not any("says:" in warning["message"] for warning in run.all("warning"))
+    single = unbroken("reference", JOBS / "restless.py", "--dir", tmp_path / "single", "--json", *sets(**given))
+    assert scores(run.events) == scores(single.events) and len(scores(run.events)) == 5
+
+
+def test_the_survivors_of_faults_keep_no_threads_or_ports_of_old_links(tmp_path: Path) -> None:
+    """In a two-way pipeline of two stages, where both workers send activations and gradients to each other."""
+    flags = (*TWO_STAGES, "--schedule", "two-way")
+    with Trial(tmp_path, *flags, job=VARIED, micro_batches=4, ballast=1 << 16) as trial:
+        run = trial.run(2)
+        layout = settled(run, 2)
+        survivor = psutil.Process(min(pids(layout)))
+        ports = listening_ports(survivor)
+        for phase in ("gloo-send", "gloo-receive", "gloo-send"):
+            since, (victim,) = len(run.events), pids(layout) - {survivor.pid}
+            evicted_in_time(run, victim, trial.arm(phase, "kill", only=victim).fired().time, since)
+            layout = settled(run, 2, without=[victim], since=since)
+            assert layout["schedule"] == "two-way" and evictions(run, since).keys() == {victim}
+            eventually(lambda: gloo_threads(survivor.pid) == 2, "only one group and one endpoint")
+            eventually(lambda: listening_ports(survivor) == ports, "the old ports to close")
+        trial.finish(run)
+
+
 def test_a_worker_killed_frozen_or_reset_in_a_transfer(tmp_path: Path) -> None:
     flags = (*TWO_STAGES, "--schedule", "zb-v")
     with Trial(tmp_path, *flags, job=VARIED, steps=80, micro_batches=4, ballast=BALLAST, every=20) as trial:
         run = trial.run(4)
         layout = settled(run, 4)
         for phase in ("gloo-send", "gloo-receive"):
-            since, linking = len(run.events), trial.arm("gloo-linking", "kill") if phase == "gloo-send" else None
+            # The victim's replacement dies too, as it links. A survivor might hold the last copy of a stage.
+            linking = trial.arm("gloo-linking", "kill", spare=pids(layout)) if phase == "gloo-send" else None
+            since = len(run.events)
             death = trial.arm(phase, "kill").fired()
             evicted_in_time(run, death.pid, death.time)
             layout = replaced(run, layout, {death.pid, *([linking.fired().pid] if linking else [])}, since)

@@ -111,7 +111,7 @@ def add_host_flags(parser: ArgumentParser) -> None:
         "--exchange",
         choices=get_args(Transport),
         default="zeromq",
-        help="how gradients are summed (default: zeromq)",
+        help="what carries activations and sums gradients (default: zeromq)",
     )
     add(
         "--stop-timeout",
