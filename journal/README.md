@@ -35,6 +35,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [balancing.md](balancing.md) | Moving work off slow workers, and back. |
 | [errands.md](errands.md) | Balancing within a step, by handing backward passes to mates. |
 | [exchange.md](exchange.md) | Three ways to sum gradients over a pool, raced. |
+| [activations-on-gloo.md](activations-on-gloo.md) | Activations through torch.distributed's send and receive, raced against ZeroMQ. |
 | [packing.md](packing.md) | Lossless encodings for sums and activations between hosts, raced. |
 | [all-reduce-shape.md](all-reduce-shape.md) | Rows, hops, segments and slices of the all-reduce, chosen by a model. |
 | [step-overheads.md](step-overheads.md) | Where a step's time goes besides its passes. |

@@ -6,6 +6,7 @@ At the end of a step, all holders of some layers need the sum of their int64 sum
 the race is about time, CPU, and what a fault costs. A worker has one core, so CPU time spent here is lost to passes.
 
 The figures here are from before `zeromq` began to [pack](packing.md) what it sends between hosts.
+The torch exchanges have since come to [carry activations too](activations-on-gloo.md).
 
 ## The contestants
 
