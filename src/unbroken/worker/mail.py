@@ -97,7 +97,7 @@ class Mail:
         self._lock = threading.RLock()
         """Guards the sockets too."""
         self._bell, self._asleep, self._alarms = os.eventfd(0), False, select.epoll()
-        for source in (self._bell, *self._inboxes, *filter(None, [self._shared])):
+        for source in (self._bell, *self._inboxes, *([self._shared.fileno()] if self._shared else [])):
             self._alarms.register(source, select.EPOLLIN)
         self._now = 0.0
         self._pinged = self._spoke = math.inf
@@ -286,8 +286,8 @@ class Mail:
             while has_message(inbox):
                 messages.append([frame.buffer for frame in inbox.recv_multipart(copy=False)])
         # Second, so that it has all that was put there before those messages were sent.
-        for first, data in self._shared.receive() if self._shared else ():
-            if isinstance(head := self._codec.decode(first), _Piece):
+        for header, data in self._shared.receive() if self._shared else ():
+            if isinstance(head := self._codec.decode(header), _Piece):
                 self._heard[head.sender] = self._now
                 if head.generation == self.generation:
                     self._early[head.sender, head.sent] = head, data
