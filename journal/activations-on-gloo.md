@@ -30,7 +30,7 @@ they cost two threads and one listening port. They end with the generation. The 
 | when a send is done | a thread waits for it | Not built. Gloo gives sends no future, so this takes another thread, and a wake-up for each message. |
 | | **the receiver's next header says how many it has** | If no header goes back within 1 s, one is sent for the purpose. Until then the sender keeps the tensors, which the planner does not count. |
 | a connection ends in mid-message | wait for the tensor's receive | Gloo fails only the receives that have not begun to arrive, so this one waits out its timeout of 12 deadlines. |
-| | **wait first for one extra byte behind the message** | That receive fails at once. `tests/test_p2p.py` kills, freezes and resets the ends of a half-sent message. |
+| | **wait first for one extra byte behind the message** | That receive fails at once. Three tests kill, freeze and reset the sender of a half-sent message, and all three fail without the byte. |
 
 With all workers in one process on four busy cores, opening the device took 2.5 to 4.3 ms a worker (medians of 200 generations). Forming all links and passing a first message
 each way took 7 ms for 2 workers, and 43 ms for the 6 links of 4 workers.
