@@ -78,7 +78,6 @@ class Seat:
             raise
         if repair:
             yield from worker.reach("repaired")
-        worker.trainer.check()  # As early as the real one can: at the all-reduce's first wait.
         yield from self._exchange(turn, self.attempt.step)
         if left := [key for key in self._mail.letters if isinstance(key[0], int) and key[0] <= turn.number]:
             raise Violation("memory", f"{worker.name} never took the letters {left}")

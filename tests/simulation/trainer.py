@@ -132,8 +132,7 @@ class Trainer:
             step.totals[seat.parts[0]] += 1 + self._world.random.getrandbits(30)
         self.missums = False
         tally = step.tally(fits=task.regrid or step.number != self._run.scenario.regrid_at)
-        if task.evaluate:
-            self.check()
+        self.check()
         self._run.checks.voted(self._me, task.turn, self._attempt.balance)
         return m.Vote(tally, busy, self._attempt.balance % 2**64, held_out)
 

@@ -1,7 +1,7 @@
 """A worker's place in one layout: its lanes, its neighbours and its sums. It computes steps."""
 
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -99,13 +99,8 @@ class Seat:
         for exchange in self._exchanges:
             exchange.close()
 
-    def compute(
-        self, turn: Turn, number: int, regrid: bool, trace: Trace, sampler: Sampler, after_passes: Callable[[], None]
-    ) -> float:
-        """Runs our passes of a step, and sums the gradients over all holders. Returns `Errands.busy`.
-
-        `after_passes` is called once, after our last pass: while the all-reduce waits for a peer, or else at its end.
-        """
+    def compute(self, turn: Turn, number: int, regrid: bool, trace: Trace, sampler: Sampler) -> float:
+        """Runs our passes of a step, and sums the gradients over all holders. Returns `Errands.busy`."""
         repair, self._repair = self._repair, None
         if repair is None or self.attempt is None:
             with trace("update", "clear"):
@@ -121,23 +116,20 @@ class Seat:
             post.send(following, tensors)
         post.tell()
         try:
-            self._work_off(agenda, self.attempt, post, trace, after_passes)
+            self._work_off(agenda, self.attempt, post, trace)
         except Abandoned:
             if rest := post.rest_of_errand(self.attempt.done):
                 self.attempt.run(*rest, None)
             raise
         return errands.finish()
 
-    def _work_off(
-        self, agenda: Agenda, attempt: Attempt, post: Post, trace: Trace, after_passes: Callable[[], None]
-    ) -> None:
+    def _work_off(self, agenda: Agenda, attempt: Attempt, post: Post, trace: Trace) -> None:
         """Each share's exchange starts when its passes are done, and goes on between the others."""
         unstarted = dict(zip(self._exchanges, self.shares, strict=True))
         waiting: dict[Key, Iterator[Key]] = {}  # Exchanges under way, by the letter that each waits for.
-        chores = [after_passes]
 
-        def ready() -> Post | Pass | Iterator[Key] | Callable[[], None] | None:
-            """The most urgent: errands, a pass, an exchange that can go on or start, a second half, a chore."""
+        def ready() -> Post | Pass | Iterator[Key] | None:
+            """The most urgent: errands, a pass, an exchange that can go on or start, and last a second half."""
             if post.needs_attention():
                 return post
             if chosen := agenda.take(post, idle=False):
@@ -148,7 +140,7 @@ class Seat:
                 if all(map(post.errands.has_finished, share.spans)):
                     del unstarted[exchange]
                     return exchange.run(post.turn.number)
-            return agenda.take(post) or (chores.pop() if chores and not unstarted else None)
+            return agenda.take(post)
 
         while unstarted or waiting or post.awaited:
             with trace("exchange" if agenda.finished else "bubble", "wait"):
@@ -157,14 +149,10 @@ class Seat:
                 post.attend(attempt)
             elif isinstance(chosen, Pass):
                 self._run(chosen, agenda.splits(chosen), attempt, post, trace)
-            elif isinstance(chosen, Iterator):
+            else:
                 with trace("exchange"):
                     if (awaited := next(chosen, None)) is not None:
                         waiting[awaited] = chosen
-            else:
-                chosen()
-        for chore in chores:
-            chore()
 
     def _run(self, one: Pass, split: bool, attempt: Attempt, post: Post, trace: Trace) -> None:
         start, began, summed = time.perf_counter(), time.time(), attempt.step.summing

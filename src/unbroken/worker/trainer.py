@@ -5,7 +5,6 @@ the coordinator has every vote, `_commit` applies the update. member.py turns th
 """
 
 import time
-from functools import partial
 
 import torch
 
@@ -147,9 +146,8 @@ class Trainer:
         number = self._replica.holding.step + 1
         sampler = self._spot_checks.sampler(number, seat.layout.layers_of(seat.stage))
         preempted = preempted_seconds() if task.timed else 0.0
-        after_passes = partial(self._check_and_sample, seat)
         try:
-            busy = seat.compute(task.turn, number, task.regrid, self._trace, sampler, after_passes)
+            busy = seat.compute(task.turn, number, task.regrid, self._trace, sampler)
         finally:
             self._attempt = seat.attempt  # Also after a fault, so that the step can be repaired.
         assert self._attempt is not None
@@ -157,19 +155,12 @@ class Trainer:
         held_out = self._evaluate(seat, task) if task.evaluate else {}
         with self._trace("commit", "check"):
             tally = self._attempt.step.tally()
-            if task.evaluate:
-                self._replica.check()
+            self._replica.check()  # Last, so that no gradient computed from a corrupt state gets a vote.
+        with self._trace("commit", "spot checks"):
+            self._spot_checks.submit(self._attempt.step, self._replica, task.turn.generation, seat.peers)
         self._voted_at = time.time()
         times = self._attempt.step.layer_seconds() if task.timed else {}
         return m.Vote(tally, busy, self._attempt.balance % 2**64, held_out, times, *network)
-
-    def _check_and_sample(self, seat: Seat) -> None:
-        """After the last pass, so that no gradient computed from a corrupt state gets a vote."""
-        assert seat.attempt is not None
-        with self._trace("commit", "check"):
-            self._replica.check()
-        with self._trace("commit", "spot checks"):
-            self._spot_checks.submit(seat.attempt.step, self._replica, self._task.turn.generation, seat.peers)
 
     def _evaluate(self, seat: Seat, task: Compute) -> Losses:
         assert self._facts.held_out is not None
