@@ -36,15 +36,15 @@ _CPU = torch.device("cpu")
 _UNHEARD = 0.6
 """A peer that has been silent for this long is reported."""
 _PINGS = 0.05
-"""Between two rounds of pings, for each unit of slack."""
-_LONGEST_GAP = 0.26
-"""A watched peer is sent something at least this often. Under half of `_UNHEARD`, so a healthy one is heard lately."""
+"""Between two rounds of pings. A large run has them at least twice as far apart."""
+_LONGEST_GAP = 0.11
+"""A watched peer is sent something at least this often. A call that holds the GIL may take the rest of `_UNHEARD`."""
 _IDLE = 4
 """A connection that has been unused for this long is closed."""
 _FIRST_CONTACT = 0.1
 """More, in a crowd, for a peer that we dial. It is all that the deadline leaves, after the coordinator's hearing."""
 
-_OVERDUE = 0.1
+_OVERDUE = 0.05
 """Training waits for the network thread if a round of pings is this late."""
 
 
@@ -216,7 +216,7 @@ class Mail:
 
     @property
     def ping_seconds(self) -> float:
-        return _PINGS * self._deadline * self.slack
+        return _PINGS * self._deadline * (max(self.slack, 2) if self.slack > 1 else 1)
 
     def begin(self, generation: int) -> None:
         """Drops all that belongs to earlier generations, and wakes the training thread out of them."""
