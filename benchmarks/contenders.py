@@ -54,18 +54,18 @@ def time_once(contender: Contender, trial: Trial, layer_seconds: Sequence[float]
         watched, sound = run_unbroken(trial, contender.tree, contender.flags, contender.variables)
     else:
         watched = _run_peer(contender, trial, layer_seconds)
-        sound = any(event.get("step") == trial.warm_up + trial.steps for event in watched.events)
+        sound = any(event.get("step") == trial.last_step for event in watched.events)
     if watched.status or not sound:
         print(f"{contender.name} ({describe(contender)}) failed. The peers' logs are in build/logs.", flush=True)
         return None
-    timed = timing(watched, trial.warm_up, ideal, trial.setting.workers, trial.slowdown)
+    timed = timing(watched, trial.timed, ideal, trial.setting.workers, trial.slowdown)
     if timed.trained < trial.setting.workers:
         print(f"Warning: only {timed.trained} of {contender.name}'s {trial.setting.workers} workers trained.")
     return timed
 
 
 def _run_peer(peer: Peer, trial: Trial, layer_seconds: Sequence[float]) -> Watched:
-    setting, name = trial.setting.having(f"steps={trial.warm_up + trial.steps}"), f"{peer.name}-{peer.schedule}"
+    setting, name = trial.setting.having(f"steps={trial.last_step}"), f"{peer.name}-{peer.schedule}"
     environment = ENVIRONMENT | {"GLOO_SOCKET_IFNAME": "lo", "MASTER_ADDR": "127.0.0.1"}
     with tempfile.TemporaryDirectory(prefix="unbroken-bench-") as directory, log_file(f"{name}.log") as errors:
         lines = commands(peer, brief(peer, setting, layer_seconds, directory), setting.workers, "127.0.0.1", False)

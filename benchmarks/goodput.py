@@ -18,6 +18,9 @@ from settings import ROOT, Setting, add_setting_flags, chosen_cores, chosen_sett
 from timing import Slowdown, Watched, timing, watch
 from trees import source_tree
 
+_COOL_DOWN = 2
+"""Steps at the end that are not timed. What a run does once, such as its last spot checks, would skew a short one."""
+
 
 @dataclass(frozen=True)
 class Trial:
@@ -31,8 +34,16 @@ class Trial:
     slowdown: Slowdown | None
     pinned: bool
 
+    @property
+    def timed(self) -> range:
+        return range(self.warm_up + 1, self.warm_up + self.steps + 1)
+
+    @property
+    def last_step(self) -> int:
+        return self.timed[-1] + _COOL_DOWN
+
     def job_words(self) -> list[str]:
-        return self.setting.having(f"steps={self.warm_up + self.steps}").job_words()
+        return self.setting.having(f"steps={self.last_step}").job_words()
 
 
 def run_unbroken(trial: Trial, tree: Path, flags: Sequence[str], variables: Mapping[str, str]) -> tuple[Watched, bool]:
@@ -79,7 +90,7 @@ def main() -> None:
     watched, verified = run_unbroken(trial, tree, others, {})
     if watched.status:
         sys.exit(f"The run ended with status {watched.status}. Its last event was {watched.events[-1:]}.")
-    figures = asdict(timing(watched, trial.warm_up, ideal, trial.setting.workers, trial.slowdown))
+    figures = asdict(timing(watched, trial.timed, ideal, trial.setting.workers, trial.slowdown))
     about = {"commit": commit(tree), "processor": processor(), "flags": others, "ideal": ideal, "verified": verified}
     print(json.dumps(about | figures, separators=(",", ":")))
     sys.exit(0 if verified else 1)

@@ -47,7 +47,7 @@ class Watched:
 @dataclass(frozen=True)
 class Timing:
     goodput: float
-    """Tokens a second, from the end of the warm-up to the last step."""
+    """Tokens a second, from the end of the warm-up to the last timed step."""
     share: float | None
     """Of the ideal, in which a slowed worker counts half."""
     median_step: float
@@ -136,8 +136,9 @@ def _digest(steps: Sequence[Event]) -> str:
     return hashlib.sha256(json.dumps(values).encode()).hexdigest()[:12]
 
 
-def timing(watched: Watched, warm_up: int, ideal: float | None, workers: int, slowdown: Slowdown | None) -> Timing:
-    steps = first_reports(watched.events)
+def timing(watched: Watched, window: range, ideal: float | None, workers: int, slowdown: Slowdown | None) -> Timing:
+    """`window` has the numbers of the steps that are timed."""
+    steps, warm_up = first_reports(watched.events)[: window[-1]], window.start - 1
     timed = steps[warm_up:]
     seconds = [later["time"] - earlier["time"] for earlier, later in pairwise(steps[warm_up - 1 :])]
     capacity = [1 - 0.5 / workers if slowdown and slowdown.covers(step["step"]) else 1 for step in timed]
