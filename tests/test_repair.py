@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import socket
 from collections import Counter
 from collections.abc import Collection
 from pathlib import Path
@@ -133,7 +134,14 @@ def test_without_repair_the_step_is_done_again(tmp_path: Path, why: str) -> None
 
 
 def sockets(pid: int) -> set[str]:
-    return {link for path in Path(f"/proc/{pid}/fd").iterdir() if "socket:" in (link := os.path.realpath(path))}
+    links = (os.path.realpath(path) for path in Path(f"/proc/{pid}/fd").iterdir())
+    return {os.path.basename(link) for link in links if "socket:" in link}
+
+
+def packet_sockets() -> set[str]:
+    """All Unix sockets of the type that announces messages in shared memory. ZeroMQ's are streams."""
+    rows = map(str.split, Path("/proc/net/unix").read_text().splitlines()[1:])
+    return {f"socket:[{row[6]}]" for row in rows if int(row[4], 16) == socket.SOCK_SEQPACKET}
 
 
 def test_many_deaths_make_one_layout_and_leave_other_connections_alone(tmp_path: Path) -> None:
@@ -142,13 +150,15 @@ def test_many_deaths_make_one_layout_and_leave_other_connections_alone(tmp_path:
         with trial.before_a_step(run, 7) as (step, layout):
             everyone = pools(layout)[0]
             survivors, dead = everyone[:4], everyone[4:]
-            before = {pid: sockets(pid) for pid in survivors}
+            before, for_shared_memory = {pid: sockets(pid) for pid in survivors}, packet_sockets()
             for number in (signal.SIGSTOP, signal.SIGKILL):
                 for pid in dead:
                     os.kill(pid, number)
         assert [pids(event) for event in layouts_within(run, step, layout)] == [set(survivors)]
         settled(run, 4)
         assert evictions(run).keys() == set(dead)
-        # Two workers that talk have a connection each way.
-        assert all(len(before[pid] - sockets(pid)) <= 2 * len(dead) for pid in survivors)
+        # Two workers that talk have a connection each way for ZeroMQ, and another for shared memory.
+        for closed in (before[pid] - sockets(pid) for pid in survivors):
+            assert len(closed - for_shared_memory) <= 2 * len(dead)
+            assert len(closed & for_shared_memory) <= 2 * len(dead)
         trial.finish(run)

@@ -63,6 +63,16 @@ def test_messages_keep_their_order_across_both_paths(network: Network) -> None:
     assert all(torch.equal(got, sent) for (_, got), sent in zip(arrived, tensors, strict=True))
 
 
+def test_the_buffers_for_many_frozen_peers_take_bounded_memory(network: Network) -> None:
+    ours, peers = Mail(network, "a", 5), [Mail(network, f"b{number}", 5) for number in range(12)]
+    ours.connect(0, {peer.me: peer.address for peer in peers}, [peer.me for peer in peers])
+    tensor = torch.rand(3 << 18)
+    for peer in peers:
+        ours.send(0, peer.me, ("x",), (tensor,))
+    assert tensor.nbytes < sum(sender.touched for sender in ours._outbox._shared.values()) <= 24 << 20
+    assert all(torch.equal(peer.take(0, ("x",), tensor.device).tensors[0], tensor) for peer in peers)
+
+
 def test_a_loss_shows_although_later_messages_arrive(network: Network) -> None:
     ours, theirs = Mail(network, "a", 5), Mail(network, "b", 5)
     ours.connect(0, {"b": theirs.address}, ["b"])

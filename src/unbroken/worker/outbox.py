@@ -15,6 +15,8 @@ from unbroken.worker.shared_buffers import Sender
 
 _COPIED_BYTES = 1 << 20
 """Shorter frames are copied. One that is lent to ZeroMQ comes back through a further thread, which takes the GIL."""
+_SHARED_BYTES = 24 << 20
+"""The most memory that a worker's shared buffers take together, however many peers it has on its host."""
 _LINGER = 2
 """Deadlines for which a connection that we hang up may still send. TCP gives up on a stuck one after one.
 
@@ -73,7 +75,10 @@ class Outbox:
 
     def share(self, peer: str, message: list[Any]) -> bool:
         """Sends a header and at most one frame through shared memory, if it can. That may overtake earlier messages."""
-        return peer in self._shared and self._shared[peer].send(*message)
+        if peer not in self._shared:
+            return False
+        growth = max(_SHARED_BYTES - sum(sender.touched for sender in self._shared.values()), 0)
+        return self._shared[peer].send(message[0], message[1] if len(message) > 1 else None, growth)
 
     def send(self, peer: str, message: list[Any]) -> None:
         """Loses the message if there is no connection, or ZeroMQ has given up on it. Then dial again."""

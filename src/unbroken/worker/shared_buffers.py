@@ -50,13 +50,19 @@ class Sender:
             socket.send_fds(self._socket, [b"buffer"], [file.fileno()])
             on_failure.pop_all()
         self._sent, self._end = 0, _START
+        self.touched = _START
+        """Bytes of the buffer that have been used, and so take memory."""
 
-    def send(self, header: bytes, data: Any = None) -> bool:
-        """Never blocks. False if the message was not sent. Otherwise the receiver can read it already."""
+    def send(self, header: bytes, data: Any = None, growth: int = _BUFFER_BYTES) -> bool:
+        """Never blocks. False if the message was not sent. Otherwise the receiver can read it already.
+
+        `touched` grows by at most `growth` bytes.
+        """
         start = _START if self._buffer.read[0] == self._sent else self._end
         end = start if data is None else start + len(data)
-        if end > _BUFFER_BYTES or len(header) > _LARGEST_HEADER:
+        if end > min(self.touched + growth, _BUFFER_BYTES) or len(header) > _LARGEST_HEADER:
             return False
+        self.touched = max(self.touched, end)
         if data is not None:
             self._buffer.bytes[start:end] = numpy.frombuffer(data, numpy.uint8)
         try:
