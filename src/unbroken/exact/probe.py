@@ -1,6 +1,7 @@
 """Tries one layer by itself: measures it, hashes what it computes, and refuses what cannot be made exact."""
 
 import gc
+import statistics
 import time
 import weakref
 from collections.abc import Sequence
@@ -114,7 +115,7 @@ def _probe(model: Model, index: int, samples: Samples, earlier: Sequence[Probe])
         output=sum(t.nbytes for t in first.outputs if t is not None),
         forward=typical.forward if typical else min(one.forward for one in passes),
         backward=typical.backward if typical else min(one.backward for one in passes),
-        deferrable=typical.deferrable if typical else _deferrable(split, passes),
+        deferrable=statistics.median(one.deferrable for one in alike) if typical else _deferrable(split, passes),
     )
     probe = Probe(
         facts=facts,
