@@ -13,7 +13,7 @@ from unbroken.plan.wishes import Wishes
 
 # Measured on the settings of benchmarks/README.md. journal/planner.md has the figures.
 _PASS_SECONDS = 0.0003
-_LOCAL_BYTES_PER_SECOND = 1500e6
+_LOCAL_BYTES_PER_SECOND = 2400e6
 REMOTE_BYTES_PER_SECOND = 150e6
 """What sending or receiving costs a worker, until a run has measured it."""
 _MESSAGE_BYTES = 100e3
@@ -26,8 +26,8 @@ _WAVERING = 0.4
 """How far a separate host strays from its pace in one micro-batch, as a share of that. It adds up as a random walk."""
 _UPDATE_BYTES_PER_SECOND = 350e6
 """Of the sum, for clearing it, the norm, the update and the hashes."""
-_BULK_UPDATE_BYTES_PER_SECOND = 1200e6
-"""The same for the bulk of large parts."""
+_BULK_UPDATE_BYTES_PER_SECOND, _BULK_LOCAL_BYTES_PER_SECOND = 1200e6, 1500e6
+"""The same for the bulk of large parts, which does not fit into shared memory. Between hosts, bulk is no different."""
 _DRAIN_COVER = 1.5
 """Enough weight gradients are put off to fill so many times the pipeline's drain."""
 _SPLIT_GAIN = 0.7
@@ -130,7 +130,8 @@ class Forecast:
         small = costs.sums - costs.bulk
         updates = small / _UPDATE_BYTES_PER_SECOND + costs.bulk / _BULK_UPDATE_BYTES_PER_SECOND
         self._updates: list[list[float]] = updates.tolist()
-        self._sums: list[list[float]] = costs.sums.tolist()
+        bulk_price = _LOCAL_BYTES_PER_SECOND / _BULK_LOCAL_BYTES_PER_SECOND if local else 1
+        self._sums: list[list[float]] = (small + costs.bulk * bulk_price).tolist()
         deferrable = sum(layer.deferrable for layer in facts.layers) / max(self._seconds[0][-1], 1e-12)
         self._split = schedule in ("zb-h1", "zb-v", "two-way") or (schedule is None and deferrable > 0.05)
         self._deferrable: list[list[float]] = (costs.deferrable * self._split).tolist()
