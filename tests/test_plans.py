@@ -159,7 +159,7 @@ def test_a_plan_is_whole_and_fits_as_workers_come_and_go(seed: int, schedule: Sc
         assert all(span.layers for span in layout.spans)
         assert least <= layout.stages <= (wishes.max_stages or len(facts.layers))
         # In a two-way pipeline, a worker with over half of the micro-batches gets some of them on both ways.
-        if layout.schedule != "two-way" or 2 * max(map(max, layout.quotas)) <= facts.order.micro_batches:
+        if wishes.schedule != "two-way" or 2 * max(map(max, layout.quotas)) <= facts.order.micro_batches:
             assert {len(set(path)) for path in zip(*layout.routes(), strict=True)} == {layout.stages}
         assert set(Counter(layout.workers).values()) == {1} and set(layout.workers) <= memories.keys()
         for stage, pool in enumerate(layout.pools):

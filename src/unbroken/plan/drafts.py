@@ -3,10 +3,11 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, lru_cache
 from itertools import chain, pairwise
 
 from unbroken.exact.facts import Facts
+from unbroken.plan import butterfly
 from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout, Schedule, Span, share_out
 from unbroken.plan.wishes import Wishes
@@ -18,11 +19,9 @@ REMOTE_BYTES_PER_SECOND = 150e6
 """What sending or receiving costs a worker, until a run has measured it."""
 _MESSAGE_BYTES = 100e3
 """A message costs as much as so many bytes more."""
-_SUM_BYTES = 8.5
-"""Sent for each parameter in an all-reduce between hosts, both ways together. Within a host it is 12."""
-_BUBBLE = 1.4
-"""How much longer a bubble takes because passes waver."""
-_WAVERING = 0.4
+_BUBBLE, _REMOTE_BUBBLE = 1.4, 1.0
+"""How much longer a bubble takes because passes waver. Between hosts, `_WAVERING` accounts for that."""
+_WAVERING = 0.25
 """How far a separate host strays from its pace in one micro-batch, as a share of that. It adds up as a random walk."""
 _UPDATE_BYTES_PER_SECOND = 350e6
 """Of the sum, for clearing it, the norm, the update and the hashes."""
@@ -32,6 +31,8 @@ _DRAIN_COVER = 1.5
 """Enough weight gradients are put off to fill so many times the pipeline's drain."""
 _SPLIT_GAIN = 0.7
 """The share of the drain that they can fill at best, since passes waver."""
+_TWO_WAY_REPLICAS = 6
+"""The smallest pool of a two-way pipeline that was not asked for."""
 _WINDOWS = ((2.0, 1.0), (1.4, 1.02), (1.0, 1.07), (0.5, 1.8), (0.0, math.inf))
 """Windows, as multiples of the least that keeps all later workers busy, and how much longer each makes a step."""
 _WIDE_WINDOWS = ((4.0, 0.96), (3.0, 0.97))
@@ -106,14 +107,15 @@ def traffic(facts: Facts, layout: Layout, stage: int) -> tuple[float, float]:
         if before.stage != after.stage or layout.schedule == "two-way":
             passes += (facts.layers[before.stop - 1].output + _MESSAGE_BYTES) * (before.stage, after.stage).count(stage)
     for span in (span for span in layout.spans if span.stage == stage):
-        sums += _all_reduce_bytes(sum(facts.layers[index].cost.sum for index in span.layers), workers, _SUM_BYTES)
+        sums += _all_reduce_bytes(sum(facts.layers[index].cost.sum for index in span.layers), workers, True)
     return passes * facts.order.micro_batches / workers, sums
 
 
-def _all_reduce_bytes(size: float, workers: int, per_parameter: float) -> float:
+@lru_cache(maxsize=4096)
+def _all_reduce_bytes(size: float, workers: int, packed: bool) -> float:
     """`size` is that of the integer sums, which have 8 bytes for each parameter."""
-    messages = 2 * min(workers - 1, 2 * math.sqrt(workers))
-    return size / 8 * per_parameter * (1 - 1 / workers) + messages * _MESSAGE_BYTES * bool(size)
+    sent = butterfly.traffic(workers, int(size / 8), packed)
+    return sent.bytes + sent.messages * _MESSAGE_BYTES * bool(size)
 
 
 class Forecast:
@@ -123,7 +125,7 @@ class Forecast:
         schedule = self._schedule = None if wishes.schedule == "auto" else wishes.schedule
         self._batches, self._local = facts.order.micro_batches, local
         self._rate = _LOCAL_BYTES_PER_SECOND if local else link
-        self._wavering = 0.0 if local else _WAVERING
+        self._wavering, self._bubble = (0.0, _BUBBLE) if local else (_WAVERING, _REMOTE_BUBBLE)
         self._wide = () if local or schedule == "gpipe" else _WIDE_WINDOWS
         self._seconds: list[list[float]] = costs.seconds.tolist()
         self._forward: list[list[float]] = costs.forward.tolist()
@@ -139,8 +141,14 @@ class Forecast:
     def is_two_way(self, draft: Draft) -> bool:
         """A V with fewer pools than --stages meets that flag only if micro-batches change workers at its turn."""
         pools = len(draft.pools)
-        wanted = self._schedule == "two-way" or pools < self._least_stages
-        return wanted and len(draft.stages) == 2 * pools and all(len(pool.workers) > 1 for pool in draft.pools)
+        if len(draft.stages) != 2 * pools:
+            return False
+        if self._schedule == "two-way":
+            return all(len(pool.workers) > 1 for pool in draft.pools)
+        # A worker with more than half of the micro-batches would get some of them in both directions.
+        return pools < self._least_stages and all(
+            len(pool.workers) >= _TWO_WAY_REPLICAS and 2 * max(pool.quotas) <= self._batches for pool in draft.pools
+        )
 
     def loads(self, draft: Draft) -> tuple[list[float], list[float]]:
         """For each stage, the seconds that it is busy in a step. For each span, those of one micro-batch."""
@@ -149,7 +157,7 @@ class Forecast:
         for span, (start, stop) in enumerate(pairwise(draft.cuts)):
             stage, workers = stages[span], len(draft.pools[stages[span]].workers)
             spans.append(self._seconds[start][stop] + 2 * _PASS_SECONDS)
-            sent = _all_reduce_bytes(self._sums[start][stop], workers, 12 if self._local else _SUM_BYTES)
+            sent = _all_reduce_bytes(self._sums[start][stop], workers, packed=not self._local)
             once[stage] += self._updates[start][stop] + 2 * sent / self._rate
             if span and (two_way or stages[span - 1] != stage):
                 crossing = 2 * (self._facts.layers[start - 1].output + _MESSAGE_BYTES) / self._rate
@@ -184,17 +192,16 @@ class Forecast:
             filling = all_fill - fill[stage]
             draining = all_longest - longest[stage] - filling
             bubble = filling + draining - _SPLIT_GAIN * min(draining, put_off[stage] / _DRAIN_COVER) + ramp / 2
-            last = max(last, load + _BUBBLE * bubble)
+            last = max(last, load + self._bubble * bubble)
         # A little of the other stages' loads counts too: they delay the busiest whenever they jitter.
         delay: float = (math.fsum((load / max(loads)) ** 24 for load in loads) ** (1 / 96) - 1) * max(loads)
-        return max(last + delay + self._straggling(draft), sum(spans))
+        return max(last + delay + self._straggling(draft, loads), sum(spans))
 
-    def _straggling(self, draft: Draft) -> float:
+    def _straggling(self, draft: Draft, loads: Sequence[float]) -> float:
         """The worst of n random walks is about the root of 2 ln n deviations out."""
         workers = sum(len(pool.workers) for pool in draft.pools)
-        passes = self._batches * self._seconds[0][-1] / sum(pool.capacity for pool in draft.pools)
-        turns = max(self._batches * min(len(draft.stages), 2 * len(draft.pools)) / workers, 1)
-        return self._wavering * passes * math.sqrt(2 * math.log(workers) / turns)
+        turns = max(self._batches * len(draft.pools) / workers, 1)
+        return self._wavering * math.fsum(loads) / len(loads) * math.sqrt(2 * math.log(workers) / turns)
 
     def layout(self, draft: Draft) -> Layout:
         fit = self._fit(draft)
@@ -213,14 +220,13 @@ class Forecast:
     def _splits(self, draft: Draft) -> list[int]:
         """For each span, how many of a worker's last backward passes put their weight gradients off."""
         splits, count = [], len(draft.pools)
+        cover = _DRAIN_COVER if self._local else 2 * _DRAIN_COVER  # Unlike hosts also leave gaps in mid-step.
         for index, (start, stop) in enumerate(pairwise(draft.cuts)):
             deferrable, depth = self._deferrable[start][stop], min(index, count - 1)
             drain = depth * (self._seconds[start][stop] - self._forward[start][stop] - deferrable)
             laps = len(draft.stages) // count
             # A wish outranks a noisy survey.
-            wanted = (
-                _DRAIN_COVER * drain / deferrable / laps if deferrable else depth * self._split * bool(self._schedule)
-            )
+            wanted = cover * drain / deferrable / laps if deferrable else depth * self._split * bool(self._schedule)
             splits.append(min(math.ceil(wanted), max(draft.pools[draft.stages[index]].quotas)))
         return splits
 

@@ -14,7 +14,8 @@ _HORIZON = 20
 _MOVE = 0.02
 """The least that any move of state has to gain, as a share of the step. It grows as a halt does with those who move."""
 _EXTRA_STAGE = 0.02
-"""The price of each stage, so that fewer win a close race."""
+"""The price of each stage, so that fewer win a close race. It falls to a quarter where pools are large anyway."""
+_LARGE_POOL = 6
 LONE_HOLDER = 0.25
 """The price of a pool of one, whose loss sends the run back to its last save."""
 _LAST_COPY = 1.0
@@ -33,7 +34,8 @@ class Price:
 
     def __call__(self, draft: Draft) -> float:
         """In seconds."""
-        seconds = self._forecast.seconds(draft) * (1 + _EXTRA_STAGE * len(draft.pools))
+        each = _EXTRA_STAGE if min(len(pool.workers) for pool in draft.pools) < _LARGE_POOL else _EXTRA_STAGE / 4
+        seconds = self._forecast.seconds(draft) * (1 + each * len(draft.pools))
         seconds *= 1 + LONE_HOLDER * any(len(pool.workers) == 1 for pool in draft.pools)
         layers = [draft.layers_of(stage) for stage in range(len(draft.pools))]
         seats = [(worker, stage) for stage, pool in enumerate(draft.pools) for worker in pool.workers]
