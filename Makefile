@@ -46,12 +46,17 @@ storm: $(READY)
 crowd: $(READY)
 	$(BIN)/python benchmarks/crowd.py
 
-# The high seeds aim at relays and at rare faults: see tests/simulation/scenario.py.
+# The high seeds aim at relays, at rare faults and at two-way pipelines: see tests/simulation/scenario.py.
 simulate: $(READY)
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 100000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 6000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 8000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 10000000000
+	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 1000 --first 20000000000
+	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 1000 --first 21000000000
+	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 1000 --first 22000000000
+	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 2500 --first 23000000000
+	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 5000 --first 30000000000
 
 fuzz: $(READY)
 	$(BIN)/python -m tests.job_fuzzer --jobs 2000

@@ -39,6 +39,8 @@ CHAOS = ["--workers=6", "--spare=2", "--deadline=1", "--gap=1.8", "--save-every=
 
 RELAYED = 1000
 """From this seed on, a run has enough hosts for relays. These come on top of the others."""
+TWO_WAY = 2000
+"""From this seed on, a run has a two-way pipeline in place of relays. These come on top too."""
 
 LONG_LIFE, WARM_UP = 30, 5
 """Samples, one a second."""
@@ -66,7 +68,9 @@ def flags_of(seed: int) -> tuple[str, list[str]]:
     """Twelve seeds in a row cover every combination of job, exchange and mix."""
     job, exchange = list(JOBS)[seed % 3], ("zeromq", "torch")[seed % 2]
     flags = [f"--seed={seed}", f"--exchange={exchange}", f"--stages={(2, 2, 3, 1, 2)[seed % 5]}"]
-    if seed >= RELAYED:
+    if seed >= TWO_WAY:
+        flags += ["--schedule=two-way", "--workers=8", f"--stages={(4, 2)[seed // 3 % 2]}"]
+    elif seed >= RELAYED:
         flags += [f"--workers={(9, 12)[seed // 3 % 2]}", f"--fan-in={(2, 3)[seed // 6 % 2]}"]
     # Faults that pile up find wrong states. Faults that wait for the run to recover find hangs.
     return job, flags + ["--harsh"] * (seed // 2 % 2) + ["--hold-after=0.3"] * (seed // 4 % 2)
@@ -180,9 +184,10 @@ def storm(flags: argparse.Namespace, scratch: Path) -> Iterator[Outcome]:
                 yield future.result()
 
 
-def relayed(flags: argparse.Namespace, scratch: Path) -> Iterator[Outcome]:
+def larger_runs(flags: argparse.Namespace, scratch: Path) -> Iterator[Outcome]:
+    seeds = [*range(RELAYED, RELAYED + flags.relayed), *range(TWO_WAY, TWO_WAY + flags.two_way)]
     with ThreadPoolExecutor(max(1, flags.parallel // 2)) as pool:  # They have up to twice the hosts.
-        yield from pool.map(lambda seed: run(seed, scratch), range(RELAYED, RELAYED + flags.relayed))
+        yield from pool.map(lambda seed: run(seed, scratch), seeds)
 
 
 def main() -> int:
@@ -191,6 +196,7 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, default=12, help="at least (default: 12)")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--relayed", type=int, default=8, help="further runs, with relays (default: 8)")
+    parser.add_argument("--two-way", type=int, default=6, help="further runs, with that schedule (default: 6)")
     parser.add_argument("--parallel", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3), help="runs at once")
     parser.add_argument(
         "--scratch", type=Path, default=ROOT / "build", help="logs, and all of a failed run, are kept under it"
@@ -201,7 +207,7 @@ def main() -> int:
     scratch.mkdir(parents=True)
     train_references(scratch)
     outcomes = []
-    for outcome in itertools.chain(storm(flags, scratch), relayed(flags, scratch)):
+    for outcome in itertools.chain(storm(flags, scratch), larger_runs(flags, scratch)):
         outcomes.append(outcome)
         print(line_for(outcome), flush=True)
     ending = "\n".join(["", *summary(outcomes, time.monotonic() - began), ""])
