@@ -1,14 +1,22 @@
 """A backward pass in two halves gives the bits of a whole one, on layers that make it hard."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
+from dataclasses import replace
+from functools import partial
 
 import pytest
 import torch
 from torch import Tensor, nn
+from torch.autograd.graph import get_gradient_edge
 from torch.nn import functional
 from torch.utils.checkpoint import checkpoint
 
+from tests.inprocess import load
+from unbroken.exact.reference import build_whole
 from unbroken.exact.split import backward, first_half, hooks_registered, is_as_good_as_a_copy, second_half
+from unbroken.exact.step import Step
+from unbroken.exact.summation import Bucket
+from unbroken.exact.survey import empty_model
 from unbroken.exact.tensors import tensor_digest
 
 
@@ -172,3 +180,54 @@ def test_only_a_gradient_with_memory_of_its_own_is_used_without_a_copy() -> None
     view, _ = whole.view(4, 8), lent.numpy()
     others = [whole, view, lent, torch.ones(33)[1:].detach(), torch.ones(4).to_sparse(), torch.ones(4)._neg_view()]
     assert not any(map(is_as_good_as_a_copy, others))
+
+
+def test_a_gradient_that_is_only_passed_on_gets_the_strides_of_a_whole_pass() -> None:
+    layer, x = nn.Linear(8, 8), torch.randn(1, 8, requires_grad=True)
+    seed = torch.ones(8).as_strided((1, 8), (1, 1))  # Where a size is 1, any stride is contiguous.
+    backward([layer(torch.ones(1, 8)) + x], [seed])
+    layer.zero_grad()
+    halves = first_half([layer(torch.ones(1, 8)) + x], [seed], [x], {id(layer.weight): layer.weight})
+    assert halves is not None and x.grad is not None
+    assert halves[0][id(x)].stride() == x.grad.stride()
+
+
+class Altered(nn.Linear):
+    """Its weight's gradient is altered in a way that a forward pass after the first does not show."""
+
+    def __init__(self, how: str) -> None:
+        super().__init__(3, 3)
+        self.how, self.node = how, None
+        if how == "a hook from the builder":
+            self._hook()
+        if how == "another type":
+            self.weight.grad_dtype = torch.bfloat16
+
+    def forward(self, x: Tensor) -> Tensor:
+        if self.how == "a hook from the first pass" and self.node is None:
+            self._hook()
+        return super().forward(x)
+
+    def _hook(self) -> None:
+        self.node = get_gradient_edge(self.weight).node
+        self.node.register_prehook(lambda gradients: (gradients[0] * 0.3,))
+
+
+@pytest.mark.parametrize("how", ["", "a hook from the builder", "a hook from the first pass", "another type"])
+def test_a_split_step_respects_what_was_done_to_a_weight_earlier(how: str) -> None:
+    def sums(split: Container[int]) -> tuple[list[str], bool]:
+        model = empty_model(replace(load("faulty", fault=""), layers=[partial(Altered, how)] * 2))
+        build_whole(model)
+        bucket, layers, hashes, postponed = Bucket(list(model.parts.values()), 2, model.device), range(2), [], False
+        for number in (1, 2):
+            step = Step(model, [bucket], number)
+            for micro_batch in (0, 1):
+                step.forward(layers, micro_batch)
+                step.backward(layers, micro_batch, (), split)
+                before = tensor_digest(bucket.cells)
+                step.second_half(layers, micro_batch)
+                hashes.append(tensor_digest(bucket.cells))
+                postponed |= hashes[-1] != before
+        return hashes, postponed
+
+    assert sums(range(2)) == (sums(())[0], not how)

@@ -9,7 +9,7 @@ hook or a custom autograd function is not split, since its code could tell.
 """
 
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache
 from typing import Any
@@ -17,7 +17,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 from torch.autograd.function import BackwardCFunction
-from torch.autograd.graph import GradientEdge, Node
+from torch.autograd.graph import GradientEdge, Node, get_gradient_edge
 from torch.overrides import has_torch_function
 from torch.utils.hooks import RemovableHandle
 
@@ -63,13 +63,28 @@ def hooks_registered() -> int:
     return RemovableHandle.next_id
 
 
+def can_split(weights: Iterable[Tensor]) -> bool:
+    """Whether autograd would pass these weights' gradients on as they are. Ask while no pass is under way."""
+    if not _ENGINE_KNOWN:
+        return False
+    return not any(w.grad_dtype not in (None, w.dtype) or (hooks_registered() and _node_is_kept(w)) for w in weights)
+
+
+def _node_is_kept(weight: Tensor) -> bool:
+    """The node that accumulates a gradient can have hooks from an earlier pass or the builder only if it is kept."""
+    if not weight.requires_grad:
+        return False
+    get_gradient_edge(weight).node.metadata[__name__] = True
+    return __name__ in get_gradient_edge(weight).node.metadata
+
+
 def first_half(
     roots: Sequence[Tensor], gradients: Sequence[Tensor], inputs: Sequence[Tensor], weights: Mapping[int, Tensor]
 ) -> tuple[Gradients, SecondHalf] | None:
     """The gradients of the leaves `inputs` and of the small `weights`, and what `second_half` needs for the rest.
 
-    `weights` are by `id`. If none can be put off, it computes nothing and returns None. The forward pass must have
-    registered no hook.
+    `weights` are by `id`. If none can be put off, it computes nothing and returns None. `can_split` must have been true
+    before the forward pass, and the layer must have registered no hook since.
     """
     if not (_is_ordinary(roots) and (postponed := _find_postponed(roots, weights))):
         return None
@@ -87,12 +102,14 @@ def first_half(
     for leaf, gradient in zip(wanted[len(edges) :], results[len(edges) :], strict=True):
         if gradient is not None:
             found[id(leaf)] = gradient
+    claimed = set(map(id, gradients))
     for leaf in inputs:
-        if id(leaf) in found:
-            gradient = found[id(leaf)]
+        if (gradient := found.get(id(leaf))) is not None:
+            laid_out = _as_accumulated(leaf, gradient, has_other_owner=id(gradient) in claimed)
+            claimed.add(id(gradient))
             # An addition hands one tensor to both its terms, and the layer before may change its gradient in place.
-            twice = list(map(id, results)).count(id(gradient)) > 1
-            found[id(leaf)] = _laid_out_like(leaf, gradient.clone() if twice else gradient)
+            shared = laid_out is gradient and list(map(id, results)).count(id(gradient)) > 1
+            found[id(leaf)] = gradient.clone() if shared else laid_out
     return found, [pair for pair in zip(postponed.values(), results, strict=False) if pair[1] is not None]
 
 
@@ -255,11 +272,14 @@ def _convolution_gradients(gradient: Tensor, source: Tensor, *arguments: Any) ->
     return [result for result, wanted in zip(results, arguments[-1], strict=True) if wanted]
 
 
-def _laid_out_like(leaf: Tensor, gradient: Tensor) -> Tensor:
-    """The gradient as it would be in `leaf.grad`. Strides can change the bits of the layer that takes it."""
+def _as_accumulated(leaf: Tensor, gradient: Tensor, has_other_owner: bool) -> Tensor:
+    """The gradient as it would be in `leaf.grad`. Strides can change the bits of the layer that takes it.
+
+    Autograd copies a gradient that has another owner, and the copy has the leaf's strides even where a size is 1.
+    """
     if gradient.layout is not torch.strided or gradient.stride() == leaf.stride():
         return gradient
     strides = zip(leaf.shape, gradient.stride(), leaf.stride(), strict=True)
-    if all(own == wanted if size != 1 else own != 0 for size, own, wanted in strides):
+    if not has_other_owner and all(own == wanted if size != 1 else own != 0 for size, own, wanted in strides):
         return gradient
     return gradient.new_empty_strided(leaf.shape, leaf.stride()).copy_(gradient)

@@ -25,6 +25,7 @@ from unbroken.exact.split import (
     Gradients,
     SecondHalf,
     backward,
+    can_split,
     first_half,
     hooks_registered,
     is_as_good_as_a_copy,
@@ -53,6 +54,7 @@ class _Layer:
         "postponed",
         "related",
         "slots",
+        "splittable",
         "weights",
     )
 
@@ -64,8 +66,10 @@ class _Layer:
         """The parameters that are trained, and their sums. Both by the parameter's `id`."""
         self.forward = model.calls.for_micro_batches(f"the forward pass of {self.name}", step, "forward", index)
         self.backward = model.calls.for_micro_batches(f"the backward pass of {self.name}", step, "backward", index)
-        self.graphs: dict[int, tuple[Tensors, Tensors, bool]] = {}
-        """By micro-batch: the leaves that stand for the inputs, the outputs, and whether a hook was registered."""
+        self.graphs: dict[int, tuple[Tensors, Tensors]] = {}
+        """By micro-batch: the leaves that stand for the inputs, and the outputs."""
+        self.splittable = can_split(self.weights.values())
+        """False from the first forward pass on that registers a hook, which may outlive that pass."""
         self.postponed: dict[int, SecondHalf] = {}
         self.forward_seconds: list[float] = []
         self.backward_seconds: list[float] = []
@@ -213,14 +217,15 @@ class Step:
             output, count = checked_loss(self._loss.run(micro_batch, self._model.job.loss, (output, batch.target)))
             self.losses[micro_batch] = (output.item(), count)
         outputs = checked_outputs(output, layer.name)
-        layer.graphs[micro_batch] = leaves, outputs, hooks != hooks_registered()
+        layer.graphs[micro_batch] = leaves, outputs
+        layer.splittable &= hooks == hooks_registered()
         if self.sampler and (recording := self.sampler.begin(index, micro_batch)):
             recording.forward(leaves, outputs, is_loss=index == self._last)
         return outputs
 
     def _backward(self, layer: _Layer, micro_batch: int, gradients: Tensors, split: bool, ours: bool) -> Tensors:
         """`ours` says that the gradients come straight from the next layer, so that no caller has them."""
-        leaves, outputs, hooked = layer.graphs.pop(micro_batch)
+        leaves, outputs = layer.graphs.pop(micro_batch)
         if layer.index == self._last:
             gradients, ours = tuple([torch.ones_like(loss) for loss in outputs if loss is not None]), True
         recording = self._recording(layer.index, micro_batch)
@@ -233,7 +238,7 @@ class Step:
                     gradient if ours and not recording and is_as_good_as_a_copy(gradient) else gradient.clone()
                 )
         returned = None
-        if roots and split and not hooked:
+        if roots and split and layer.splittable:
             returned = layer.backward.run(micro_batch, self._first_half, (layer, micro_batch, roots, seeds, leaves))
         elif roots:
             layer.backward.run(micro_batch, backward, (roots, seeds))
