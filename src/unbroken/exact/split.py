@@ -74,8 +74,8 @@ def _node_is_kept(weight: Tensor) -> bool:
     """The node that accumulates a gradient can have hooks from an earlier pass or the builder only if it is kept."""
     if not weight.requires_grad:
         return False
-    get_gradient_edge(weight).node.metadata[__name__] = True
-    return __name__ in get_gradient_edge(weight).node.metadata
+    get_gradient_edge(weight).node.metadata[__name__] = True  # type: ignore[index]
+    return __name__ in get_gradient_edge(weight).node.metadata  # type: ignore[operator]
 
 
 def first_half(
@@ -104,7 +104,8 @@ def first_half(
             found[id(leaf)] = gradient
     claimed = set(map(id, gradients))
     for leaf in inputs:
-        if (gradient := found.get(id(leaf))) is not None:
+        if id(leaf) in found:
+            gradient = found[id(leaf)]
             laid_out = _as_accumulated(leaf, gradient, has_other_owner=id(gradient) in claimed)
             claimed.add(id(gradient))
             # An addition hands one tensor to both its terms, and the layer before may change its gradient in place.
