@@ -1,8 +1,8 @@
 # ruff: noqa: ANN001, ANN002, ANN201, ANN202, ANN204, RUF012, E501
 # mypy: ignore-errors
-"""Races two other designs of the passes against ours. Takes the flags of passes.py.
+"""Races other designs of the passes against ours. Takes the flags of passes.py.
 
-Both are upper bounds: they handle only layers with one input and one output, and leave out what would make them safe.
+The two below are upper bounds: they handle only layers with one input and one output, and leave out what would make them safe.
 Both keep the seeding, the watchdog's bookkeeping, the finite check and the integer sums.
 
 chunk: one autograd graph for each model chunk, with no copies between its layers.
@@ -19,7 +19,7 @@ from torch.fx.experimental.proxy_tensor import make_fx
 
 from unbroken.exact.batches import load_batch
 from unbroken.exact.outputs import suspect_sum
-from unbroken.exact.split import backward
+from unbroken.exact.split import backward, second_half
 from unbroken.exact.step import Step
 from unbroken.exact.summation import add_gradients
 
@@ -134,6 +134,45 @@ class TracedStep(Step):
                 add_gradients(list(zip(layer.slots.values(), found, strict=True)), layer.index, micro_batch)
 
 
+class EachProductStep(Step):
+    """Adds each weight's gradient to its sum right after its GEMM."""
+
+    def second_half(self, layers, micro_batch):
+        for layer in map(self._layers.get, layers):
+            if work := layer.postponed.pop(micro_batch, None):
+                layer.backward.run(micro_batch, self._each, (layer, micro_batch, work), seeded=False)
+
+    def _each(self, layer, micro_batch, work):
+        while work:
+            found = second_half([work.pop()])
+            add_gradients([(layer.slots[key], gradient) for key, gradient in found.items()], layer.index, micro_batch)
+
+
+class GroupedStep(Step):
+    """Takes the second halves of two micro-batches together, weight by weight, while the sums are in the cache."""
+
+    def second_half(self, layers, micro_batch):
+        for layer in map(self._layers.get, layers) if micro_batch % 2 else ():
+            if layer.postponed:
+                layer.backward.run(micro_batch, self._each, (layer, micro_batch), seeded=False)
+
+    def _each(self, layer, micro_batch):
+        for group in zip(*(layer.postponed.pop(m) for m in (micro_batch - 1, micro_batch)), strict=False):
+            found = [(layer.slots[key], gradient) for one in group for key, gradient in second_half([one]).items()]
+            add_gradients(found, layer.index, micro_batch)
+
+
+class LazyCopyStep(Step):
+    """A layer's input is copied only if it is written to."""
+
+    def forward(self, *arguments):
+        torch.Tensor.clone = torch._C.TensorBase._lazy_clone
+        try:
+            return super().forward(*arguments)
+        finally:
+            del torch.Tensor.clone
+
+
 class Race(passes.Race):
     def design(self, name, kind, split, number):
         step = kind(self.model, [self.bucket], number)
@@ -144,9 +183,11 @@ class Race(passes.Race):
 
     def run(self, turns):
         self.sums, every = {}, range(len(self.job.layers))
-        designs = {"whole": (Step, ()), "split": (Step, every), "chunk": (ChunkStep, ())}
-        if type(self.layers[1]).__name__ == "Block":
-            designs |= {"traced": (TracedStep, ()), "traced split": (TracedStep, every)}
+        designs = {"whole": (Step, ()), "split": (Step, every), "lazy": (LazyCopyStep, ())}
+        designs |= {"each": (EachProductStep, every)}
+        if hasattr(self.layers[1], "think"):
+            designs |= {"chunk": (ChunkStep, ()), "grouped": (GroupedStep, every)}
+            designs |= {"traced": (TracedStep, ()), "traced-split": (TracedStep, every)}
         for _ in range(2):  # So that the scales fit the gradients.
             self.ours("warm-up", (), 1001)
         ways, shuffler = [self.plain, *(partial(self.design, n, *d) for n, d in designs.items())], random.Random(0)
