@@ -211,11 +211,14 @@ class Step:
                 output = layer.forward.run(micro_batch, layer.module, arguments)
         else:
             output = layer.forward.run(micro_batch, layer.module, arguments)
-        if (total := suspect_sum(output)) is not None:
-            self._output_sums[index, micro_batch] = total
+        suspect = output
         if index == self._last and batch is not None:
             output, count = checked_loss(self._loss.run(micro_batch, self._model.job.loss, (output, batch.target)))
-            self.losses[micro_batch] = (output.item(), count)
+            self.losses[micro_batch] = (loss := output.item(), count)
+            if math.isfinite(loss):  # Logits are often the model's largest tensor, so they are read only if need be.
+                suspect = None
+        if (total := suspect_sum(suspect)) is not None:
+            self._output_sums[index, micro_batch] = total
         outputs = checked_outputs(output, layer.name)
         layer.graphs[micro_batch] = leaves, outputs
         layer.splittable &= hooks == hooks_registered()
