@@ -8,11 +8,10 @@ Only a weight that is used once is put off: with more uses, the order of their s
 hook or a custom autograd function is not split, since its code could tell.
 """
 
-import operator
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from functools import cache, partial
+from functools import cache
 from typing import Any
 
 import torch
@@ -32,8 +31,6 @@ Gradients = dict[int, Tensor]
 """By the `id` of the leaf that they belong to. A tensor's own hash is a call of Python, which costs too much here."""
 _Path = tuple[int, list[Any]]
 """The `id` of a weight that only one operation uses, and the nodes between them: transpositions and casts."""
-_Kernel = Callable[[], Any]
-"""Computes the gradient for one path, or a sequence with one for each."""
 _Edges = tuple[tuple[Any, int], ...]
 
 
@@ -41,8 +38,8 @@ _Edges = tuple[tuple[Any, int], ...]
 class Postponed:
     """The weight gradients of one operation."""
 
-    formula: Callable[..., _Kernel]
-    """Takes the output's gradient, `saved` and `arguments`."""
+    formula: Callable[..., Sequence[Tensor]]
+    """Takes the output's gradient, `saved` and `arguments`. Gives a gradient for each path."""
     saved: Tensor
     version: int
     arguments: tuple[Any, ...]
@@ -118,14 +115,11 @@ def first_half(
 
 
 def second_half(work: SecondHalf) -> Gradients:
-    """The kernels run back to back, since each would evict the interpreter from the caches."""
-    found, kernels = {}, []
+    found = {}
     for one, incoming in work:
         if one.saved._version != one.version:
             raise RuntimeError("A tensor that the gradient of a weight needs was changed by an in-place operation.")
-        kernels.append(one.formula(incoming, one.saved, *one.arguments))
-    for (one, _), result in zip(work, list(map(operator.call, kernels)), strict=True):
-        gradients = (result,) if isinstance(result, Tensor) else result
+        gradients = one.formula(incoming, one.saved, *one.arguments)
         for (weight_id, nodes), gradient in zip(one.paths, gradients, strict=True):
             for node in nodes:
                 gradient = node(gradient)
@@ -248,23 +242,15 @@ def _is_real_and_dense(tensor: Tensor) -> bool:
 def _product(node: Any, left: Tensor, path: _Path) -> Postponed | None:
     if not _is_real_and_dense(left):
         return None
-    # Autograd picks the product that gives the factor's own layout, and the two may round differently.
-    weight_id, nodes = path
-    if node._saved_mat2_sym_strides != (1, left.size(1)):
-        return Postponed(_row_major_gradient, left.detach(), left._version, (), [path])
-    cancels = nodes and type(nodes[0]).__name__ == "TBackward0"
-    path = weight_id, (nodes[1:] if cancels else [Tensor.t, *nodes])
-    return Postponed(_transposed_gradient, left.detach(), left._version, (), [path])
+    column_major = node._saved_mat2_sym_strides == (1, left.size(1))
+    return Postponed(_right_factor_gradient, left.detach(), left._version, (column_major,), [path])
 
 
-def _row_major_gradient(gradient: Tensor, left: Tensor) -> _Kernel:
-    return partial(left.t().mm, gradient)
-
-
-def _transposed_gradient(gradient: Tensor, left: Tensor) -> _Kernel:
-    if gradient.layout is not torch.strided:
-        return left.t().mm(gradient).t
-    return partial(gradient.t().mm, left)
+def _right_factor_gradient(gradient: Tensor, left: Tensor, column_major: bool) -> Sequence[Tensor]:
+    """Autograd picks the product that gives the factor's own layout, and the two may round differently."""
+    if column_major and gradient.layout is torch.strided:
+        return (gradient.t().mm(left).t(),)
+    return (left.t().mm(gradient),)
 
 
 def _convolution(node: Any, graph: _Graph) -> Postponed | None:
@@ -279,11 +265,7 @@ def _convolution(node: Any, graph: _Graph) -> Postponed | None:
     geometry = node._saved_stride, node._saved_padding, node._saved_dilation, node._saved_transposed
     rest = node._saved_output_padding, node._saved_groups, (False, True, bias is not None)
     arguments = node._saved_weight.detach(), node._saved_bias_sym_sizes_opt, *geometry, *rest
-    return Postponed(_convolution_kernel, source.detach(), source._version, arguments, paths)
-
-
-def _convolution_kernel(*arguments: Any) -> _Kernel:
-    return partial(_convolution_gradients, *arguments)
+    return Postponed(_convolution_gradients, source.detach(), source._version, arguments, paths)
 
 
 def _convolution_gradients(gradient: Tensor, source: Tensor, *arguments: Any) -> Sequence[Tensor]:
