@@ -60,6 +60,8 @@ class Race:
 
     def plain(self, number: int) -> None:
         job = self.job
+        for own, ours in zip(self.layers, self.model.layers.values(), strict=True):
+            own.load_state_dict(ours.state_dict())  # The work of a mixture of experts depends on its weights.
         self.layers.zero_grad(set_to_none=False)
         with self.timed("plain"):
             for micro_batch in self.micro_batches:

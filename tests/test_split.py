@@ -13,7 +13,7 @@ from torch.utils.checkpoint import checkpoint
 
 from tests.inprocess import load
 from unbroken.exact.reference import build_whole
-from unbroken.exact.split import backward, first_half, hooks_registered, is_as_good_as_a_copy, second_half
+from unbroken.exact.split import backward, divide, first_half, hooks_registered, is_as_good_as_a_copy, second_half
 from unbroken.exact.step import Step
 from unbroken.exact.summation import Bucket
 from unbroken.exact.survey import empty_model
@@ -136,10 +136,10 @@ def gradients(forward: Forward, split: bool, shape: tuple[int, ...] = (3, 4, 8))
         [torch.randn_like(output) for output in outputs],
         {id(p): p for p in layer.parameters() if p.requires_grad},
     )
-    halves = first_half(outputs, seeds, [x], weights) if split and hooks == hooks_registered() else None
-    if halves is None:
+    division = divide(outputs, weights) if split and hooks == hooks_registered() else None
+    if division is None:
         backward(outputs, seeds)
-    returned, work = halves or ({}, [])
+    returned, work = first_half(outputs, seeds, [x], division) if division else ({}, [])
     of_input = returned.get(id(x), x.grad)
     found: dict[str, object] = {"input": tensor_digest(of_input), "strides": of_input.stride()}
     if is_as_good_as_a_copy(of_input):
@@ -167,8 +167,9 @@ def test_the_way_for_other_versions_of_pytorch_gives_the_same_bits(name: str, mo
 
 def test_an_input_that_changes_between_the_halves_is_noticed() -> None:
     layer, x = nn.Linear(8, 8), torch.randn(4, 8)
-    halves = first_half([layer(x)], [torch.ones(4, 8)], [], {id(layer.weight): layer.weight})
-    assert halves is not None
+    division = divide(outputs := [layer(x)], {id(layer.weight): layer.weight})
+    assert division is not None
+    halves = first_half(outputs, [torch.ones(4, 8)], [], division)
     x.mul_(2)
     with pytest.raises(RuntimeError, match="in-place"):
         second_half(halves[1])
@@ -187,9 +188,24 @@ def test_a_gradient_that_is_only_passed_on_gets_the_strides_of_a_whole_pass() ->
     seed = torch.ones(8).as_strided((1, 8), (1, 1))  # Where a size is 1, any stride is contiguous.
     backward([layer(torch.ones(1, 8)) + x], [seed])
     layer.zero_grad()
-    halves = first_half([layer(torch.ones(1, 8)) + x], [seed], [x], {id(layer.weight): layer.weight})
-    assert halves is not None and x.grad is not None
-    assert halves[0][id(x)].stride() == x.grad.stride()
+    division = divide(outputs := [layer(torch.ones(1, 8)) + x], {id(layer.weight): layer.weight})
+    assert division is not None and x.grad is not None
+    assert first_half(outputs, [seed], [x], division)[0][id(x)].stride() == x.grad.stride()
+
+
+def test_an_output_without_a_gradient_leaves_its_weight_without_one() -> None:
+    layer, x = Layer(lambda m, x: (m.a(x), m.b(x))), torch.randn(4, 8)
+    division = divide(outputs := layer(x), {id(p): p for p in layer.parameters()})
+    assert division is not None
+    returned, work = first_half(outputs[:1], [torch.ones(4, 8)], [], division)
+    assert (returned | second_half(work)).keys() == set(map(id, layer.a.parameters()))
+
+
+def test_a_layer_that_overwrote_a_saved_input_is_not_split() -> None:
+    layer, x = nn.Linear(8, 8), torch.randn(4, 8)
+    outputs = [layer(x)]
+    x.mul_(2)
+    assert divide(outputs, {id(layer.weight): layer.weight}) is None
 
 
 class Altered(nn.Linear):

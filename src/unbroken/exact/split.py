@@ -78,15 +78,27 @@ def _node_is_kept(weight: Tensor) -> bool:
     return __name__ in get_gradient_edge(weight).node.metadata  # type: ignore[operator]
 
 
-def first_half(
-    roots: Sequence[Tensor], gradients: Sequence[Tensor], inputs: Sequence[Tensor], weights: Mapping[int, Tensor]
-) -> tuple[Gradients, SecondHalf] | None:
-    """The gradients of the leaves `inputs` and of the small `weights`, and what `second_half` needs for the rest.
+@dataclass(slots=True)
+class Division:
+    """Which gradients each half of one backward pass computes."""
 
-    `weights` are by `id`. If none can be put off, it computes nothing and returns None. `can_split` must have been true
-    before the forward pass, and the layer must have registered no hook since.
+    edges: list[GradientEdge]
+    """Where the first half captures a gradient for the second. One for each of `postponed`."""
+    postponed: list[Postponed]
+    weights: list[Tensor]
+    """Those that the first half serves."""
+
+
+def divide(outputs: Sequence[Tensor | None], weights: Mapping[int, Tensor]) -> Division | None:
+    """None if the pass must be whole, or if none of the `weights`, which are by `id`, can be put off.
+
+    `can_split` must have been true before the forward pass, and the layer must have registered no hook since.
     """
-    if not (_is_ordinary(roots) and (postponed := _find_postponed(roots, weights))):
+    roots = [output for output in outputs if output is not None and output.requires_grad]
+    try:
+        if not (roots and _is_ordinary(roots) and (postponed := _find_postponed(roots, weights))):
+            return None
+    except RuntimeError:  # A saved tensor was overwritten. A whole pass reports that, if it needs the tensor.
         return None
     for weight in weights.values():
         if weight.grad is not None or not weight.requires_grad or has_hook(weight):
@@ -96,7 +108,15 @@ def first_half(
         edges.append(GradientEdge(node, 0))
         for weight_id, _ in one.paths:
             del now[weight_id]
-    wanted = (*edges, *now.values(), *inputs)
+    return Division(edges, list(postponed.values()), list(now.values()))
+
+
+def first_half(
+    roots: Sequence[Tensor], gradients: Sequence[Tensor], leaves: Sequence[Tensor | None], division: Division
+) -> tuple[Gradients, SecondHalf]:
+    """The gradients of the inputs' `leaves` and of the small weights, and what `second_half` needs for the rest."""
+    edges, inputs = division.edges, [leaf for leaf in leaves if leaf is not None and leaf.requires_grad]
+    wanted = (*edges, *division.weights, *inputs)
     results = _engine_run_backward(tuple(roots), tuple(gradients), False, False, wanted, True, False)
     found = {}
     for leaf, gradient in zip(wanted[len(edges) :], results[len(edges) :], strict=True):
@@ -111,7 +131,7 @@ def first_half(
             # An addition hands one tensor to both its terms, and the layer before may change its gradient in place.
             shared = laid_out is gradient and list(map(id, results)).count(id(gradient)) > 1
             found[id(leaf)] = gradient.clone() if shared else laid_out
-    return found, [pair for pair in zip(postponed.values(), results, strict=False) if pair[1] is not None]
+    return found, [pair for pair in zip(division.postponed, results, strict=False) if pair[1] is not None]
 
 
 def second_half(work: SecondHalf) -> Gradients:

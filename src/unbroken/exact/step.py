@@ -22,10 +22,12 @@ from unbroken.exact.outputs import checked_loss, checked_outputs, suspect_sum
 from unbroken.exact.related_inputs import guarding
 from unbroken.exact.samples import Recording, Sampler
 from unbroken.exact.split import (
+    Division,
     Gradients,
     SecondHalf,
     backward,
     can_split,
+    divide,
     first_half,
     hooks_registered,
     is_as_good_as_a_copy,
@@ -75,6 +77,9 @@ class _Layer:
         self.backward_seconds: list[float] = []
         """Split passes are left out."""
 
+    def divide(self, micro_batch: int) -> Division | None:
+        return divide(self.graphs[micro_batch][1], self.weights) if self.splittable else None
+
 
 class Step:
     def __init__(
@@ -118,9 +123,11 @@ class Step:
 
         The layers in `split` leave some of their work for `second_half`.
         """
+        # All at once, since the code that examines the graphs would be evicted from the caches by each layer.
+        divisions = [self._layers[index].divide(micro_batch) if index in split else None for index in layers]
         for index in reversed(layers):
             layer, start = self._layers[index], time.perf_counter()
-            gradients = self._backward(layer, micro_batch, gradients, index in split, index != layers[-1])
+            gradients = self._backward(layer, micro_batch, gradients, divisions.pop(), index != layers[-1])
             if index not in split:
                 layer.backward_seconds.append(time.perf_counter() - start)
         return gradients
@@ -226,7 +233,7 @@ class Step:
             recording.forward(leaves, outputs, is_loss=index == self._last)
         return outputs
 
-    def _backward(self, layer: _Layer, micro_batch: int, gradients: Tensors, split: bool, ours: bool) -> Tensors:
+    def _backward(self, layer: _Layer, micro_batch: int, gradients: Tensors, division: Division | None, ours: bool) -> Tensors:
         """`ours` says that the gradients come straight from the next layer, so that no caller has them."""
         leaves, outputs = layer.graphs.pop(micro_batch)
         if layer.index == self._last:
@@ -241,8 +248,9 @@ class Step:
                     gradient if ours and not recording and is_as_good_as_a_copy(gradient) else gradient.clone()
                 )
         returned = None
-        if roots and split and layer.splittable:
-            returned = layer.backward.run(micro_batch, self._first_half, (layer, micro_batch, roots, seeds, leaves))
+        if roots and division:
+            halves = layer.backward.run(micro_batch, first_half, (roots, seeds, leaves, division))
+            returned, layer.postponed[micro_batch] = halves
         elif roots:
             layer.backward.run(micro_batch, backward, (roots, seeds))
         self._add_gradients(layer, micro_batch, returned)
@@ -253,17 +261,6 @@ class Step:
         if recording:
             recording.backward(() if layer.index == self._last else gradients, results)
         return results
-
-    def _first_half(
-        self, layer: _Layer, micro_batch: int, roots: list[Tensor], seeds: list[Tensor], leaves: Tensors
-    ) -> Gradients | None:
-        """Returns None if it ran the whole pass instead."""
-        inputs = [leaf for leaf in leaves if leaf is not None and leaf.requires_grad]
-        if (halves := first_half(roots, seeds, inputs, layer.weights)) is None:
-            backward(roots, seeds)
-            return None
-        returned, layer.postponed[micro_batch] = halves
-        return returned
 
     def _recording(self, index: int, micro_batch: int) -> Recording | None:
         return self.sampler.recordings.get((index, micro_batch)) if self.sampler else None
