@@ -43,6 +43,7 @@ class Race:
         self.model = Model(
             job, Calls(job.seed, device, lambda name: board.write(0, name, timer.announce(name))), device
         )
+        self.model.allowed_uses = {}  # As in a run, the passes work out how their outputs are related.
         build_whole(self.model)
         self.layers = deepcopy(torch.nn.ModuleList(self.model.layers.values()))
         self.order = data_order(job)

@@ -56,6 +56,8 @@ def _judge_all(cases: list[Case], parallel: int, verbose: bool) -> int:
                 print(*(f"    {line}\n" for line in judgement.detail.splitlines()[-12:]), sep="", end="", flush=True)
             if not judgement.passed:
                 print(f"    repeat: python -m tests.job_fuzzer --seeds {case.seed} --write build/fuzz", flush=True)
+            if counts.total() % 100 == 0:
+                print(f"{counts.total()} of {len(cases)} jobs judged, {failures} failed so far.", flush=True)
     for (kind, outcome), count in sorted(counts.items()):
         print(f"{count:6} {kind}: {outcome}")
     print(f"The jobs that trained used at most {error:.0%} of the tolerance against the plain loop.")

@@ -242,3 +242,5 @@ TRAPS = {
 
 NEED_RARE_INPUTS = {"rescaled_by_rare_input", "previous_input", "changes_weight"}
 """Besides those in which {when} is `is_rare`."""
+GRADIENT_THROUGH_HOOK = "gradient_through_hook"
+"""The trap of a job in which `own_input_gradient` happens to follow `activation_hook`."""

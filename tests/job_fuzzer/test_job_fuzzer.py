@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from collections.abc import Iterable
 
 import pytest
 
@@ -16,13 +17,22 @@ def test_the_full_run_has_every_feature_and_most_of_its_jobs_have_no_trap() -> N
     tables = features.LAYERS, features.OPTIMIZERS, features.SPARSE_OPTIMIZERS, features.SCHEDULES, features.OTHERS
     assert len(harmless) >= len(cases) / 2
     assert {name for case in harmless for name in case.features} == {name for table in tables for name in table}
-    assert {case.trap for case in cases if case.trap} == set(features.TRAPS)
+    assert {case.trap for case in cases if case.trap} == {*features.TRAPS, features.GRADIENT_THROUGH_HOOK}
     assert generate(7) == cases[7]
 
 
 @pytest.mark.parametrize("first", range(4))
 def test_each_job_is_refused_or_stopped_or_trains_as_the_plain_loop_does(first: int) -> None:
-    seeds = [str(seed) for seed in range(7 * first, 168, 28)]  # Spread over the kinds of trap.
-    command = [sys.executable, "-m", "tests.job_fuzzer", "--parallel", "1", "--seeds", *seeds]
+    assert_passes(range(7 * first, 168, 28))  # Spread over the kinds of trap.
+
+
+def test_jobs_that_once_failed() -> None:
+    failed = {736: "hook_on_alias", 807: "evaluation", 1014: "activation_hook"}
+    assert all(feature in generate(seed).features for seed, feature in failed.items()), "The seeds give other jobs now."
+    assert_passes(failed)
+
+
+def assert_passes(seeds: Iterable[int]) -> None:
+    command = [sys.executable, "-m", "tests.job_fuzzer", "--parallel", "1", "--seeds", *map(str, seeds)]
     result = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr

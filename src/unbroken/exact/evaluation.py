@@ -3,8 +3,9 @@
 The seeds leave out the step, so every evaluation sees the same examples and the same random draws.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from typing import Any
 
 import torch
 from torch import nn
@@ -12,6 +13,8 @@ from torch import nn
 from unbroken.exact.batches import load_held_out
 from unbroken.exact.model import Model
 from unbroken.exact.outputs import checked_loss, checked_outputs
+from unbroken.exact.related_inputs import Watch, guard_of
+from unbroken.exact.relations import UNRELATED, RelatedInputs, split_relations
 from unbroken.exact.tensors import Tensors, dense
 from unbroken.exact.verdict import Losses
 
@@ -21,6 +24,7 @@ class Evaluation:
         """The model holds the state after `step`."""
         self.losses: Losses = {}
         self._model, self._step = model, step
+        self._guards = {index: guard_of(model, index) for index in model.layers}
 
     def forward(self, layers: range, micro_batch: int, inputs: Tensors = ()) -> Tensors:
         """As in a step, each layer gets copies of its inputs, so it cannot tell whether a cut lies next to it."""
@@ -29,22 +33,30 @@ class Evaluation:
         where = f"{when}, on micro-batch {micro_batch}"
         batch = load_held_out(model, micro_batch, when) if layers[0] == 0 or layers[-1] == last else None
         for index in layers:
-            name, module = model.name(index), model.layers[index]
-            arguments = batch.inputs if batch and index == 0 else [t if t is None else t.clone() for t in inputs]
-            with model.calls(f"the forward pass of {name}", where, "evaluate", index, micro_batch), _eval_mode(module):
+            name, module, guard = model.name(index), model.layers[index], self._guards[index]
+            inputs, relations = split_relations(inputs) if guard else (inputs, UNRELATED)
+            arguments: Sequence[Any] = [t if t is None else t.clone() for t in inputs]
+            if batch and index == 0:
+                arguments, relations = batch.inputs, batch.relations
+            watch = Watch(RelatedInputs(arguments, relations), inputs) if guard and relations else None
+            with model.calls(f"the forward pass of {name}", where, "evaluate", index, micro_batch), eval_mode(module):
                 output = module(*arguments)
             if batch and index == last:
                 with model.calls("the loss", where, "held-out loss", micro_batch), torch.no_grad():
                     result = model.job.loss(output, batch.target)
                 loss, count = checked_loss(result)
                 self.losses[micro_batch] = loss.item(), count
-                return ()
-            inputs = tuple(t if t is None else dense(t) for t in checked_outputs(output, name))
+                output = ()
+            outputs = checked_outputs(output, name)
+            if guard and watch:
+                guard.check(watch, outputs, where)
+            passed = guard.with_relations(outputs, watch) if guard else outputs
+            inputs = tuple(t if t is None else dense(t) for t in passed)
         return inputs
 
 
 @contextmanager
-def _eval_mode(layer: nn.Module) -> Iterator[None]:
+def eval_mode(layer: nn.Module) -> Iterator[None]:
     """Afterwards each module has its own mode again, since the builder may have put some in eval mode for good."""
     modes = {module: module.training for module in layer.modules()}
     layer.eval()

@@ -1,70 +1,149 @@
 """Stops a layer that relies on a relation between its inputs, which its separate copies of them do not have.
 
-The preflight refuses such a layer if it does so on the first micro-batches. This is for one that does so only on a
-rare input. Computing that pass again would not find it, since every worker gets the same wrong result.
+The preflight refuses such a layer if it does so on the first micro-batches. This is for a relation, or a use of one,
+that comes only with a rare input. Computing that pass again would not find it, since every worker gets the same wrong
+result. relations.py works out which inputs are related.
 """
 
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
-from itertools import permutations
+from collections.abc import Callable, Sequence
+from functools import cached_property, partial
 
-from torch import Tensor
-from torch.autograd.graph import get_gradient_edge
+import torch
+from torch import Tensor, nn
 
 from unbroken.errors import JobFailed
-from unbroken.exact.facts import RelatedInputs
-from unbroken.exact.shared_memory import overlap
-from unbroken.exact.split import nodes_below
+from unbroken.exact.facts import InputUse, InputUses
+from unbroken.exact.model import Model
+from unbroken.exact.relations import (
+    Edge,
+    RelatedInputs,
+    Relation,
+    append_relations,
+    is_newly_computed,
+    output_relations,
+    state_storages,
+)
+from unbroken.exact.split import hooks_registered
+from unbroken.exact.tensors import Tensors
+
+_IN_PLACE = (
+    "changed its input {} in place. In a plain loop that would also change what shares its memory: another input, the "
+    "target, or an earlier layer's parameter or buffer. Here it is a copy. Use the operation that is not in place, and "
+    "resume: the steps so far are right."
+)
+_EXPLANATIONS = {
+    InputUse.CHANGED: _IN_PLACE,
+    InputUse.WRITTEN: _IN_PLACE,
+    InputUse.DIFFERENTIATED: (
+        "took a gradient with respect to its input {}, which an earlier layer has hooked or has computed another input "
+        "from. Each layer has its own autograd graph, so that gradient would differ from a plain loop's. Put all that "
+        "torch.autograd.grad spans into one layer."
+    ),
+    InputUse.HOOKED: (
+        "changed the gradient of its input {} with a hook. In a plain loop that tensor has other uses or hooks, which "
+        "this hook would affect too, but here it is a copy. Hook a clone of the input, or hook the tensor in the layer "
+        "that computes it."
+    ),
+}
 
 
-def find_related(inputs: Sequence[Tensor | None]) -> RelatedInputs:
-    """`inputs` are a layer's in the plain loop."""
-    tensors = {place: t for place, t in enumerate(inputs) if t is not None}
-    shared = {one for one, other in permutations(tensors, 2) if overlap(tensors[one], tensors[other])}
-    tracked = {place: t for place, t in tensors.items() if t.requires_grad}
-    below = {place: nodes_below([t]) for place, t in tracked.items()} if len(tracked) > 1 else {}
-    upstream = {
-        one
-        for one, other in permutations(below, 2)
-        if tracked[one] is tracked[other] or get_gradient_edge(tracked[one]).node in below[other]
-    }
-    return RelatedInputs(frozenset(shared), frozenset(upstream))
+class Watch:
+    """Finds each use of a related input in one pass. Make it before the layer's call, and `finish` after the loss."""
+
+    def __init__(self, inputs: RelatedInputs, originals: Tensors = ()) -> None:
+        """`originals` are the tensors that the inputs are copies of, if the caller has them."""
+        self.inputs, tensors = inputs, inputs.tensors
+        self._before = {
+            place: (tensors[place]._version, originals[place] if originals else tensors[place].detach().clone())
+            for place in sorted(inputs.having(Relation.SHARES_MEMORY))
+        }
+        self._gradients = {
+            place: _GradientWatch(tensors[place])
+            for place in sorted(inputs.having(Relation.UPSTREAM) & inputs.edges.keys())
+        }
+        self._hooks = hooks_registered()
+
+    def finish(self, report: Callable[[int, InputUse], None]) -> None:
+        """A hook is reported later, in the backward pass."""
+        layer_has_hooks = hooks_registered() != self._hooks
+        for place, gradient in self._gradients.items():
+            gradient.finish(self.inputs.edges[place], layer_has_hooks, partial(report, place))
+        for place, (version, original) in self._before.items():
+            now = self.inputs.tensors[place]
+            if original is not None and not _same_values(now, original):  # A write to `.data` leaves the version.
+                report(place, InputUse.CHANGED)
+            if now._version != version and now.requires_grad:
+                report(place, InputUse.WRITTEN)
 
 
-@contextmanager
-def watching(related: RelatedInputs, inputs: Sequence[Tensor | None]) -> Iterator[tuple[set[int], set[int]]]:
-    """Afterwards the sets hold the shared inputs that were written, and the upstream ones that were differentiated."""
-    written: set[int] = set()
-    differentiated: set[int] = set()
-    tensors = {place: t for place, t in enumerate(inputs) if isinstance(t, Tensor)}
-    versions = {place: t._version for place, t in tensors.items() if place in related.shared}
-    hooks = [
-        t.register_hook(lambda _, place=place: differentiated.add(place))
-        for place, t in tensors.items()
-        if place in related.upstream and t.requires_grad
-    ]
-    try:
-        yield written, differentiated
-    finally:
-        for hook in hooks:
-            hook.remove()
-    written.update(place for place, version in versions.items() if tensors[place]._version != version)
+class _GradientWatch:
+    """It must not own the tensor or its node: Python cannot collect a cycle that passes through autograd."""
+
+    def __init__(self, tensor: Tensor) -> None:
+        self._arrived: Tensor | None = None
+        had_hooks = tensor._backward_hooks is not None
+        self._handle = tensor.register_hook(self._arrive)
+        if not had_hooks and tensor.grad_fn is not None:
+            # Our hook stays on the node. The layer's own hooks start a new list, as they would without ours.
+            tensor._backward_hooks = None
+
+    def finish(self, edge: Edge, layer_has_hooks: bool, report: Callable[[InputUse], None]) -> None:
+        """A hook that only looks at the gradient is harmless, so the backward pass has to show what a hook does."""
+        differentiated, self._arrived = self._arrived is not None, None
+        if layer_has_hooks:
+            edge[0].register_prehook(partial(self._leave, report, edge[1]))
+        else:
+            self._handle.remove()
+        if differentiated:
+            report(InputUse.DIFFERENTIATED)
+
+    def _arrive(self, gradient: Tensor | None) -> None:
+        self._arrived = None if gradient is None else gradient.detach().clone()
+
+    def _leave(self, report: Callable[[InputUse], None], position: int, gradients: Sequence[Tensor | None]) -> None:
+        arrived, leaving, self._arrived = self._arrived, gradients[position], None
+        if arrived is not None and leaving is not None and not _same_values(arrived.to_dense(), leaving.to_dense()):
+            report(InputUse.HOOKED)
 
 
-@contextmanager
-def guarding(related: RelatedInputs, inputs: Sequence[Tensor | None], layer: str, where: str) -> Iterator[None]:
-    """For the forward pass of a layer."""
-    with watching(related, inputs) as (written, differentiated):
-        yield
-    if written:
-        raise JobFailed(
-            f"The job failed {where}: {layer} changed its input {min(written)} in place. In a plain loop that would "
-            "change another input too, which shares its memory, but here each is a copy. Use the operation that is "
-            "not in place, and resume: the steps so far are right."
-        )
-    if differentiated:
-        raise JobFailed(
-            f"The job failed {where}: {layer} took a gradient with respect to its input {min(differentiated)}, from "
-            "which an earlier layer computed another input. Each layer has its own autograd graph, so that gradient "
-            "would lack a term. Put all that torch.autograd.grad spans into one layer."
-        )
+class Guard:
+    """For one layer's forward passes in a step or an evaluation. Fails the job at a use that is not `allowed`."""
+
+    def __init__(self, layer: nn.Module, name: str, allowed: InputUses) -> None:
+        self._layer, self._name, self._allowed = layer, name, allowed
+
+    def check(self, watch: Watch, outputs: Tensors, where: str) -> None:
+        """A use may have been harmless in the preflight only because the layer did not read the related input there."""
+        if allowed := self._allowed:
+            newly_read = {place for place in watch.inputs.read_for(outputs) if (place, InputUse.READ) not in allowed}
+            affected = {first for _, first, second in watch.inputs.relations if second in newly_read}
+            allowed = frozenset((place, use) for place, use in allowed if place not in affected)
+        watch.finish(partial(self._fail_unless, allowed, where))
+
+    def with_relations(self, outputs: Tensors, watch: Watch | None) -> Tensors:
+        """What the next layer is sent."""
+        if watch is None and len(outputs) == 1 and (only := outputs[0]) is not None and is_newly_computed(only):
+            return outputs
+        return append_relations(outputs, output_relations(outputs, self._state, watch.inputs if watch else None))
+
+    @cached_property
+    def _state(self) -> dict[range, Tensor]:
+        return state_storages(self._layer)
+
+    def _fail_unless(self, allowed: InputUses, where: str, place: int, use: InputUse) -> None:
+        if (place, use) not in allowed:
+            raise JobFailed(f"The job failed {where}: {self._name} {_EXPLANATIONS[use].format(place)}")
+
+
+def guard_of(model: Model, index: int) -> Guard | None:
+    """The preflight and the spot checks run single layers, whose inputs come without relations, and so have none."""
+    if model.allowed_uses is None:
+        return None
+    return Guard(model.layers[index], model.name(index), model.allowed_uses.get(index, frozenset()))
+
+
+@torch.no_grad()
+def _same_values(one: Tensor, other: Tensor) -> bool:
+    if one.shape != other.shape:
+        return False
+    return torch.equal(one, other) or bool(((one == other) | (one.isnan() & other.isnan())).all())

@@ -3,7 +3,7 @@
 In order: `forward` and `backward` for each micro-batch, an exchange of the buckets, `tally`, and `apply`.
 
 Each layer has its own autograd graph and gets fresh copies of its inputs, so it cannot tell whether a cut lies
-next to it.
+next to it. In a model that is trained, what `forward` takes and returns includes the tensors' relations: relations.py.
 """
 
 import math
@@ -19,7 +19,8 @@ from unbroken.exact import grid
 from unbroken.exact.batches import Batch, data_order, load_batch
 from unbroken.exact.model import Model, describe_part
 from unbroken.exact.outputs import checked_loss, checked_outputs, suspect_sum
-from unbroken.exact.related_inputs import guarding
+from unbroken.exact.related_inputs import Watch, guard_of
+from unbroken.exact.relations import UNRELATED, RelatedInputs, split_relations
 from unbroken.exact.samples import Recording, Sampler
 from unbroken.exact.split import (
     Division,
@@ -50,11 +51,11 @@ class _Layer:
         "forward",
         "forward_seconds",
         "graphs",
+        "guard",
         "index",
         "module",
         "name",
         "postponed",
-        "related",
         "slots",
         "splittable",
         "weights",
@@ -62,7 +63,7 @@ class _Layer:
 
     def __init__(self, model: Model, index: int, step: int, slots: dict[int, Slot]) -> None:
         self.index, self.name, self.module = index, model.name(index), model.layers[index]
-        self.related = model.related_inputs.get(index)
+        self.guard = guard_of(model, index)
         self.weights: dict[int, Tensor] = {id(p): p for p in self.module.parameters() if id(p) in slots}
         self.slots = {key: slots[key] for key in self.weights}
         """The parameters that are trained, and their sums. Both by the parameter's `id`."""
@@ -149,6 +150,11 @@ class Step:
         if layers[0] == 0:
             del self.examples[micro_batch], self._batch_hashes[micro_batch]
 
+    def inputs_read(self, index: int, micro_batch: int) -> set[int]:
+        """Between a layer's two passes: the positions of the inputs from which autograd computed an output."""
+        leaves, outputs = self._layers[index].graphs[micro_batch]
+        return RelatedInputs(leaves, UNRELATED).read_for(outputs)
+
     def layer_seconds(self) -> dict[int, float]:
         """What a micro-batch has typically taken in each layer."""
         timed = {index: layer for index, layer in self._layers.items() if layer.backward_seconds}
@@ -205,19 +211,19 @@ class Step:
                 trainable.parameter.grad = None
 
     def _forward(self, layer: _Layer, micro_batch: int, inputs: Tensors, batch: Batch | None) -> Tensors:
+        index, guard, relations, watch = layer.index, layer.guard, UNRELATED, None
+        if guard and len(inputs) > 1:
+            inputs, relations = split_relations(inputs)
         # The leaves cut the graph, and collect the inputs' gradients. The layer gets copies, which it may overwrite.
         leaves = tuple([None if t is None else dense(t).requires_grad_(t.requires_grad) for t in inputs])
         arguments: Sequence[Any] = [None if leaf is None else leaf.clone() for leaf in leaves]
-        index, hooks = layer.index, hooks_registered()
         if index == 0 and batch is not None:
             arguments, self.examples[micro_batch] = batch.inputs, batch.examples
-            self._batch_hashes[micro_batch] = batch.hash
-        if layer.related:
-            with guarding(layer.related, arguments, layer.name, layer.forward.where(micro_batch)):
-                hooks = hooks_registered()  # Those of the guard are gone by the backward pass.
-                output = layer.forward.run(micro_batch, layer.module, arguments)
-        else:
-            output = layer.forward.run(micro_batch, layer.module, arguments)
+            self._batch_hashes[micro_batch], relations = batch.hash, batch.relations
+        if guard and relations:
+            watch = Watch(RelatedInputs(arguments, relations), leaves)
+        hooks = hooks_registered()  # The watch removes its hooks again, unless the layer registers one.
+        output = layer.forward.run(micro_batch, layer.module, arguments)
         suspect = output
         if index == self._last and batch is not None:
             output, count = checked_loss(self._loss.run(micro_batch, self._model.job.loss, (output, batch.target)))
@@ -228,12 +234,16 @@ class Step:
             self._output_sums[index, micro_batch] = total
         outputs = checked_outputs(output, layer.name)
         layer.graphs[micro_batch] = leaves, outputs
+        if guard and watch:
+            guard.check(watch, outputs, layer.forward.where(micro_batch))
         layer.splittable &= hooks == hooks_registered()
         if self.sampler and (recording := self.sampler.begin(index, micro_batch)):
             recording.forward(leaves, outputs, is_loss=index == self._last)
-        return outputs
+        return guard.with_relations(outputs, watch) if guard and index != self._last else outputs
 
-    def _backward(self, layer: _Layer, micro_batch: int, gradients: Tensors, division: Division | None, ours: bool) -> Tensors:
+    def _backward(
+        self, layer: _Layer, micro_batch: int, gradients: Tensors, division: Division | None, ours: bool
+    ) -> Tensors:
         """`ours` says that the gradients come straight from the next layer, so that no caller has them."""
         leaves, outputs = layer.graphs.pop(micro_batch)
         if layer.index == self._last:
