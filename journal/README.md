@@ -40,6 +40,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [all-reduce-shape.md](all-reduce-shape.md) | Rows, hops, segments and slices of the all-reduce, chosen by a model. |
 | [step-overheads.md](step-overheads.md) | Where a step's time goes besides its passes. |
 | [cost-of-passes.md](cost-of-passes.md) | Why a pass costs more than in a plain loop, item by item. |
+| [cheaper-passes.md](cheaper-passes.md) | A split backward pass with one call of autograd, raced against one graph for each chunk and traced graphs. |
 | [matrix-products.md](matrix-products.md) | Our own kernel, where PyTorch's is slow. |
 | [like-for-like.md](like-for-like.md) | The baselines lacked our GEMM and torchft lost groups, so our published figures were unfair. |
 | [starting.md](starting.md) | From the command to the first layout, on one core. |
@@ -80,5 +81,5 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 
 ## The next bottleneck
 
-On one machine it is the Python around each pass ([cost-of-passes.md](cost-of-passes.md)): try one graph for a span. On many it is waiting,
+On one machine it is Python, in many small pieces ([cheaper-passes.md](cheaper-passes.md#what-is-left)). On many it is waiting,
 for inputs and for the slowest host, which takes a third of a step on rack ([rack.md](rack.md)).

@@ -2,6 +2,7 @@
 
 **The problem.** On desk our passes took 1.2 to 1.3 times what a plain loop spends on the same work, and
 [half of that was unexplained](step-overheads.md). It is explained now. **Little of it is removed:** about a point of the ideal.
+[cheaper-passes.md](cheaper-passes.md) removes more, and races most of what is listed here as not built.
 
 ## The matrix kernels as a clock
 
