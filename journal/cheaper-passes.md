@@ -14,7 +14,7 @@ weights and micro-batch size. Ours include the integer sums, seeding and the wat
 and the work that is done once a step. Chunks have three layers, and two micro-batches are in flight.
 
 Each figure is our processor time over the plain loop's: the mean of three runs of 3 to 5 processes each (one for
-`experts.py`), with 29 of 32 cores busy, on an AMD EPYC (family 25, model 1). The runs differ by up to 0.025, and by 0.15 for `experts.py`. On a
+`experts.py`), with 29 of 32 cores busy, on an AMD EPYC (family 25, model 1). The runs mostly differ by under 0.02, at most by 0.04, and by 0.16 for `experts.py`. On a
 processor with faster GEMMs, expect larger ratios.
 
 | model | whole, at `ba2e306` | whole, now | split, at `ba2e306` | split, now |
