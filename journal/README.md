@@ -39,6 +39,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [packing.md](packing.md) | Lossless encodings for sums and activations between hosts, raced. |
 | [all-reduce-shape.md](all-reduce-shape.md) | Rows, hops, segments and slices of the all-reduce, chosen by a model. |
 | [step-overheads.md](step-overheads.md) | Where a step's time goes besides its passes. |
+| [one-machine.md](one-machine.md) | Shared memory, pings, schedules and the end of a step, with twelve workers on one machine. |
 | [cost-of-passes.md](cost-of-passes.md) | Why a pass costs more than in a plain loop, item by item. |
 | [cheaper-passes.md](cheaper-passes.md) | A split backward pass with one call of autograd, raced against one graph for each chunk and traced graphs. |
 | [matrix-products.md](matrix-products.md) | Our own kernel, where PyTorch's is slow. |

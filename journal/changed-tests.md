@@ -390,3 +390,11 @@ Three tests of the simulation had been failing since 6cf108b.
 
 `test_room.py`'s test of a successor after `--from-save` was **replaced** too, since the shards of a checkpoint that is set aside now stay. It asserts that
 no checkpoint counts, and that the shards go once the run has saved that step again. These two replacements have yet to be checked by someone else.
+
+## Shared memory
+
+This change has yet to be checked by someone else.
+
+| test | why | now |
+|---|---|---|
+| `test_repair.py`: many deaths leave other connections alone | It allowed two closed sockets for each dead worker. Workers of one host now have a second pair, for shared memory. | The two kinds are counted apart, each with the old limit. |

@@ -14,7 +14,7 @@ From the [races](../benchmarks/results/races.txt) on desk. They are rough, and o
 | clearing, norm, update and hashes | 600 MB/s | 350 | 20-30 ms for 6.4 MB of sums |
 | the share of the bubble that splitting removes | up to 0.6 | 0.1, or 0.35 in a V | `schedule.timeline`, with 12% added to a split pass |
 
-Letters became cheaper after this, and the constants were left. With them `auto` takes zb-v with two laps on desk and
+Letters became cheaper after this, and the constants were left until [shared memory came](one-machine.md#schedules). With them `auto` takes zb-v with two laps on desk and
 gru, which won both races, and zb-h1 on convnet. The predicted share on desk is 0.76; races gave 0.69 to 0.75.
 
 **Corrected on [64 hosts](errands.md).** A second lap added 0.5 s to a worker's passes, for 128 more letters of 512 KiB

@@ -54,7 +54,14 @@ and third newest instead, where checkpoints are less than 50 steps apart.
 
 ## Cost
 
-COST
+On local-12, **about 0.8% of goodput, with a standard error of 0.9%.** In a race of 24 turns, two runs with spot checks had speeds of 1 and 0.980, and two
+without had 0.999 and 0.997. A noisier race of 12 turns gave 3.3% (2.3%). So the target of 1% is met by less than the noise.
+
+In processor time they cost more. Over 40 steps of 860 to 875 ms, the checker took 20 to 22 ms per worker and step, and submitting samples 1.5 to 1.8 ms of
+each training thread: 2.6% of the cores. One micro-batch in 48 is 2.1% by itself, and fewer samples would miss the target for detection. The checker runs at idle priority, and the workers
+wait for 8% of a step, which is why goodput hardly suffers. A host that is never idle pays the whole share.
+
+The last step waits for all answers, which takes about 0.6 s once in a run.
 
 ## What an independent reader found
 

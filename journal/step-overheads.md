@@ -66,4 +66,4 @@ same passes cost 0.99 to 1.07 times the plain loop, so much of the gap was unexp
 **The planner sometimes cuts badly.** In 3 of 15 starts in races on AMD it gave one pool layers 0, 1 and 10 to 12, in place of the even V, and never went back. Two of them ran
 7 and 9% slower than an even twin, with nearly twice the bubble. We suspect noise in the survey's times. It is not mended, and is the next thing to look at.
 
-Not tried: shared memory between a host's workers, and dealing micro-batches during a step.
+Shared memory between a host's workers [came later](one-machine.md).

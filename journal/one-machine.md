@@ -1,0 +1,83 @@
+# Twelve workers on one machine
+
+**The problem.** On local-12, `31758e7` reached 64% of the ideal, and the target is 77%. This entry has the work on
+everything around the passes: messages, heartbeats, the schedule and the end of a step.
+
+All figures are from 12 cores of a shared AMD EPYC of family 25. **It is slower than the family 26 on which the 64% were
+measured, so fixed costs weigh less, and `31758e7` itself reaches 76% on it when it is calm.** Races are by `benchmarks/race.py`.
+A speed is relative to the first row, with its standard error. Times are milliseconds per worker and step.
+
+## Where a step goes
+
+With default flags, in a step of 875 ms:
+
+| passes, with the integer sum | waiting for input | waiting for the all-reduce | waiting for the commit | all-reduce | update and three hashes of the state | sampling for spot checks | checkpoints |
+|---|---|---|---|---|---|---|---|
+| 783 | 37 | 13 | 16 | 4 | 13 | 1.5 | 1 |
+
+Other threads share the cores: the workers' network threads take 8 ms, the coordinator 4.5, the host 2 and etcd 1.5. The
+checker takes 22, at idle priority. In py-spy's samples of the training thread, sending, receiving and hashing messages and choosing the
+next pass take under 3% together, and 90% is inside calls of the layers.
+
+The first stage of the V holds the embedding and the head as well as its four blocks, which is 6% more work. It waits
+half as long as the others. Whole blocks allow no better cut.
+
+## Shared memory
+
+A message between two workers of one host went through two ZeroMQ threads. Now the sender copies it into a buffer that
+both have mapped, and sends the header over a Unix socket (`worker/shared_buffers.py`).
+
+| 24 turns | speed | workers' other threads | training thread waits for a core |
+|---|---|---|---|
+| shared memory, two runs | 1 and 0.980 (0.015) | 4 | 16 |
+| ZeroMQ only | 0.932 (0.033) | 23 | 25 |
+
+| fault | what happens |
+|---|---|
+| a reader is frozen, dead or evicted | Its buffer or socket fills, or refuses. Further messages take ZeroMQ, as before. No side holds a lock or waits. |
+| a writer dies or freezes in mid-copy | The header follows the copy, so the reader never sees half a message. |
+| messages overtake each other on the two paths | They are numbered, and early ones wait. Pings always take ZeroMQ, so they still reveal a loss. |
+| a small `/dev/shm`, or a leak after a kill | Buffers are anonymous files (`memfd_create`), which go with their last process. If one cannot be made, ZeroMQ is used. |
+| many peers | Each buffer could grow to 4 MiB, with no bound on their number. A worker's buffers now take at most 24 MiB together. |
+
+Peak memory fell a little, from 452 to 444 MiB. The price is two more sockets for each pair of workers.
+
+## Schedules
+
+| 16 turns | speed | passes | waiting, all-reduce and commit | peak MiB |
+|---|---|---|---|---|
+| **zb-v, splits that cover 1.5 drains** | 1 | 756 | 99 | 449 |
+| splits that cover 0.7 drains | 0.974 (0.021) | 755 | 122 | 453 |
+| no splits | 0.965 (0.027) | 759 | 124 | 445 |
+| in-flight limits 1.5 times as high | 0.992 (0.024) | 774 | 87 | 482 |
+| zb-h1 | 0.964 (0.026) | 749 | 141 | 447 |
+| two-way | 0.935 (0.038) | 779 | 131 | 482 |
+| three chunks a stage, which part the embedding from the head | 0.921 (0.061) | 769 | 201 | 555 |
+| 1f1b | 0.882 (0.041) | 749 | 243 | 414 |
+
+In a second race of 12 turns, on a busier machine, four chunks a stage got 0.959 (0.015), zb-h1 0.942 (0.060) and `31758e7` 0.918 (0.024).
+Without offloading, the speed was 0.985 (0.009), between those of the two equal runs above. Offloading stays, for the slow workers that it is meant for.
+
+The planner priced a byte as ZeroMQ does, and so had zb-v and zb-h1 within 0.7% of each other in 23 of 24 preflights. It now takes 2,400 MB/s
+in place of 600. That alone made it choose four chunks a stage when the machine was slow, so each chunk beyond the second costs 2%.
+The row "no splits" was an accident: in that run the preflight found the blocks not worth splitting. One block's timing decided that for all, and now the median of three does.
+
+## What failed
+
+- **Pinging an idle peer only every quarter of the deadline** (`8fe4435`). A layer call that held the GIL for half the deadline
+  then got its healthy worker evicted as cut off, as `test_stalls.py` showed. The gap is a tenth of the deadline again. What remains is that a peer which is being sent data is not pinged.
+- **Checking the state while the all-reduce waits** (`0389617`). The worker that finishes last decides the step, and it hardly waits. It also delays
+  its peers if it hashes while they need its answer. Removed without a race, since the most that it can save is 4 ms.
+- **Keeping each worker pinned between two moves round the cores:** 0.94 (0.08), and 0.96 (0.07) with a spin of 5 ms before each sleep. Not moving them at all: 0.92 (0.04).
+
+## The end of a step
+
+From the last pass of a step to the first of the next takes 21 ms: 8.6 until the last vote, 2.4 until the workers have
+the decision, and 9.9 for the update. The decision and the next step's order are one message already, so the coordinator costs 0.3%.
+Applying the update before the decision would need the gradient norm, and a copy of the state to go back to. About 8 of the 21 ms are hashes that guard
+the promises. We left all of it.
+
+## The benchmark's window
+
+A run's last step waits for every spot check, and takes about 0.6 s longer. Over 20 timed steps that was 4%, although a run pays it only once. The
+peers' start and end were never timed. Every trainer now runs two further steps that are not timed.
