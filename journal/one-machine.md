@@ -58,7 +58,7 @@ Peak memory fell a little, from 452 to 444 MiB. The price is two more sockets fo
 In a second race of 12 turns, on a busier machine, four chunks a stage got 0.959 (0.015), zb-h1 0.942 (0.060) and `31758e7` 0.918 (0.024).
 Without offloading, the speed was 0.985 (0.009), between those of the two equal runs above. Offloading stays, for the slow workers that it is meant for.
 
-The planner priced a byte as ZeroMQ does, and so had zb-v and zb-h1 within 0.7% of each other in 23 of 24 preflights. It now takes 2,400 MB/s
+The planner priced a byte as ZeroMQ does, and so had zb-v and zb-h1 within 0.8% of each other in 23 of 24 preflights. It now takes 2,400 MB/s
 in place of 600. That alone made it choose four chunks a stage when the machine was slow, so each chunk beyond the second costs 2%.
 The row "no splits" was an accident: in that run the preflight found the blocks not worth splitting. One block's timing decided that for all, and now the median of three does.
 
