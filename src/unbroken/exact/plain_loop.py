@@ -116,10 +116,10 @@ def _updated(model: Model, aliases: Sequence[Tensor]) -> Iterator[None]:
         rehearse_update(model, part)
     with torch.no_grad():
         for name, parameter in _trained(model).items():
-            _update(name, parameter)
+            change_weight(name, parameter)
     originals = [alias.data for alias in aliases]
     for alias in aliases:  # Not in place: the memory may be a file's.
-        alias.data = _update("", alias.detach().clone())
+        alias.data = change_weight("", alias.detach().clone())
     yield
     for alias, original in zip(aliases, originals, strict=True):
         alias.data = original
@@ -143,7 +143,7 @@ class _Chain:
         model, last = self._model, len(self._model.job.layers) - 1
         micro_batch, batch = _micro_batch(model.job, turn), None
         for parameter in _trained(model).values() if self._variant.rounding else ():
-            _round_otherwise(parameter.data, self._variant.rounding + turn)
+            round_otherwise(parameter.data, self._variant.rounding + turn)
         if self._window[0] == 0 or self._window[-1] == last:
             batch = load_batch(model, data_order(model.job), 1, micro_batch, keep_aliases=True)
         passing = _restarted(passing, with_graph=True)
@@ -157,10 +157,10 @@ class _Chain:
                 passing = tuple(None if t is None else t.clone() for t in passing)
             passing = self._forward(index, turn, passing, batch)
         outputs = _restarted(passing, with_graph=False)
-        seeds = _seeds(passing) if self._window[-1] < last else (torch.ones_like(cast(Tensor, passing[0])),)
+        seeds = made_up_gradients(passing) if self._window[-1] < last else (torch.ones_like(cast(Tensor, passing[0])),)
         roots = [(t, seed) for t, seed in zip(passing, seeds, strict=True) if t is not None and seed is not None]
         if self._variant.rounding and turn == 0:
-            self._scale += random.Random(self._variant.rounding).uniform(8, 32) * _coarsest([t for t, _ in roots])
+            self._scale += random.Random(self._variant.rounding).uniform(8, 32) * coarsest_precision([t for t, _ in roots])
         roots = [(t, seed * self._scale) for t, seed in roots if t.requires_grad]
         try:
             with model.calls("the backward pass", "at step 1", "backward", 1, micro_batch):
@@ -182,7 +182,7 @@ class _Chain:
         """With the seeds that `Step` uses."""
         model, key = self._model, (1, _micro_batch(self._model.job, turn))
         arguments = batch.inputs if index == 0 and batch else inputs
-        same_layout = _lie_like_copies([t for t in tree_leaves(arguments) if isinstance(t, Tensor)])
+        same_layout = lie_like_copies([t for t in tree_leaves(arguments) if isinstance(t, Tensor)])
         uses = self._record.uses.setdefault(index, set())
         watch = Watch(RelatedInputs(arguments, self._relations))
         with model.calls(f"the forward pass of {model.name(index)}", "at step 1", "forward", index, *key):
@@ -215,7 +215,7 @@ def isolated(model: Model, window: Window, inputs: Inputs) -> Record:
                 record.forwards[index, turn] = _described(outputs, step.losses)
                 read = step.inputs_read(index, micro_batch)
                 record.uses.setdefault(index, set()).update((place, InputUse.READ) for place in read)
-                above = gradients[turn] if turn in gradients else _seeds(outputs)
+                above = gradients[turn] if turn in gradients else made_up_gradients(outputs)
                 comparable = comparable and len(above) == len(outputs)
                 comparable = comparable and _backward(model, step, index, turn, above, gradients)
                 for name, parameter in _trained(model).items():
@@ -255,7 +255,7 @@ def _turns_in_reverse(model: Model) -> Iterator[int]:
     initial = {name: parameter.detach().clone() for name, parameter in trained.items()}
     with torch.no_grad():
         for name, parameter in trained.items():
-            _update(name, parameter)
+            change_weight(name, parameter)
     yield 1
     with torch.no_grad():
         for name, parameter in trained.items():
@@ -306,7 +306,7 @@ def _micro_batch(job: Job, turn: int) -> int:
     return min(turn, data_order(job).micro_batches - 1)
 
 
-def _update(name: str, weight: Tensor) -> Tensor:
+def change_weight(name: str, weight: Tensor) -> Tensor:
     """Adds a positive matrix of rank one, which is quicker to draw than a number for each element."""
     if weight.numel() and (weight.is_floating_point() or weight.is_complex()):
         generator, shape = torch.Generator().manual_seed(len(name)), weight.shape
@@ -317,18 +317,18 @@ def _update(name: str, weight: Tensor) -> Tensor:
     return weight
 
 
-def _round_otherwise(weight: Tensor, seed: int) -> None:
+def round_otherwise(weight: Tensor, seed: int) -> None:
     signs = torch.randint(-1, 2, weight.shape, generator=torch.Generator().manual_seed(seed), dtype=torch.int8)
     weight.addcmul_(weight.clone(), signs.to(weight), value=torch.finfo(weight.dtype).eps)
 
 
-def _coarsest(outputs: Sequence[Tensor]) -> float:
+def coarsest_precision(outputs: Sequence[Tensor]) -> float:
     """The relative precision of the narrowest type in their graph, which may be one of autocast's."""
     types = {one.dtype for node in nodes_below(outputs) for one in getattr(node, "_input_metadata", ())}
     return max(torch.finfo(dtype).eps for dtype in {torch.float32, *types} if dtype.is_floating_point)
 
 
-def _seeds(outputs: Tensors) -> Tensors:
+def made_up_gradients(outputs: Tensors) -> Tensors:
     """Made-up gradients, for a window that does not end in the loss."""
     generator = torch.Generator().manual_seed(0)
     return tuple(
@@ -342,7 +342,7 @@ def _described(outputs: Tensors, losses: dict[int, tuple[float, float]], same_la
     return Forward(outputs_digest(outputs, losses), [sketch(t) for t in (*outputs, *numbers)], same_layout)
 
 
-def _lie_like_copies(tensors: Sequence[Tensor]) -> bool:
+def lie_like_copies(tensors: Sequence[Tensor]) -> bool:
     if any(type(t) not in (Tensor, nn.Parameter) or t.layout != torch.strided or t.is_nested for t in tensors):
         return False
     present = [t for t in tensors if t.numel()]

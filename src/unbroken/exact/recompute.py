@@ -1,6 +1,7 @@
 """Computes a worker's sample again, from newly built layers, and says what differs."""
 
 import time
+from collections.abc import Collection
 from contextlib import suppress
 from copy import deepcopy
 from functools import partial
@@ -9,10 +10,12 @@ import torch
 from torch import nn
 
 from unbroken.errors import JobFailed, UnbrokenError
+from unbroken.exact.chain_check import ChainCheck, Exposure
 from unbroken.exact.digests import combine
 from unbroken.exact.facts import Facts
 from unbroken.exact.model import Model, describe_part
 from unbroken.exact.parts import Part
+from unbroken.exact.plain_loop import change_weight
 from unbroken.exact.samples import Named, PassSample, Sample, Sampler, UpdateSample, tensors_of
 from unbroken.exact.seeds import seed_everything
 from unbroken.exact.side_effects import SharedState
@@ -23,6 +26,8 @@ from unbroken.exact.tensors import Tensors, tensor_digest
 
 _REUSE = 4
 """A layer is built anew once its samples have taken so many times as long as building it and its first sample."""
+_CHAIN_SHARE, _FREE_CHAIN_SECONDS = 8, 2.0
+"""Chain checks may take so many times as long as the samples themselves, and so many seconds of processor time more."""
 
 
 class CorruptSample(UnbrokenError):
@@ -40,12 +45,17 @@ class Recomputer:
         """Processor time of each layer's first sample, which builds the layer and may compile it."""
         self.side_effects: set[str] = set()
         """The kinds of write to shared state that forward passes have made so far."""
+        self.omission = ""
+        """Why a chain check was left out or cut short, if one was."""
         self._model, self._facts, self._memory = model, facts, memory
         # The libraries' own seeding, so that the workers' quicker way is checked too.
         model.calls.seed_generators = partial(seed_everything, device=model.device)
         self._shared: dict[int, SharedState] = {}
         self._lifetimes: dict[int, float] = {}
         """Seconds of samples that each layer may still compute before it is built anew."""
+        self._chain_seconds = _FREE_CHAIN_SECONDS
+        """What is left for chain checks."""
+        self._ever_built: set[int] = set()
 
     def difference(self, sample: Sample, tensors: Named) -> str:
         """Empty if this process gets the sample's results."""
@@ -55,11 +65,15 @@ class Recomputer:
         if fresh := index not in self._model.layers or self._lifetimes.get(index, 0) <= 0:
             self._build(index)
         try:
-            return self._passes(sample, tensors)
+            difference, exposure = self._passes(sample, tensors)
         finally:
             seconds = time.process_time() - began
             self.setup_seconds += 0 if index in self._lifetimes else seconds
             self._lifetimes[index] = _REUSE * seconds if fresh else self._lifetimes[index] - seconds
+        self._chain_seconds += _CHAIN_SHARE * seconds
+        if not difference:
+            self._check_chain(sample, tensors, exposure)
+        return difference
 
     def drop_layers(self) -> None:
         self._model.keep(())
@@ -79,7 +93,38 @@ class Recomputer:
             if _weights_hash(part) != agreed:
                 raise CorruptSample
 
-    def _passes(self, sample: PassSample, tensors: Named) -> str:
+    def _check_chain(self, sample: PassSample, tensors: Named, exposure: Exposure) -> None:
+        """A use of a related input that the preflight allowed may harm any later layer, the loss, or a gradient."""
+        to_the_loss = exposure.related and any(index >= sample.layer for index in self._facts.allowed_uses)
+        if not ((kept := exposure.kept()) or exposure.visible or to_the_loss):
+            return
+        if self._chain_seconds < 0:
+            self.omission = f"running {self._model.name(sample.layer)} with later layers is too slow for every step"
+            return
+        began = time.process_time() - self.setup_seconds
+        provide = partial(self._provide, sample.layer)
+        check = ChainCheck(self._model, sample, tensors_of("input", tensors), provide, kept)
+        if finding := check.finding(exposure.visible, to_the_loss):
+            raise Inexact(finding)
+        self._chain_seconds -= time.process_time() - self.setup_seconds - began
+
+    def _provide(self, first: int, index: int) -> bool:
+        """Has a layer join the chain that begins at `first`. It keeps the weights of its latest sample, if any."""
+        chain, model, began = range(first, index + 1), self._model, time.process_time()
+        needed = sum(2 * self._facts.layers[i].cost.gradient + self._facts.layers[i].activations for i in chain)
+        if len(chain) > 2 and needed > self._memory:
+            self.omission = f"{model.name(first)} and the layers that get its outputs do not fit in memory together"
+            return False
+        if index not in model.layers:
+            self._build(index, beside=chain)
+            with torch.no_grad():  # Initial weights may hide a branch behind a gate that starts at zero.
+                for trainable in model.parts[str(index)].trainables:
+                    change_weight(trainable.name, trainable.parameter)
+        self.setup_seconds += 0 if index in self._ever_built else time.process_time() - began
+        self._ever_built.add(index)
+        return True
+
+    def _passes(self, sample: PassSample, tensors: Named) -> tuple[str, Exposure]:
         model, index, micro_batch = self._model, sample.layer, sample.micro_batch
         self._load(sample, tensors)
         sampler, layers = Sampler({index: micro_batch}), range(index, index + 1)
@@ -90,6 +135,7 @@ class Recomputer:
             outputs = step.forward(layers, micro_batch, tensors_of("input", tensors))
             if outputs:  # Nothing follows the last layer.
                 self.side_effects |= {f"{index} {change}" for change in shared.changes(before)}
+            exposure = Exposure(model.layers[index], outputs, step.batch_relations)
             if len(outputs) == len(gradients := tensors_of("gradient", tensors)):
                 step.backward(layers, micro_batch, gradients)
         finally:
@@ -97,9 +143,9 @@ class Recomputer:
         ours = sampler.recordings[index, micro_batch].results
         what = next((name for name in (*sample.results, *ours) if ours.get(name) != sample.results.get(name)), None)
         if what is None:
-            return ""
+            return "", exposure
         neighbours = {0: " or the data set", len(model.job.layers) - 1: ", the loss or the data set"}.get(index, "")
-        return f"{what} in {model.name(index)}{neighbours}, at step {sample.step}, on micro-batch {micro_batch}"
+        return f"{what} in {model.name(index)}{neighbours}, at step {sample.step}, on micro-batch {micro_batch}", exposure
 
     def _update(self, sample: UpdateSample, tensors: Named) -> str:
         part = self._updated(sample, tensors)
@@ -141,10 +187,11 @@ class Recomputer:
         step.apply(sample.verdict, only=[sample.part])
         return part
 
-    def _build(self, index: int) -> None:
+    def _build(self, index: int, beside: Collection[int] = ()) -> None:
+        """The layers `beside` it stay in any case."""
         others = self._model.layers.keys() - {index}
         fits = sum(self._facts.layers[i].cost.gradient for i in (*others, index)) <= self._memory
-        self._model.keep([str(i) for i in others] if fits else ())
+        self._model.keep([str(i) for i in others if fits or i in beside])
         self._model.build(index, at_start=False)
         self._shared[index] = SharedState(self._model.layers[index], self._model.job.layers[index])
 

@@ -91,6 +91,8 @@ class Step:
         """Seconds spent on adding gradients to their sums."""
         self.losses: Losses = {}
         self.examples: dict[int, tuple[int, ...]] = {}
+        self.batch_relations = UNRELATED
+        """Those of the first layer's latest inputs."""
         self._batch_hashes: dict[int, int] = {}
         self._output_sums: dict[tuple[int, int], Tensor] = {}
         """By layer and micro-batch. They serve only to name the first layer whose output was not finite."""
@@ -209,6 +211,7 @@ class Step:
         if index == 0 and batch is not None:
             arguments, self.examples[micro_batch] = batch.inputs, batch.examples
             self._batch_hashes[micro_batch], relations = batch.hash, batch.relations
+            self.batch_relations = relations
         if guard and relations:
             watch = Watch(RelatedInputs(arguments, relations), leaves)
         hooks = hooks_registered()  # The watch removes its hooks again, unless the layer registers one.

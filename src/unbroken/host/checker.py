@@ -56,6 +56,9 @@ def check_samples(load: Callable[[], Job], facts: Facts, memory: int, host: sock
                 recomputer, loading = Recomputer(model, facts, memory), _unqueued_seconds() - began
             known = set(recomputer.side_effects)
             answer = _check(recomputer, file, model.device)
+            if recomputer.omission:
+                host.send(encode(m.Unchecked(recomputer.omission)))
+                recomputer.omission = ""
             new = tuple(map(keyed, recomputer.side_effects - known))[:_MOST_SIDE_EFFECTS]
             seconds = max(loading, 0) + recomputer.setup_seconds
             host.send(encode(msgspec.structs.replace(answer, id=request.id, setup_seconds=seconds, side_effects=new)))
