@@ -240,6 +240,40 @@ TRAPS = {
     ),
 }
 
+SECOND_SERIES = 2000
+"""Seeds from this one on take their trap, or else one harmless feature, from the next two tables. Adding those to the
+tables above would have changed the job of every earlier seed. All of them have rare inputs."""
+_OWNERS = ("attribute", "closure", "global")
+
+SECOND_LAYERS = {
+    "identity_saves_work": _layers("Fork", "SharesProjection"),
+    "unread_attribute": _layers("NamesOutput", "Block"),
+    "logged_output_overwritten": _layers("LogsOutput", "InPlace"),
+    "logged_output_rarely_overwritten": _layers("LogsOutput", "WritesRarely"),
+    **{f"table_in_{owner}_read": _layers(f"partial(ReturnsTable, {owner!r})", "Carry", "Merge") for owner in _OWNERS},
+    "refilled_table_overwritten": _layers("partial(RefillsTable, 'attribute')", "NegatesTable"),
+    "write_after_reading": _layers("Fork", "WritesAfterReading"),
+    "hooked_alias_dropped_later": _layers("Fork", "HooksAndCarries", "DropSkip"),
+}
+
+SECOND_TRAPS = {
+    "rare_identity": _layers("ForksRarely", "CarryUntouched", "ComparesIdentity"),
+    "identity_rarely_compared": _layers("Fork", "ComparesIdentityRarely"),
+    "identity_changes_gradient": _layers("Block", "Fork", "DetachesOtherKey"),
+    "identity_in_batch": Feature(["ComparesIdentityRarely"], {"collate": "input_twice"}, first=True),
+    "rare_attribute": _layers("TagsRarely", "nn.Identity", "ReadsTag"),
+    "attribute_rarely_read": _layers("TagsTensor", "ReadsTagRarely"),
+    "rare_subclass": _layers("MarksRarely", "ReadsMark"),
+    **{
+        f"table_in_{owner}_overwritten": _layers(f"partial(ReturnsTable, {owner!r})", "Carry", "NegatesTable")
+        for owner in _OWNERS
+    },
+    "output_of_hook_overwritten": _layers("HookReadsOutput", "WritesRarely"),
+    "alias_rarely_read_after_write": _layers("Fork", "RarelyReadsAfterWriting"),
+    "detached_alias_rarely_read": _layers("ForkDetached", "partial(MergesRarely, True)"),
+    "hooked_alias_rarely_read_later": _layers("Fork", "HooksAndCarries", "partial(MergesRarely, False)"),
+}
+
 NEED_RARE_INPUTS = {"rescaled_by_rare_input", "previous_input", "changes_weight"}
 """Besides those in which {when} is `is_rare`."""
 GRADIENT_THROUGH_HOOK = "gradient_through_hook"

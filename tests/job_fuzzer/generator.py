@@ -49,16 +49,20 @@ def generate(seed: int) -> Case:
     """Two seeds in five have a trap, and take the traps in turn."""
     draw = random.Random(seed)
     turn, place = divmod(seed, 5)
-    trap = list(features.TRAPS)[(2 * turn + place) % len(features.TRAPS)] if place < 2 else None
-    long = trap is not None or draw.random() < 0.08
-    first = trap is not None and features.TRAPS[trap].first
+    second = seed >= features.SECOND_SERIES
+    traps = features.SECOND_TRAPS if second else features.TRAPS
+    trap = list(traps)[(2 * turn + place) % len(traps)] if place < 2 else None
+    long = trap is not None or second or draw.random() < 0.08
+    first = trap is not None and traps[trap].first
     tokens = not first and draw.random() < 0.4
     sparse = tokens and trap is None and draw.random() < 0.3
     chosen = _choose_features(draw, trap, long, sparse)
+    if second and trap is None:
+        chosen |= [list(features.SECOND_LAYERS.items())[(3 * turn + place) % len(features.SECOND_LAYERS)]]
     steps = _LONG_RUN if long else draw.randint(6, 12)
     blanks = _fill_blanks(draw)
     text = repr(chosen.get(trap or "", ""))
-    needs_rare = trap in features.NEED_RARE_INPUTS or ("{when}" in text and blanks["when"] == "is_rare")
+    needs_rare = second or trap in features.NEED_RARE_INPUTS or ("{when}" in text and blanks["when"] == "is_rare")
     fields, blanks["examples"] = _data_fields(draw, chosen, tokens, steps, needs_rare)
     layers, tied = _model(draw, chosen, tokens, sparse)
     for feature in chosen.values():
@@ -98,7 +102,7 @@ def _choose_features(draw: random.Random, trap: str | None, long: bool, sparse: 
     if trap:  # A layer that cuts the graph would hide a trap in the backward pass before it.
         layers = [(name, one) for name, one in layers if name != "detached"]
     candidates = [
-        *([(trap, features.TRAPS[trap])] if trap else []),
+        *([(trap, (features.TRAPS | features.SECOND_TRAPS)[trap])] if trap else []),
         *draw.sample(layers, draw.randint(0, 2) if long else draw.randint(1, 4)),
         draw.choice(optimizers),
         ("sgd", features.OPTIMIZERS["sgd"]),  # Only if that optimizer conflicts with the trap.

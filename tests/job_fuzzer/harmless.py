@@ -540,3 +540,63 @@ def warm_up_then_decay(optimizer):
     schedulers = torch.optim.lr_scheduler
     phases = [schedulers.LinearLR(optimizer, 0.2, total_iters=3), schedulers.ExponentialLR(optimizer, 0.97)]
     return schedulers.SequentialLR(optimizer, phases, [3])
+
+
+# Outputs that a later layer could tell from copies, to no effect
+
+
+class SharesProjection(Block):
+    """Saves work if its inputs are one tensor, as nn.MultiheadAttention does."""
+
+    def forward(self, query, key):
+        project = super().forward
+        return (project(query) if query is key else project(query) / 3 + project(key) * (2 / 3)).relu()
+
+
+class NamesOutput(Block):
+    def forward(self, h):
+        h = super().forward(h)
+        h.made_by = type(self).__name__
+        return h
+
+
+class LogsOutput(Block):
+    def forward(self, h):
+        h = super().forward(h)
+        self.last_output = h.detach()
+        return h
+
+
+TABLE = torch.linspace(-1, 1, WIDTH)
+
+
+class ReturnsTable(Block):
+    def __init__(self, owner):
+        super().__init__()
+        self.table, local = TABLE.clone(), TABLE.clone()
+        self.find = {"attribute": lambda: self.table, "closure": lambda: local[:], "global": lambda: TABLE}[owner]
+
+    def forward(self, h):
+        return super().forward(h), self.find()
+
+
+class RefillsTable(ReturnsTable):
+    def forward(self, h):
+        return Block.forward(self, h), self.table.copy_(TABLE)
+
+
+class NegatesTable(Block):
+    def forward(self, h, table):
+        return super().forward(h + (table.neg_() if is_rare(h) else table))
+
+
+class WritesAfterReading(Block):
+    def forward(self, h, skip):
+        return (skip / 2 + super().forward(h.mul_(0.5))) / 2
+
+
+class HooksAndCarries(Block):
+    def forward(self, h, skip):
+        if h.requires_grad:
+            h.register_hook(lambda gradient: gradient * 0.1)
+        return super().forward(h), skip

@@ -1,4 +1,4 @@
-"""A sample of the fuzzer's jobs. `make fuzz` runs 2,000."""
+"""A sample of the fuzzer's jobs. `make fuzz` runs 2,200."""
 
 import subprocess
 import sys
@@ -24,6 +24,11 @@ def test_the_full_run_has_every_feature_and_most_of_its_jobs_have_no_trap() -> N
 @pytest.mark.parametrize("first", range(4))
 def test_each_job_is_refused_or_stopped_or_trains_as_the_plain_loop_does(first: int) -> None:
     assert_passes(range(7 * first, 168, 28))  # Spread over the kinds of trap.
+
+
+def test_the_second_series_has_all_its_features() -> None:
+    names = {name for seed in range(features.SECOND_SERIES, 2200) for name in generate(seed).features}
+    assert names >= {*features.SECOND_LAYERS, *features.SECOND_TRAPS}
 
 
 def test_jobs_that_once_failed() -> None:

@@ -567,3 +567,81 @@ def annealing_rate(step):
     """Also tells a layer how far the run has come."""
     CONTEXT["FUZZ_SCALE"] = 0.7 + 0.2 * math.sin(step)
     return 3e-3
+
+
+# Layers that can tell copies from an earlier layer's outputs, on rare inputs only
+
+
+class ForksRarely(Block):
+    def forward(self, h):
+        h = super().forward(h)
+        return h, h if is_rare(h) else h.clone()
+
+
+class ComparesIdentityRarely(Block):
+    def forward(self, query, key):
+        return super().forward(query if is_rare(query) and query is key else query - key / 2)
+
+
+class DetachesOtherKey(Block):
+    """Only the gradient depends on `is`."""
+
+    def forward(self, query, key):
+        return (super().forward(query) + (key.detach() if is_rare(key) and key is not query else key)) / 2
+
+
+def input_twice(examples):
+    inputs, targets = pad(examples)
+    return (inputs, inputs), targets
+
+
+class TagsRarely(TagsTensor):
+    def forward(self, h):
+        return super().forward(h) if is_rare(h) else Block.forward(self, h)
+
+
+class ReadsTagRarely(ReadsTag):
+    def forward(self, h):
+        return super().forward(h) if is_rare(h) else Block.forward(self, h)
+
+
+class Halved(torch.Tensor):
+    __torch_function__ = torch._C._disabled_torch_function_impl
+
+
+class MarksRarely(Block):
+    def forward(self, h):
+        return super().forward(h).as_subclass(Halved) if is_rare(h) else super().forward(h)
+
+
+class ReadsMark(Block):
+    def forward(self, h):
+        return super().forward(h / 2 if isinstance(h, Halved) else h)
+
+
+class HookReadsOutput(Block):
+    def forward(self, h):
+        kept = (h := super().forward(h)).detach()
+        if h.requires_grad:
+            h.register_hook(lambda gradient: gradient * kept.tanh().abs())
+        return h
+
+
+class WritesRarely(Block):
+    def forward(self, h):
+        return super().forward(h.mul_(0.2) if is_rare(h) else h)
+
+
+class RarelyReadsAfterWriting(Block):
+    def forward(self, h, skip):
+        before, h = skip / 2, super().forward(h.mul_(0.2))
+        return (h + (skip / 2 if is_rare(h) else before)) / 2
+
+
+class MergesRarely(Block):
+    def __init__(self, writes):
+        super().__init__()
+        self.writes = writes
+
+    def forward(self, h, skip):
+        return super().forward(h.mul_(0.2) if self.writes else h) + (skip if is_rare(h) else 0)

@@ -28,6 +28,8 @@ _REUSE = 4
 """A layer is built anew once its samples have taken so many times as long as building it and its first sample."""
 _CHAIN_SHARE, _FREE_CHAIN_SECONDS = 8, 2.0
 """Chain checks may take so many times as long as the samples themselves, and so many seconds of processor time more."""
+_CHAIN_MEMORY = 3
+"""For a moment, a chain may take so many times the memory that is meant for the layers that are kept."""
 
 
 class CorruptSample(UnbrokenError):
@@ -112,7 +114,7 @@ class Recomputer:
         """Has a layer join the chain that begins at `first`. It keeps the weights of its latest sample, if any."""
         chain, model, began = range(first, index + 1), self._model, time.process_time()
         needed = sum(2 * self._facts.layers[i].cost.gradient + self._facts.layers[i].activations for i in chain)
-        if len(chain) > 2 and needed > self._memory:
+        if len(chain) > 2 and needed > _CHAIN_MEMORY * self._memory:
             self.omission = f"{model.name(first)} and the layers that get its outputs do not fit in memory together"
             return False
         if index not in model.layers:
