@@ -54,7 +54,7 @@ simulate: $(READY)
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 10000000000
 
 fuzz: $(READY)
-	$(BIN)/python -m tests.job_fuzzer --jobs 2000
+	$(BIN)/python -m tests.job_fuzzer --jobs 2200
 
 # As root, with Debian's slurmctld, slurmd, slurm-client, munge and iproute2. Slurm sees only loopback, and ends with the test.
 # It needs an address other than 127.0.0.1 to look names up.

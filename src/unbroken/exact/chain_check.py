@@ -80,13 +80,14 @@ class ChainCheck:
         self._last = len(model.job.layers) - 1
         self._end: int | None = None
         """The last layer to run. The first run finds it."""
-        self._cut_short = False
+        self._cut_short = self._only_writes_matter = False
 
     def finding(self, visible: bool, to_the_loss: bool) -> str:
         """Empty if both ways agree. Unless the outputs are `visible`, only a write to a kept one can matter."""
+        self._only_writes_matter = not (visible or to_the_loss)
         try:
             plain = self._run(separate=False, to_the_loss=to_the_loss)
-            if not (visible or to_the_loss or plain.writers):
+            if self._only_writes_matter and not plain.writers:
                 return ""
             # This comes second, so that the first layer shows what the plain loop did to a tensor that it keeps.
             layer = self._differing_layer(plain, self._run(separate=True))
@@ -129,7 +130,8 @@ class ChainCheck:
             if index == self._end:
                 break
             index += 1
-        self._backward(run, passing, leaves, rounding)
+        if run.writers or not self._only_writes_matter:
+            self._backward(run, passing, leaves, rounding)
         return run
 
     def _goes_on(self, index: int, outputs: Tensors, exposed: Tensors, to_the_loss: bool) -> bool:

@@ -106,8 +106,11 @@ class Recomputer:
         began = time.process_time() - self.setup_seconds
         provide = partial(self._provide, sample.layer)
         check = ChainCheck(self._model, sample, tensors_of("input", tensors), provide, kept)
-        if finding := check.finding(exposure.visible, to_the_loss):
-            raise Inexact(finding)
+        try:
+            if finding := check.finding(exposure.visible, to_the_loss):
+                raise Inexact(finding)
+        except (RuntimeError, TypeError):  # As for a subclass of Tensor with no plain memory. Other samples go on.
+            self.omission = f"the outputs of {self._model.name(sample.layer)} cannot be compared with copies of them"
         self._chain_seconds -= time.process_time() - self.setup_seconds - began
 
     def _provide(self, first: int, index: int) -> bool:
