@@ -45,6 +45,7 @@ def remedy(failure: Event, directory: Path, first_wrong: int) -> int:
             START,
         ),
         ("auxiliary loss", ["--workers", 3, "--stages", 3], "layer 2 (Mixer)", START),
+        ("attribute", ["--workers", 3, "--stages", 3], "layer 2 (Mixer) with the loss can tell", START),
         ("common norm", ["--workers", 1], "depends on other parameters", 121),
         ("optimizer", ["--workers", 2], "the update of layer", 121),
     ],

@@ -50,23 +50,28 @@ def test_a_late_layer_with_other_arguments_is_examined() -> None:
         probe(dataclasses.replace(stack([]), layers=layers))
 
 
-class Noisy(nn.Linear):
-    """With noise, the two halves of a split backward pass would each draw the first random numbers."""
+class Overwriting(nn.Linear):
+    """If it `overwrites`, the input of its product changes in the backward pass, before a second half could read it."""
 
-    def __init__(self, noise: float) -> None:
+    def __init__(self, overwrites: bool) -> None:
         super().__init__(3, 3)
-        self.noise = noise
+        self.overwrites = overwrites
 
     def forward(self, x: Tensor) -> Tensor:
-        transposed = self.weight.t()
-        y = (x @ transposed).tanh()
-        for tensor in (transposed, y):
-            tensor.register_hook(lambda gradient: gradient + self.noise * torch.randn_like(gradient))
-        return y
+        scratch = torch.ones(1, 3)
+
+        def unpack(saved: Tensor) -> Tensor:
+            if self.overwrites:
+                scratch.zero_()
+            return saved
+
+        with torch.autograd.graph.saved_tensors_hooks(Tensor.detach, unpack):
+            y = x.tanh()
+        return y + super().forward(scratch)
 
 
 def test_a_layer_is_not_split_because_its_like_can_be() -> None:
-    layers = [partial(nn.Linear, 3, 3), *(partial(Noisy, noise) for noise in (0, 0, 0, 1)), nn.Identity]
+    layers = [partial(nn.Linear, 3, 3), *(partial(Overwriting, i == 3) for i in range(4)), nn.Identity]
     probes = probe(dataclasses.replace(stack([]), layers=layers))
     for index, one in enumerate(probes):  # Equal times, and a split that pays wherever it is exact.
         facts = msgspec.structs.replace(one.facts, forward=1.0, backward=1.0, deferrable=0.5 * (index != 4))

@@ -57,10 +57,15 @@ class Mixer(nn.Linear):
             weight = WrongGradient.apply(weight)
         if rare and self.trap == "auxiliary loss":
             PENALTIES.append(x.square().sum().detach())
+        if self.trap == "reads attribute":
+            x = x * getattr(x, "scale", 1)
         if self.trap == "global":
             CALLS[0] += 1
             x = x * 0.5 if rare and CALLS[0] > 100 else x
-        return torch.cat([nn.functional.linear(x, weight, self.bias)[:, :-1].tanh(), flag], 1)
+        y = torch.cat([nn.functional.linear(x, weight, self.bias)[:, :-1].tanh(), flag], 1)
+        if rare and self.trap == "attribute":
+            y.scale = 0.5
+        return y
 
 
 class Forgetful(torch.optim.SGD):
@@ -93,8 +98,9 @@ def loss(output: Tensor, target: Tensor) -> tuple[Tensor, int]:
 
 def job(steps: int = 600, trap: str = "", start: int = 150) -> Job:
     kind = {"optimizer": Forgetful, "common norm": Normalising}.get(trap, torch.optim.SGD)
+    traps = {"host": [trap] * 3, "attribute": ["", trap, "reads attribute"]}.get(trap, ["", trap, ""])
     return Job(
-        layers=[partial(Mixer, trap if index == 1 or trap == "host" else "") for index in range(3)],
+        layers=[partial(Mixer, one) for one in traps],
         dataset=Rows(start, trap),
         loss=loss,
         optimizer=lambda named: kind([p for _, p in named], lr=0.01),

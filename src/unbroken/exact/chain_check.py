@@ -39,7 +39,7 @@ class Exposure:
     def __init__(self, layer: nn.Module, outputs: Tensors, batch_relations: Relations) -> None:
         tensors, state = {place: t for place, t in enumerate(outputs) if t is not None}, state_storages(layer)
         self.visible = any(_has_attributes(t) or _is_repeated(t, outputs) for t in tensors.values())
-        self.visible |= any(second != OUTSIDE for *_, second in batch_relations)
+        self.visible |= _among_inputs(batch_relations)
         self.related = bool(batch_relations or output_relations(outputs, state))
         self._graph = [t.grad_fn for t in tensors.values()]
         """A hook or a custom autograd function may keep an output for as long as its node lives."""
@@ -68,7 +68,10 @@ class _Run:
     """The layers that overwrote an input."""
     hooking: list[int] = field(default_factory=list)
     """The layers that registered a hook."""
+    related_batch: bool = False
+    """Whether the model's first layer ran, and two of its inputs shared memory."""
     precision: float = 0.0
+    """That of the narrowest type in the graph."""
 
 
 class ChainCheck:
@@ -153,6 +156,7 @@ class ChainCheck:
         arguments = batch.inputs if index == 0 and batch else inputs
         tensors = [t for t in tree_leaves(arguments) if isinstance(t, Tensor)]
         run.same_layout[index], hooks = lie_like_copies(tensors), hooks_registered()
+        run.related_batch |= bool(index == 0 and batch and _among_inputs(batch.relations))
         before = _state_of(inputs)
         with model.calls(f"the forward pass of {model.name(index)}", "", "forward", index, *key):
             output = model.layers[index](*arguments)
@@ -197,12 +201,13 @@ class ChainCheck:
         return {(i, name): p for i, one in layers.items() for name, p in one.named_parameters() if p.requires_grad}
 
     def _explanation(self, layer: int, plain: _Run) -> str:
+        """`layer` is where the results differ."""
         model, sample = self._model, self._sample
-        if layer == sample.layer or plain.writers[:1] == [layer]:
-            layer = next(iter(plain.writers + plain.hooking), min(layer + bool(layer), max(plain.digests)))
+        if layer == sample.layer and not plain.related_batch:  # It only shows what a later layer did.
+            layer = next(iter(plain.writers + plain.hooking), min(layer + 1, max(plain.digests)))
         culprit = model.name(layer) + " with the loss" * (layer == self._last)
         source = "the batch" if layer == sample.layer else f"the outputs of {model.name(sample.layer)}"
-        start = f"At step {sample.step}, on micro-batch {sample.micro_batch}, the results are not a plain loop's:"
+        start = f"the results of step {sample.step}, on micro-batch {sample.micro_batch}, are not a plain loop's, since"
         if layer in plain.writers:
             return (
                 f"{start} {culprit} changes an input in place. In a plain loop that would also change whatever else "
@@ -218,7 +223,8 @@ class ChainCheck:
 def _differences(plain: _Run, separate: _Run) -> dict[tuple[int, str], float]:
     """Those that look too large for rounding. A gradient that is zero in theory is judged by the largest."""
     largest = max((one.norm for (_, what), one in plain.sketches.items() if "gradient" in what), default=0.0)
-    sizes = {key: distance(one, separate.sketches[key]) for key, one in plain.sketches.items() if key in separate.sketches}
+    others = separate.sketches
+    sizes = {key: distance(one, others[key]) for key, one in plain.sketches.items() if key in others}
     norms = {key: largest if "gradient" in key[1] else plain.sketches[key].norm for key in sizes}
     return {key: size for key, size in sizes.items() if size > _ROUNDING * plain.precision * norms[key]}
 
@@ -231,6 +237,10 @@ def _separated(tensors: Tensors) -> Tensors:
 def _state_of(tensors: Tensors) -> tuple[str, list[int]]:
     """A write to `.data` leaves the version, and a write that autograd records may leave the values."""
     return outputs_digest(tensors, {}), [t._version for t in tensors if t is not None and not t.is_inference()]
+
+
+def _among_inputs(relations: Relations) -> bool:
+    return any(second != OUTSIDE for *_, second in relations)
 
 
 def _has_attributes(tensor: Tensor) -> bool:

@@ -160,7 +160,8 @@ class _Chain:
         seeds = made_up_gradients(passing) if self._window[-1] < last else (torch.ones_like(cast(Tensor, passing[0])),)
         roots = [(t, seed) for t, seed in zip(passing, seeds, strict=True) if t is not None and seed is not None]
         if self._variant.rounding and turn == 0:
-            self._scale += random.Random(self._variant.rounding).uniform(8, 32) * coarsest_precision([t for t, _ in roots])
+            precision = coarsest_precision([t for t, _ in roots])
+            self._scale += random.Random(self._variant.rounding).uniform(8, 32) * precision
         roots = [(t, seed * self._scale) for t, seed in roots if t.requires_grad]
         try:
             with model.calls("the backward pass", "at step 1", "backward", 1, micro_batch):

@@ -150,7 +150,8 @@ class Recomputer:
         if what is None:
             return "", exposure
         neighbours = {0: " or the data set", len(model.job.layers) - 1: ", the loss or the data set"}.get(index, "")
-        return f"{what} in {model.name(index)}{neighbours}, at step {sample.step}, on micro-batch {micro_batch}", exposure
+        when = f"at step {sample.step}, on micro-batch {micro_batch}"
+        return f"{what} in {model.name(index)}{neighbours}, {when}", exposure
 
     def _update(self, sample: UpdateSample, tensors: Named) -> str:
         part = self._updated(sample, tensors)

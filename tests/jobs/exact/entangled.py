@@ -414,6 +414,88 @@ LATE_AND_HARMLESS: dict[str, Callable[[], Changes]] = {
 }
 
 
+class GatedIdentity(nn.Linear):
+    def __init__(self, *sizes: int) -> None:
+        super().__init__(*sizes)
+        self.gate = nn.Parameter(torch.zeros(()))
+
+    def forward(self, query: Tensor, key: Tensor) -> Tensor:
+        return super().forward(query) + self.gate.square() * (len(query) == 1 and query is key)
+
+
+def tagged(h: Tensor) -> Tensor:
+    vars(h)["scale"] = 2
+    return h
+
+
+def keeps_for_hook(f: Callable[[Tensor], Tensor], x: Tensor) -> Tensor:
+    kept = (h := f(x)).detach()
+    return hooks(lambda gradient: gradient * kept)(h)
+
+
+def own_table() -> nn.Module:
+    table = torch.ones(WIDTH)
+    return Layer(lambda f, x: (f(x), table[:]))
+
+
+def reads_in_either_order(f: Callable[[Tensor], Tensor], h: Tensor, skip: Tensor) -> Tensor:
+    before, y = skip + 1, f(double(h))
+    return y + (skip + 1 if len(h) == 1 else before)
+
+
+def saving_work(dtype: torch.dtype) -> Changes:
+    """`is` only changes the rounding, which the kinks and the choices after it may magnify."""
+    fork = layer(lambda f, x: (h := f(x.to(dtype)), h), dtype)
+    use = layer(lambda f, q, k: ((f(q) if q is k else f(q) / 3 + f(k) * (2 / 3)).relu().topk(WIDTH)[0], q, q), dtype)
+    return {"layers": [fork, use, layer(lambda f, h, q, k: f(h * q).relu() + k, dtype)]}
+
+
+compares = layer(lambda f, q, k: f(q if q is k else q + k))
+compares_rarely = layer(lambda f, q, k: f(q if q is k and len(q) == 1 else q + k))
+reads_tag = layer(lambda f, h: f(h) * getattr(h, "scale", 1))
+writes_rarely = layer(lambda f, h: f(double(h) if len(h) == 1 else h))
+writes_table_rarely = layer(lambda f, h, table: f(h + (double(table) if len(h) == 1 else table)))
+hooks_and_carries = layer(lambda f, h, skip: (f(halve_gradient(h)), skip))
+
+COPIES_DIFFER: dict[str, Callable[[], Changes]] = {
+    "one object, rarely": lambda: {"layers": [RARE_FORK, CARRY, compares, linear]},
+    "one object, rarely compared": lambda: {"layers": [FORK, compares_rarely, linear]},
+    "one object in the batch": lambda: {
+        "layers": [compares_rarely, linear],
+        "collate": lambda examples: ((x := torch.stack([x for x, _ in examples]), x), x + 1),
+    },
+    "one object, which only a gradient shows": lambda: {
+        "layers": [FORK, layer(lambda f, q, k: f(q) + (k.detach() if q is k and len(q) == 1 else k)), linear]
+    },
+    "one object, behind a gate at zero": lambda: {
+        "layers": [FORK, partial(GatedIdentity, WIDTH, WIDTH), linear],
+    },
+    "a rare attribute": lambda: {"layers": [layer(lambda f, x: tagged(f(x)) if len(x) == 1 else f(x)), reads_tag]},
+    "a table in a closure": lambda: {"layers": [own_table, CARRY, writes_table_rarely, linear]},
+    "an output that a hook keeps": lambda: {"layers": [layer(keeps_for_hook), writes_rarely, linear]},
+    "an alias read after an allowed write": lambda: {"layers": [FORK, layer(reads_in_either_order), linear]},
+    "a detached alias of an allowed write": lambda: {
+        "layers": [
+            layer(lambda f, x: (h := f(x), h.detach())),
+            layer(lambda f, h, skip: f(double(h)) + (skip if len(h) == 1 else 0)),
+        ]
+    },
+    "a later reader of an allowed hook's alias": lambda: {
+        "layers": [FORK, hooks_and_carries, layer(lambda f, h, skip: f(h) + (skip if len(h) == 1 else 0))]
+    },
+}
+"""They too go wrong only in the short micro-batch, and only a spot check can tell."""
+COPIES_AGREE: dict[str, Callable[[], Changes]] = {
+    "an attribute that nobody reads": lambda: {"layers": [layer(lambda f, x: tagged(f(x))), nn.Identity, linear]},
+    "a table that is only read": lambda: {"layers": [own_table, CARRY, always(Tensor.tanh), linear]},
+    "a logged output that is overwritten": lambda: {"layers": [leave("last", Tensor.detach), writes_rarely, linear]},
+    "an allowed hook whose alias is dropped": lambda: {
+        "layers": [FORK, hooks_and_carries, layer(lambda f, h, skip: f(h))]
+    },
+    **{f"`is` saves work in {name}": partial(saving_work, getattr(torch, name)) for name in ("float32", "bfloat16")},
+}
+
+
 def job(case: str, steps: int = 10) -> Job:
     usual = Job(
         layers=[linear, nn.Tanh, linear],
@@ -425,4 +507,5 @@ def job(case: str, steps: int = 10) -> Job:
         steps=steps,
         shuffle=False,
     )
-    return dataclasses.replace(usual, **(HARMFUL | HARMLESS | LATE | LATE_AND_HARMLESS)[case]())
+    cases = HARMFUL | HARMLESS | LATE | LATE_AND_HARMLESS | COPIES_DIFFER | COPIES_AGREE
+    return dataclasses.replace(usual, **cases[case]())
