@@ -7,6 +7,7 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | [gradient-sum.md](gradient-sum.md) | Gradients are summed as integers, so their order does not matter. |
 | [one-optimizer-per-part.md](one-optimizer-per-part.md) | An optimizer must not be able to tell how the model was cut. |
 | [preflight.md](preflight.md) | Before step 1, isolated layers are compared with a plain loop. Also related inputs, hooks, schedulers and wide gradients. |
+| [chain-check.md](chain-check.md) | A spot check also runs a layer with the next ones, if they could tell copies from its outputs. |
 | [spot-checks.md](spot-checks.md) | A fresh process computes samples of each step again, to find inexact jobs and faulty machines. |
 | [portable-arithmetic.md](portable-arithmetic.md) | The same bits on Intel and AMD, and what they cost. |
 

@@ -4,7 +4,7 @@ Each reading of `exact/` had found another job that was neither exact nor refuse
 So `tests/job_fuzzer/` generates small jobs and judges each one by running it. Its author did not write the checks that it tests.
 
 ```sh
-make fuzz                                                    # 2,000 jobs, about 6 core-seconds each
+make fuzz                                                    # 2,200 jobs, about 10 core-seconds each
 python -m tests.job_fuzzer --seeds 115 --write build/fuzz    # one job again, and its stand-alone file
 python -m tests.job_fuzzer --jobs 2000 --only auxiliary_loss --verbose
 ```
@@ -16,6 +16,7 @@ A seed picks some of 82 harmless features (`harmless.py`), and two seeds in five
 Many traps come in variants that act at once, only after 8 to 40 calls, or only on long inputs, which the first steps lack.
 A job with a trap runs for 170 steps, and a rare input is in at least one micro-batch in seven. So every trap is within what the
 spot checks promise to find. Editing `features.py` or the generator changes which job a seed gives.
+So the 14 traps and 10 look-alikes for the [chain check](chain-check.md) are in a second series, from seed 2,000 on, whose jobs all run for 170 steps.
 
 ## The oracle
 

@@ -105,12 +105,8 @@ The cost itself, in microseconds for a forward pass of a layer four wide with wa
 | the same, with positions that are a view of a buffer | 42 | 113 |
 | also a skip connection from which the first was computed | 28 | 104 |
 
-Still missed, if they happen only on a rare input:
-
-- A layer tests two inputs with `is`, or reads a Python attribute that an earlier layer set on a tensor.
-- A layer overwrites an input that an earlier layer keeps in a plain attribute or a global, and not in a buffer.
-- An allowed use becomes harmful with no new input in the layer's graph: the alias needs no gradient, is read after the
-  write instead of before it, or is read only by a later layer.
+Relations cannot show `is`, a Python attribute, a tensor that is kept outside a buffer, or an allowed use that turns harmful.
+The spot checks' [chain check](chain-check.md) finds those.
 
 ## Hooks that are not linear are refused
 
