@@ -389,4 +389,16 @@ Three tests of the simulation had been failing since 6cf108b.
 | A report that comes late | With other layouts, seed 78035 no longer needs the stamps, so ignoring them went unnoticed. | **Replaced.** The test searches an aimed series for a run that fails without the stamps and passes with them. 4 of the first 2,500 seeds fail so, and none with the stamps. |
 
 `test_room.py`'s test of a successor after `--from-save` was **replaced** too, since the shards of a checkpoint that is set aside now stay. It asserts that
-no checkpoint counts, and that the shards go once the run has saved that step again. These two replacements have yet to be checked by someone else.
+no checkpoint counts, and that the shards go once the run has saved that step again. A third reader's verdicts follow.
+
+## A third reader: those two replacements, and the fuzzer's generator
+
+Checked by someone who wrote none of them.
+
+| change | was the old form wrong? | as strict? |
+|---|---|---|
+| A report that comes late (ff1cd2b) | Yes. Seed 78035 now passes with the stamps ignored. | Yes. Both halves remain: one run must fail `unreported` without the stamps and pass with them. That is now seed 41 of the series. If no seed fails, the test fails, and a coordinator that ignores stamps fails its last line. Seed 78035 must still pass. |
+| `test_room.py`: a successor after `--from-save` (4bbff3f) | Yes. It asked that shards go at once, which are now kept on purpose. | Yes. It fails if `go_back` leaves the claims, which is what it guards. The old shards must still go, one save later: their paths have the old turn, and the last line allows only the new. |
+| The fuzzer's `OwnInputGradient` (90920e0) | Yes. Under `no_grad` it raises in plain PyTorch too. | Yes. In training its output has the same bits, and its jobs must still train. |
+| The fuzzer's `_differentiates_through_hook` (90920e0) | Yes. In plain PyTorch, a copy between the two layers changes the output by 12%. | Yes. It relabels only seed 1014 of 2,200, and that job must be refused, not merely may be. A pair that it overlooks fails as a false alarm. |
+| `test_survey.py`: a layer is not split because its like can be | Yes. A layer with hooks is no longer split, so its noisy layer never differed. | Yes. The new layer differs through a hook on saved tensors, and the assertion is unchanged. It fails whenever no layer's split differs, as the old form did. |

@@ -86,6 +86,7 @@ def _collate(
         originals.append(tensor)
         if not (keep_aliases and id(tensor) in copies):
             copies[id(tensor)] = tensor.detach().to(model.device, copy=True)
+            vars(copies[id(tensor)]).update(vars(tensor))  # The first layer or the loss may read an attribute.
         return copies[id(tensor)]
 
     originals, copies = list[Tensor](), dict[int, Tensor]()

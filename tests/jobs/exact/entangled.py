@@ -406,6 +406,10 @@ LATE_AND_HARMLESS: dict[str, Callable[[], Changes]] = {
     "a mask and positions from a buffer, carried": lambda: {
         "layers": [partial(Positions, WIDTH, WIDTH), *[layer(attend)] * 2, layer(lambda *inputs: attend(*inputs)[0])]
     },
+    "an attribute that collate sets": lambda: {
+        "layers": [layer(lambda f, x: f(x) * getattr(x, "scale", 1)), linear],
+        "collate": lambda examples: (tagged(x := torch.stack([x for x, _ in examples])), x + 1),
+    },
     "a write after its alias was read": lambda: {
         "layers": [FORK, layer(lambda f, h, skip: (skip + 1) + f(double(h))), linear]
     },
