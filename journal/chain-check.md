@@ -35,6 +35,8 @@ A later layer has the weights of its own latest sample on that host. Failing tha
 **Rounding.** Outputs must be equal in bits if the layer's inputs lay in memory as copies do. Otherwise, and for gradients, the
 limits are the preflight's. But a run takes millions of samples, and rounding alone will now and then flip a ReLU or a top-k.
 So a difference must also recur in four more pairs of runs, with the weights moved by one unit in the last place.
+We tried a layer whose `is` only changes the rounding, followed by a ReLU and a sort. In float32, 3 of 7,553 samples passed the first limit, and in
+bfloat16 all of 3,444. None was left after the further runs, which make such a bfloat16 job's check up to five times as costly.
 
 ## Cost
 

@@ -402,3 +402,11 @@ Checked by someone who wrote none of them.
 | The fuzzer's `OwnInputGradient` (90920e0) | Yes. Under `no_grad` it raises in plain PyTorch too. | Yes. In training its output has the same bits, and its jobs must still train. |
 | The fuzzer's `_differentiates_through_hook` (90920e0) | Yes. In plain PyTorch, a copy between the two layers changes the output by 12%. | Yes. It relabels only seed 1014 of 2,200, and that job must be refused, not merely may be. A pair that it overlooks fails as a false alarm. |
 | `test_survey.py`: a layer is not split because its like can be | Yes. A layer with hooks is no longer split, so its noisy layer never differed. | Yes. The new layer differs through a hook on saved tensors, and the assertion is unchanged. It fails whenever no layer's split differs, as the old form did. |
+
+## Shared memory
+
+This change has yet to be checked by someone else.
+
+| test | why | now |
+|---|---|---|
+| `test_repair.py`: many deaths leave other connections alone | It allowed two closed sockets for each dead worker. Workers of one host now have a second pair, for shared memory. | The two kinds are counted apart, each with the old limit. |

@@ -74,6 +74,13 @@ the code, and not by fuzzing. The ten failures of the first had three causes:
 
 The oracle and its tolerances did not change, and each seed gives the same features as before.
 
+With the chain check (`d100d19`), we ran seeds 0 to 1,165 and 2,040 to 2,119, and stopped for lack of time. None failed.
+
+| | no trap, trained | trap, refused | trap, stopped | trap, trained rightly |
+|---|---|---|---|---|
+| seeds 0 to 1,165 | 698 | 362 | 91 | 15 |
+| seeds 2,040 to 2,119 | 48 | 0 | 32, all by the chain check | 0 |
+
 ## Choices
 
 | question | chosen | rejected |

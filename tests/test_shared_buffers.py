@@ -63,6 +63,16 @@ def test_messages_keep_their_order_across_both_paths(network: Network) -> None:
     assert all(torch.equal(got, sent) for (_, got), sent in zip(arrived, tensors, strict=True))
 
 
+def test_the_buffers_for_many_frozen_peers_take_bounded_memory(network: Network) -> None:
+    ours, peers = Mail(network, "a", 5), [Mail(network, f"b{number}", 5) for number in range(12)]
+    ours.connect(0, {peer.me: peer.address for peer in peers}, [peer.me for peer in peers])
+    tensor = torch.rand(3 << 18)
+    for peer in peers:
+        ours.send(0, peer.me, ("x",), (tensor,))
+    assert tensor.nbytes < sum(sender.touched for sender in ours._outbox._shared.values()) <= 24 << 20
+    assert all(torch.equal(peer.take(0, ("x",), tensor.device).tensors[0], tensor) for peer in peers)
+
+
 def test_a_loss_shows_although_later_messages_arrive(network: Network) -> None:
     ours, theirs = Mail(network, "a", 5), Mail(network, "b", 5)
     ours.connect(0, {"b": theirs.address}, ["b"])
@@ -85,4 +95,4 @@ def test_a_peer_that_is_sent_data_is_not_pinged_and_an_idle_one_is_heard_in_time
         if now <= 5:
             ours.send(0, "b", ("data", str(now)))
         ours.ping()
-    assert pings == [6.25, 7.5, 8.75]
+    assert pings == [5.5 + half / 2 for half in range(9)]

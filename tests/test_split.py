@@ -1,15 +1,22 @@
 """A backward pass in two halves gives the bits of a whole one, on layers that make it hard."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
+from dataclasses import replace
+from functools import partial
 
 import pytest
 import torch
 from torch import Tensor, nn
+from torch.autograd.graph import get_gradient_edge
 from torch.nn import functional
 from torch.utils.checkpoint import checkpoint
 
+from tests.inprocess import load
 from unbroken import Job
-from unbroken.exact.split import backward, first_half, hooks_registered, is_as_good_as_a_copy, second_half
+from unbroken.exact.reference import build_whole
+from unbroken.exact.split import backward, divide, first_half, hooks_registered, is_as_good_as_a_copy, second_half
+from unbroken.exact.step import Step
+from unbroken.exact.summation import Bucket
 from unbroken.exact.survey import empty_model
 from unbroken.exact.tensors import tensor_digest
 from unbroken.exact.trial import Trial
@@ -131,10 +138,10 @@ def gradients(forward: Forward, split: bool, shape: tuple[int, ...] = (3, 4, 8))
         [torch.randn_like(output) for output in outputs],
         {id(p): p for p in layer.parameters() if p.requires_grad},
     )
-    halves = first_half(outputs, seeds, [x], weights) if split and hooks == hooks_registered() else None
-    if halves is None:
+    division = divide(outputs, weights) if split and hooks == hooks_registered() else None
+    if division is None:
         backward(outputs, seeds)
-    returned, work = halves or ({}, [])
+    returned, work = first_half(outputs, seeds, [x], division) if division else ({}, [])
     of_input = returned.get(id(x), x.grad)
     found: dict[str, object] = {"input": tensor_digest(of_input), "strides": of_input.stride()}
     if is_as_good_as_a_copy(of_input):
@@ -179,8 +186,9 @@ def test_the_way_for_other_versions_of_pytorch_gives_the_same_bits(name: str, mo
 
 def test_an_input_that_changes_between_the_halves_is_noticed() -> None:
     layer, x = nn.Linear(8, 8), torch.randn(4, 8)
-    halves = first_half([layer(x)], [torch.ones(4, 8)], [], {id(layer.weight): layer.weight})
-    assert halves is not None
+    division = divide(outputs := [layer(x)], {id(layer.weight): layer.weight})
+    assert division is not None
+    halves = first_half(outputs, [torch.ones(4, 8)], [], division)
     x.mul_(2)
     with pytest.raises(RuntimeError, match="in-place"):
         second_half(halves[1])
@@ -192,3 +200,69 @@ def test_only_a_gradient_with_memory_of_its_own_is_used_without_a_copy() -> None
     view, _ = whole.view(4, 8), lent.numpy()
     others = [whole, view, lent, torch.ones(33)[1:].detach(), torch.ones(4).to_sparse(), torch.ones(4)._neg_view()]
     assert not any(map(is_as_good_as_a_copy, others))
+
+
+def test_a_gradient_that_is_only_passed_on_gets_the_strides_of_a_whole_pass() -> None:
+    layer, x = nn.Linear(8, 8), torch.randn(1, 8, requires_grad=True)
+    seed = torch.ones(8).as_strided((1, 8), (1, 1))  # Where a size is 1, any stride is contiguous.
+    backward([layer(torch.ones(1, 8)) + x], [seed])
+    layer.zero_grad()
+    division = divide(outputs := [layer(torch.ones(1, 8)) + x], {id(layer.weight): layer.weight})
+    assert division is not None and x.grad is not None
+    assert first_half(outputs, [seed], [x], division)[0][id(x)].stride() == x.grad.stride()
+
+
+def test_an_output_without_a_gradient_leaves_its_weight_without_one() -> None:
+    layer, x = Layer(lambda m, x: (m.a(x), m.b(x))), torch.randn(4, 8)
+    division = divide(outputs := layer(x), {id(p): p for p in layer.parameters()})
+    assert division is not None
+    returned, work = first_half(outputs[:1], [torch.ones(4, 8)], [], division)
+    assert (returned | second_half(work)).keys() == set(map(id, layer.a.parameters()))
+
+
+def test_a_layer_that_overwrote_a_saved_input_is_not_split() -> None:
+    layer, x = nn.Linear(8, 8), torch.randn(4, 8)
+    outputs = [layer(x)]
+    x.mul_(2)
+    assert divide(outputs, {id(layer.weight): layer.weight}) is None
+
+
+class Altered(nn.Linear):
+    """Its weight's gradient is altered in a way that a forward pass after the first does not show."""
+
+    def __init__(self, how: str) -> None:
+        super().__init__(3, 3)
+        self.how, self.node = how, None
+        if how == "a hook from the builder":
+            self._hook()
+        if how == "another type":
+            self.weight.grad_dtype = torch.bfloat16
+
+    def forward(self, x: Tensor) -> Tensor:
+        if self.how == "a hook from the first pass" and self.node is None:
+            self._hook()
+        return super().forward(x)
+
+    def _hook(self) -> None:
+        self.node = get_gradient_edge(self.weight).node
+        self.node.register_prehook(lambda gradients: (gradients[0] * 0.3,))
+
+
+@pytest.mark.parametrize("how", ["", "a hook from the builder", "a hook from the first pass", "another type"])
+def test_a_split_step_respects_what_was_done_to_a_weight_earlier(how: str) -> None:
+    def sums(split: Container[int]) -> tuple[list[str], bool]:
+        model = empty_model(replace(load("faulty", fault=""), layers=[partial(Altered, how)] * 2))
+        build_whole(model)
+        bucket, layers, hashes, postponed = Bucket(list(model.parts.values()), 2, model.device), range(2), [], False
+        for number in (1, 2):
+            step = Step(model, [bucket], number)
+            for micro_batch in (0, 1):
+                step.forward(layers, micro_batch)
+                step.backward(layers, micro_batch, (), split)
+                before = tensor_digest(bucket.cells)
+                step.second_half(layers, micro_batch)
+                hashes.append(tensor_digest(bucket.cells))
+                postponed |= hashes[-1] != before
+        return hashes, postponed
+
+    assert sums(range(2)) == (sums(())[0], not how)

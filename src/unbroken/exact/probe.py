@@ -1,6 +1,7 @@
 """Tries one layer by itself: measures it, hashes what it computes, and refuses what cannot be made exact."""
 
 import gc
+import statistics
 import time
 import weakref
 from collections.abc import Sequence
@@ -32,8 +33,8 @@ from unbroken.exact.verdict import Verdict
 
 _LONG_PASS = 0.05
 """Seconds beyond which two passes are enough to time a layer."""
-_LEAST_DEFERRED = 0.1
-"""The share of a backward pass that a split must put off. The split itself costs about 0.04 of that pass."""
+_LEAST_DEFERRED = 0.2
+"""The share of a backward pass that a split must put off. The split itself costs 0.03 to 0.1 of that pass."""
 EXAMINED = 3
 """Layers of one make that are timed and tested for exactness. The rest are only hashed."""
 _LOSS_CALLS, _LOSS_SECONDS = 1024, 0.1
@@ -114,7 +115,7 @@ def _probe(model: Model, index: int, samples: Samples, earlier: Sequence[Probe])
         output=sum(t.nbytes for t in first.outputs if t is not None),
         forward=typical.forward if typical else min(one.forward for one in passes),
         backward=typical.backward if typical else min(one.backward for one in passes),
-        deferrable=typical.deferrable if typical else _deferrable(split, passes),
+        deferrable=statistics.median(one.deferrable for one in alike) if typical else _deferrable(split, passes),
     )
     probe = Probe(
         facts=facts,

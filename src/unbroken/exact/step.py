@@ -23,9 +23,12 @@ from unbroken.exact.related_inputs import Watch, guard_of
 from unbroken.exact.relations import UNRELATED, RelatedInputs, split_relations
 from unbroken.exact.samples import Recording, Sampler
 from unbroken.exact.split import (
+    Division,
     Gradients,
     SecondHalf,
     backward,
+    can_split,
+    divide,
     first_half,
     hooks_registered,
     is_as_good_as_a_copy,
@@ -54,6 +57,7 @@ class _Layer:
         "name",
         "postponed",
         "slots",
+        "splittable",
         "weights",
     )
 
@@ -65,12 +69,17 @@ class _Layer:
         """The parameters that are trained, and their sums. Both by the parameter's `id`."""
         self.forward = model.calls.for_micro_batches(f"the forward pass of {self.name}", step, "forward", index)
         self.backward = model.calls.for_micro_batches(f"the backward pass of {self.name}", step, "backward", index)
-        self.graphs: dict[int, tuple[Tensors, Tensors, bool]] = {}
-        """By micro-batch: the leaves that stand for the inputs, the outputs, and whether a hook was registered."""
+        self.graphs: dict[int, tuple[Tensors, Tensors]] = {}
+        """By micro-batch: the leaves that stand for the inputs, and the outputs."""
+        self.splittable = can_split(self.weights.values())
+        """False from the first forward pass on that registers a hook, which may outlive that pass."""
         self.postponed: dict[int, SecondHalf] = {}
         self.forward_seconds: list[float] = []
         self.backward_seconds: list[float] = []
         """Split passes are left out."""
+
+    def divide(self, micro_batch: int) -> Division | None:
+        return divide(self.graphs[micro_batch][1], self.weights) if self.splittable else None
 
 
 class Step:
@@ -117,9 +126,11 @@ class Step:
 
         The layers in `split` leave some of their work for `second_half`.
         """
+        # All at once, since the code that examines the graphs would be evicted from the caches by each layer.
+        divisions = [self._layers[index].divide(micro_batch) if index in split else None for index in layers]
         for index in reversed(layers):
             layer, start = self._layers[index], time.perf_counter()
-            gradients = self._backward(layer, micro_batch, gradients, index in split, index != layers[-1])
+            gradients = self._backward(layer, micro_batch, gradients, divisions.pop(), index != layers[-1])
             if index not in split:
                 layer.backward_seconds.append(time.perf_counter() - start)
         return gradients
@@ -143,7 +154,7 @@ class Step:
 
     def inputs_read(self, index: int, micro_batch: int) -> set[int]:
         """Between a layer's two passes: the positions of the inputs from which autograd computed an output."""
-        leaves, outputs, _ = self._layers[index].graphs[micro_batch]
+        leaves, outputs = self._layers[index].graphs[micro_batch]
         return RelatedInputs(leaves, UNRELATED).read_for(outputs)
 
     def layer_seconds(self) -> dict[int, float]:
@@ -216,22 +227,28 @@ class Step:
             watch = Watch(RelatedInputs(arguments, relations), leaves)
         hooks = hooks_registered()  # The watch removes its hooks again, unless the layer registers one.
         output = layer.forward.run(micro_batch, layer.module, arguments)
-        if (total := suspect_sum(output)) is not None:
-            self._output_sums[index, micro_batch] = total
+        suspect = output
         if index == self._last and batch is not None:
             output, count = checked_loss(self._loss.run(micro_batch, self._model.job.loss, (output, batch.target)))
-            self.losses[micro_batch] = (output.item(), count)
+            self.losses[micro_batch] = (loss := output.item(), count)
+            if math.isfinite(loss):  # Logits are often the model's largest tensor, so they are read only if need be.
+                suspect = None
+        if (total := suspect_sum(suspect)) is not None:
+            self._output_sums[index, micro_batch] = total
         outputs = checked_outputs(output, layer.name)
+        layer.graphs[micro_batch] = leaves, outputs
         if guard and watch:
             guard.check(watch, outputs, layer.forward.where(micro_batch))
-        layer.graphs[micro_batch] = leaves, outputs, hooks != hooks_registered()
+        layer.splittable &= hooks == hooks_registered()
         if self.sampler and (recording := self.sampler.begin(index, micro_batch)):
             recording.forward(leaves, outputs, is_loss=index == self._last)
         return guard.with_relations(outputs, watch) if guard and index != self._last else outputs
 
-    def _backward(self, layer: _Layer, micro_batch: int, gradients: Tensors, split: bool, ours: bool) -> Tensors:
+    def _backward(
+        self, layer: _Layer, micro_batch: int, gradients: Tensors, division: Division | None, ours: bool
+    ) -> Tensors:
         """`ours` says that the gradients come straight from the next layer, so that no caller has them."""
-        leaves, outputs, hooked = layer.graphs.pop(micro_batch)
+        leaves, outputs = layer.graphs.pop(micro_batch)
         if layer.index == self._last:
             gradients, ours = tuple([torch.ones_like(loss) for loss in outputs if loss is not None]), True
         recording = self._recording(layer.index, micro_batch)
@@ -244,8 +261,9 @@ class Step:
                     gradient if ours and not recording and is_as_good_as_a_copy(gradient) else gradient.clone()
                 )
         returned = None
-        if roots and split and not hooked:
-            returned = layer.backward.run(micro_batch, self._first_half, (layer, micro_batch, roots, seeds, leaves))
+        if roots and division:
+            halves = layer.backward.run(micro_batch, first_half, (roots, seeds, leaves, division))
+            returned, layer.postponed[micro_batch] = halves
         elif roots:
             layer.backward.run(micro_batch, backward, (roots, seeds))
         self._add_gradients(layer, micro_batch, returned)
@@ -256,17 +274,6 @@ class Step:
         if recording:
             recording.backward(() if layer.index == self._last else gradients, results)
         return results
-
-    def _first_half(
-        self, layer: _Layer, micro_batch: int, roots: list[Tensor], seeds: list[Tensor], leaves: Tensors
-    ) -> Gradients | None:
-        """Returns None if it ran the whole pass instead."""
-        inputs = [leaf for leaf in leaves if leaf is not None and leaf.requires_grad]
-        if (halves := first_half(roots, seeds, inputs, layer.weights)) is None:
-            backward(roots, seeds)
-            return None
-        returned, layer.postponed[micro_batch] = halves
-        return returned
 
     def _recording(self, index: int, micro_batch: int) -> Recording | None:
         return self.sampler.recordings.get((index, micro_batch)) if self.sampler else None
