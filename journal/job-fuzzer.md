@@ -4,7 +4,7 @@ Each reading of `exact/` had found another job that was neither exact nor refuse
 So `tests/job_fuzzer/` generates small jobs and judges each one by running it. Its author did not write the checks that it tests.
 
 ```sh
-make fuzz                                                    # 2,000 jobs, about 6 core-seconds each
+make fuzz                                                    # 2,200 jobs, about 10 core-seconds each
 python -m tests.job_fuzzer --seeds 115 --write build/fuzz    # one job again, and its stand-alone file
 python -m tests.job_fuzzer --jobs 2000 --only auxiliary_loss --verbose
 ```
@@ -16,6 +16,7 @@ A seed picks some of 82 harmless features (`harmless.py`), and two seeds in five
 Many traps come in variants that act at once, only after 8 to 40 calls, or only on long inputs, which the first steps lack.
 A job with a trap runs for 170 steps, and a rare input is in at least one micro-batch in seven. So every trap is within what the
 spot checks promise to find. Editing `features.py` or the generator changes which job a seed gives.
+So the 14 traps and 10 look-alikes for the [chain check](chain-check.md) are in a second series, from seed 2,000 on, whose jobs all run for 170 steps.
 
 ## The oracle
 
@@ -72,6 +73,13 @@ the code, and not by fuzzing. The ten failures of the first had three causes:
 | 1014 | The generator's mistake. One layer hooks its output, and the next differentiates with respect to that tensor. A plain loop runs the hook within `autograd.grad`, so the refusal was right. | The generator labels that pair as a trap that must be refused. |
 
 The oracle and its tolerances did not change, and each seed gives the same features as before.
+
+With the chain check (`d100d19`), we ran seeds 0 to 1,165 and 2,040 to 2,119, and stopped for lack of time. None failed.
+
+| | no trap, trained | trap, refused | trap, stopped | trap, trained rightly |
+|---|---|---|---|---|
+| seeds 0 to 1,165 | 698 | 362 | 91 | 15 |
+| seeds 2,040 to 2,119 | 48 | 0 | 32, all by the chain check | 0 |
 
 ## Choices
 
