@@ -1,6 +1,5 @@
 """Runs a piece of the preflight in a forked process, which takes whatever the job's code leaves behind with it."""
 
-import math
 import os
 import resource
 import signal
@@ -21,6 +20,8 @@ _ALLOCATION_FAILED = ("can't allocate memory", "std::bad_alloc")
 """PyTorch raises these as RuntimeError."""
 _ITEM, _FAILURE = b"=", b"!"
 """The first byte of each message from a child. An empty message is the end."""
+_LONGEST_POLL = 2**31 // 1000
+"""Seconds, about 25 days. The system call takes no longer timeout, so more patience than this is unlimited."""
 
 
 class NoAnswer(JobFailed):
@@ -59,7 +60,7 @@ def in_child(
         _produce(what, produce, theirs)
     theirs.close()
     try:
-        while patience == math.inf or (log.wait(ours, patience) if log else ours.poll(patience)):
+        while patience > _LONGEST_POLL or (log.wait(ours, patience) if log else ours.poll(patience)):
             if not (answer := ours.recv_bytes()):
                 return
             if answer[:1] == _FAILURE:
