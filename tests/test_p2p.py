@@ -25,7 +25,7 @@ from tests.servers import eventually
 from tests.test_crashes import replaced
 from tests.test_evaluation import scores
 from tests.test_group import LONG, Member, Remote, footprint, form
-from tests.trial import VARIED, Trial, evicted_in_time, evictions, pids, settled
+from tests.trial import VARIED, Trial, evicted_in_time, evictions, pids, pools, settled
 from unbroken.exact.arithmetic import Arithmetic, JobFile
 from unbroken.exact.tensors import Tensors
 from unbroken.plan.wishes import Wishes
@@ -338,6 +338,19 @@ def test_a_worker_killed_frozen_or_reset_in_a_transfer(tmp_path: Path) -> None:
         assert evictions(run, since).keys() <= {reset.pid}
         trial.finish(run)
         assert not run.all("restored") and not any("keeps failing" in e["message"] for e in run.all("warning"))
+
+
+def test_a_survivor_killed_as_it_links_after_a_crash(tmp_path: Path) -> None:
+    """It may hold the last copy of a stage by then, so the run may restore a checkpoint."""
+    with Trial(tmp_path, *TWO_STAGES, "--schedule", "zb-v", job=VARIED, micro_batches=4, ballast=1 << 16) as trial:
+        run = trial.run(4)
+        layout = settled(run, 4)
+        since, (first, second) = len(run.events), (pool[0] for pool in pools(layout))
+        deaths = trial.arm("gloo-linking", "kill", only=second), trial.arm("gloo-send", "kill", only=first)
+        for death in (trap.fired() for trap in reversed(deaths)):
+            evicted_in_time(run, death.pid, death.time)
+        replaced(run, layout, {first, second}, since)
+        trial.finish(run)
 
 
 def test_a_host_cut_off_in_a_transfer_is_evicted_and_returns(tmp_path: Path) -> None:
