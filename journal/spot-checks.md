@@ -80,6 +80,12 @@ By reading, unless a figure is given. `tests/test_checkers.py` covers all but th
 
 ## Wrong guesses
 
+- **A checker at idle priority cannot slow training.** On 64 one-core hosts, steps of 1.7 s began to take 20 s at step 66, just after the
+  checkers were first replaced, and healthy workers were set aside. The old checker had closed its socket but not yet exited. The host's
+  supervisor, which runs above the workers' priority, found that socket always readable and spun on it, so the checker never got
+  the core that it needed to exit. No run on one machine showed it, since a core was always free. A closed socket is no longer polled.
+- **Any peer will do for a check on another host.** Every worker of a group chose the same one, which then got 15 workers' samples of
+  all their layers in the last step. That step took 7 to 10 s in place of 1.7. Each worker now starts with the peer after itself, and the last step sends about one layer.
 - **A checker that keeps its layers stays unlike the workers.** It does not, if it happens to be given the very
   micro-batch that changes a cache. Layers are now built anew after a few samples, and the process is replaced after 64 steps.
 - **A mismatch must mean a wrong gradient.** A flipped bit in a worker's weights would also give one, and that fault

@@ -3,18 +3,27 @@
 import os
 import shutil
 import signal
+import socket
 from contextlib import ExitStack
 from pathlib import Path
 
 import psutil
+import zmq
 
 from tests.harness import JOBS, Command, sets, unbroken
 from tests.keepsakes import last, start, step_on
 from tests.servers import EtcdCluster, eventually
 from tests.trial import boss
 from unbroken.events import Failed, describe_doubt
+from unbroken.exact.arithmetic import Arithmetic, JobFile
+from unbroken.host.checkers import Checkers
+from unbroken.host.forker import Child
+from unbroken.plan.wishes import Wishes
 from unbroken.saves import doubt
 from unbroken.saves.store import open_store
+from unbroken.wire.messages import Unchecked
+from unbroken.wire.settings import Cadence, Settings
+from unbroken.wire.sockets import encode
 
 
 def finding(first: int, last: int) -> Failed:
@@ -33,6 +42,22 @@ def test_new_checkers_ignore_an_edit_of_the_job_and_leave_nothing_behind(tmp_pat
         eventually(lambda: not any(map(psutil.pid_exists, before)), "the earlier checkers' processes to end")
         assert not run.all("warning") and not run.all("failed")
         assert "loaded by ub-worker" in run.errors and "ub-checker" not in run.errors
+
+
+def test_a_host_does_not_spin_on_a_process_that_has_closed_its_link_and_not_yet_exited() -> None:
+    """On one-core hosts that kept an exiting checker from ever running again, and stalled steps for 20 s."""
+    ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    poller, warnings = zmq.Poller(), list[str]()
+    settings = Settings(JobFile("", (), Arithmetic()), "", 1, Wishes(), 1 << 30, 5.0, Cadence(), "zeromq")
+    with ours, theirs:
+        child = Child(os.getpid(), ours)
+        checkers = Checkers(lambda: child, poller, settings, warnings.append)
+        checkers.tend(0.0, [child], ())
+        theirs.send(encode(Unchecked("its last message")))
+        theirs.close()
+        checkers.tend(0.0, [child], ())
+        checkers.tend(0.0, [child], dict(poller.poll(0)))
+        assert "its last message" in warnings[0] and not poller.poll(0)
 
 
 def test_a_lost_checker_s_samples_go_to_the_next(tmp_path: Path) -> None:

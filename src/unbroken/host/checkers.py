@@ -86,7 +86,9 @@ class Checkers:
             self._hear_worker(worker)
         for checker in list(self._checkers):
             self._hear_checker(checker)
-        links = {child.link.fileno() for child in (*workers, *(checker.child for checker in self._checkers))}
+        # A closed link is always readable. Polling it would take the core that its idle-priority process needs to exit.
+        children = (*workers, *(checker.child for checker in self._checkers))
+        links = {child.link.fileno() for child in children if not child.has_hung_up}
         for link in self._polled ^ links:
             self._poller.register(link, zmq.POLLIN if link in links else 0)
         self._polled = links

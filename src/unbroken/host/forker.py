@@ -114,6 +114,13 @@ class Child:
             self.status is not None or os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None
         )
 
+    @property
+    def has_hung_up(self) -> bool:
+        """Whether it has closed its socket, and all that it sent has been read."""
+        with suppress(BlockingIOError, ConnectionResetError):  # A reset is reported once, ahead of unread messages.
+            return self.status is not None or not self.link.recv(1, socket.MSG_PEEK)
+        return False
+
     def tell(self, data: bytes) -> None:
         with suppress(OSError):
             self.link.send(data)
