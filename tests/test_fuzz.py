@@ -146,6 +146,7 @@ def test_a_worker_can_report_after_any_orders(orders: list[m.Order]) -> None:
 
 
 def test_mail_works_after_any_nonsense_from_a_member() -> None:
+    """It waits on the descriptors, as the training thread does. To poll the socket itself would reset them."""
     heads = any_of(_Ping | _Piece).map(encode)
     in_turn = any_of(_Piece).map(lambda piece: encode(msgspec.structs.replace(piece, generation=1, sent=1, key=("x",))))
     messages = st.tuples(heads | in_turn | in_turn.flatmap(spoilt), st.lists(st.binary(max_size=8), max_size=2))
@@ -162,7 +163,7 @@ def test_mail_works_after_any_nonsense_from_a_member() -> None:
             peer.send(encode(_Ping("last", 0, 0, "")))
             mail.probe({"last": "127.0.0.1:1"})
             while not mail.reached():
-                assert mail.inbox.poll(int(1000 * PATIENCE))
+                assert mail._alarms.poll(PATIENCE)
                 mail.receive(0.0)
             if ("x",) in mail:
                 with suppress(frames.Malformed):
@@ -172,7 +173,7 @@ def test_mail_works_after_any_nonsense_from_a_member() -> None:
             mail.begin(2)
             peer.send(encode(_Piece("b", 2, 1, ("sound",), (), b"note")))
             while ("sound",) not in mail:
-                assert mail.inbox.poll(int(1000 * PATIENCE))
+                assert mail._alarms.poll(PATIENCE)
                 mail.receive(0.0)
             assert mail.take(2, ("sound",), CPU).note == b"note"
 
