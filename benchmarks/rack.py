@@ -39,7 +39,7 @@ from timing import Event, first_reports, mean_trained
 
 from unbroken.wire.etcd import Etcd, EtcdAway
 
-_HEAD_START = 3.0
+_HEAD_START = 6.0
 """Seconds, and one more for every 100 hosts, for those that only coordinate, so that one of them is elected."""
 _PATIENCE = 45.0
 """For a host that does not come to the start of a run."""
