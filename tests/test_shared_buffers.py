@@ -95,4 +95,4 @@ def test_a_peer_that_is_sent_data_is_not_pinged_and_an_idle_one_is_heard_in_time
         if now <= 5:
             ours.send(0, "b", ("data", str(now)))
         ours.ping()
-    assert pings == [5.5 + half / 2 for half in range(9)]
+    assert pings == [6.25, 7.5, 8.75]

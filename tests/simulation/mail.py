@@ -9,6 +9,8 @@ if TYPE_CHECKING:
     from tests.simulation.worker import Worker
 
 _UNHEARD = 0.6 * DEADLINE
+_GAP = 0.25 * DEADLINE
+"""Between two messages of a watched peer that has no data for us."""
 
 
 class Abandoned(Exception):
@@ -84,7 +86,8 @@ class Mail:
             self.send(self.generation, *letter)
         for peer in self.peers + self.probed:
             if peer.running and (not self._network.cuts or self._is_pinged_by(peer)):
-                heard[peer.name] = now
+                seldom = peer.name in self._answering and peer not in self.probed
+                heard[peer.name] = max(heard[peer.name], now - now % _GAP) if seldom else now
                 self._answering.add(peer.name)
         self.unheard = tuple([peer.name for peer in self.peers if now - heard[peer.name] >= _UNHEARD])
         self._answering.difference_update(self.unheard)

@@ -37,8 +37,8 @@ _UNHEARD = 0.6
 """A peer that has been silent for this long is reported."""
 _PINGS = 0.05
 """Between two rounds of pings. A large run has them at least twice as far apart."""
-_LONGEST_GAP = 0.11
-"""A watched peer is sent something at least this often. A call that holds the GIL may take the rest of `_UNHEARD`."""
+_LONGEST_GAP, _LONGEST_GAP_WITH_SLACK = 0.26, 0.11
+"""A watched peer is sent something at least this often. Under half of `_UNHEARD`, so a healthy one is heard lately."""
 _IDLE = 4
 """A connection that has been unused for this long is closed."""
 _FIRST_CONTACT = 0.1
@@ -237,11 +237,13 @@ class Mail:
         self._probed = peers
 
     def ping(self) -> None:
+        # `_now` leaves out the time in which a call held the GIL, but our peers' clocks do not.
+        held_up = time.monotonic() - self._pinged > 2 * self.ping_seconds
         self._pinged = time.monotonic()
         with self._lock:
             targets = {peer: self._addresses[peer] for peer in self._watched} | dict(self._probed)
             for peer, address in targets.items():
-                if self._needs_ping(peer):
+                if held_up or self._needs_ping(peer):
                     self._ping(peer, address, answer_to=self.address)
             self._heard = {
                 peer: heard for peer, heard in self._heard.items() if peer in targets or peer in self._outbox
@@ -268,7 +270,8 @@ class Mail:
         if peer in self._probed or peer in self._presumed or not self._lately(peer, _UNHEARD / 2):
             return True
         last = self._last_sent.get(peer, -math.inf)
-        return self._now + self.ping_seconds - last > _LONGEST_GAP * self._deadline
+        gap = _LONGEST_GAP if self.slack == 1 else _LONGEST_GAP_WITH_SLACK
+        return self._now + self.ping_seconds - last > gap * self._deadline
 
     def _grace(self, peer: str) -> float:
         return _FIRST_CONTACT * self._deadline if self.slack > 1 and peer not in self._outbox else 0
