@@ -286,6 +286,10 @@ def test_offloading_and_evaluation_give_the_bits_of_the_reference(tmp_path: Path
     with Trial(tmp_path, *flags, deadline=60, job=JOBS / "restless.py", **given) as trial:
         sends = trial.arm("gloo-send", "sleep", 0, again=True)
         run = trial.run(4)
+        if schedule == "1f1b":  # Its first stage has work to spare only if gradients return faster than it uses them.
+            trial.arm("backward", "sleep", 0.03, only=pools(settled(run, 4))[0][0], again=True).fired()
+            eventually(lambda: any(entry.details[0] == 0 for entry in trial.diary("hand")), "offloading in stage 0")
+            trial.disarm("backward")
         eventually(lambda: len({entry.details[0] for entry in trial.diary("hand")}) >= 2, "offloading in two chunks")
         layout = settled(run, 4)
         trial.finish(run)
