@@ -405,8 +405,35 @@ Checked by someone who wrote none of them.
 
 ## Shared memory
 
-This change has yet to be checked by someone else.
+The fourth reader's verdict follows.
 
 | test | why | now |
 |---|---|---|
 | `test_repair.py`: many deaths leave other connections alone | It allowed two closed sockets for each dead worker. Workers of one host now have a second pair, for shared memory. | The two kinds are counted apart, each with the old limit. |
+
+## A fourth reader: every test that was modified after d78275b
+
+Checked by someone who wrote none of them.
+
+| test | verdict |
+|---|---|
+| `test_repair.py`: many deaths leave other connections alone | As strict. Each kind of socket has the old limit, so closing a survivor's connection of either kind still fails. A socket of unknown kind counts against ZeroMQ's limit. |
+| `test_exchange.py`: two Gloo threads | As strict. It is still an equality, so a group for the tied weight would make three. `test_p2p.py` shows that the second thread is the endpoint's. |
+| `test_p2p.py`: the second kill takes the replacement | The old form was wrong, since it forbade a restore after killing a stage's last copy. **Narrower, and restored:** no test killed a survivor as it formed a link. A new one does, and allows a restore. |
+| `test_p2p.py`: threads after each test | Stricter. The check is new, and exempts one thread, which pyzmq starts once for the process. |
+| `test_p2p.py`: the firewall's filter is lifted after closing | As strict. The failure is asserted before, and lifting the filter only lets the new check of threads pass. A firewall that also blocks a host's connections to itself would leave a thread waiting, and that is untested. |
+| `test_survey.py`: a layer is not split because its like can be | As strict. With the odd layer made like the others, it fails. |
+| `test_plans.py`: the two-way exemption | Stricter. A two-way layout that `auto` chose is no longer excused. |
+| `simulation/mail.py`, `seat.py`, `trainer.py` | As strict. They are back to their form before 0389617, as is the real worker, whose longest gap between messages is 0.11 deadlines. The model hears a peer at every tick, so it cannot show a gap that is too long. `test_shared_buffers.py` pins that. |
+| `test_shared_buffers.py`: the times of pings | As strict. It is still an exact list, with shorter gaps. |
+| `test_split.py`, `test_group.py`, `clusters.py`, `jobs/late.py` | They follow new signatures, and keep every assertion. |
+| `test_edited_resume.py`, `test_evaluation.py`, `test_layouts.py`, `test_preflight.py`, `test_spot_checks.py`, the other jobs, the fuzzer's second series | Additions only. |
+
+The same reader then ran the whole suite, in which four tests failed. One found a bug: the preflight's wait overflowed with a long `--deadline`.
+These three changes have yet to be checked by someone else.
+
+| test | why it was wrong | now |
+|---|---|---|
+| `test_planted.py`: a float sum | The bug was planted in `Slot.add`, which a step no longer calls, so the run was right. | It is planted in `add_gradients`. The assertion is unchanged. |
+| `test_fuzz.py`: mail after any nonsense | It polled the socket, which resets the descriptor that the mail waits on, so it spun for ever. No worker polls that socket. | It waits on the mail's own descriptors, with the same limit, inputs and assertions. |
+| `test_p2p.py`: offloading under 1F1B | It waited for the first stage to hand work over, which needs a gradient to return within one pass. That took 1, 16 and over 39 steps in three runs. | One worker's backward passes are slowed until it has happened. Every assertion is unchanged. |
