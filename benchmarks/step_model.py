@@ -3,7 +3,7 @@
 python benchmarks/step_model.py cluster-64 "stages=8" "stages=4,laps=2,two_way=True,split=8"
 
 Each argument is a `Variant`. It prints the share of the hosts' capacity, as the mean and range over some seeds.
-Use it to rank designs. journal/schedules.md says how far it is from real hosts.
+Use it to rank designs. journal/two-way.md says how far it is from real hosts.
 """
 
 import heapq

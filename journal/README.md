@@ -32,6 +32,8 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 | speed | |
 |---|---|
 | [schedules.md](schedules.md) | The order of passes, from GPipe to split backward passes. |
+| [two-way.md](two-way.md) | A two-way pipeline, and orders of passes raced on 64 hosts. |
+| [network-price.md](network-price.md) | What a byte and a message cost, the planner's use of that, and fewer pings. |
 | [planner.md](planner.md) | Choosing the stages, the cuts and the pools. |
 | [balancing.md](balancing.md) | Moving work off slow workers, and back. |
 | [errands.md](errands.md) | Balancing within a step, by handing backward passes to mates. |

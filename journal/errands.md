@@ -80,3 +80,25 @@ the old way of dealing a surplus gave it one for nearly every micro-batch moved.
 
 A step of rack still spends about a quarter of its time waiting. With no noise at all the model waits 12% in a V and 19% with one span.
 Errands cannot help a whole pool that is slow for a step, and the last passes of a step are too late to move.
+
+## Load reports on demand
+
+Replicas used to tell each other their remaining work several times a step, and each such message [costs 2 ms](network-price.md).
+Now a worker says nothing until it is 40% through its passes and expects to take 3% longer than usual. It then asks its replicas, and only
+those that are far enough ahead answer. In `benchmarks/step_model.py` that gave 69.3% of the capacity, against 67.0% with no offloading.
+
+Switched on and off from step to step on 64 one-core virtual machines ([how](two-way.md#how-we-measured)), as changes in step time:
+
+| option | cluster-64 | short-64 |
+|---|---|---|
+| no offloading | **+8.9 ± 1.6%** | -4.3% to +3.1% in five layouts and runs, each ± 2 to 3 |
+| 6 replicas to ask in place of 3: its row and column of the all-reduce | 0.0 ± 0.8% | |
+| the whole group of 16, of which it asks 7 at a time | +1.2 ± 0.8% more, over all steps | |
+| a giver needs 1.07 times its replica's work left, in place of 1.15 | +0.5 ± 0.8% | |
+| it keeps no runnable pass for itself | +0.9 ± 0.8% | |
+| it may ask after 15% of its passes | +0.1 ± 0.8% | |
+| it asks at 95% of its usual time | -0.8 ± 0.8% | |
+
+So offloading still pays, three times as much as the model says, because real hosts sometimes halve their speed for seconds.
+**Balancing across the whole group does not:** three replicas are nearly always enough to find one that is ahead, and a straggler is limited by
+how few of its passes can be handed over. Nothing was changed. The whole group was a change of `mates_of` alone.

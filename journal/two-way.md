@@ -1,0 +1,63 @@
+# A two-way pipeline, and the order of passes
+
+On cluster-64 a third of a step was waiting, and a V schedule could shrink the bubble only by doubling the messages. We built a two-way
+pipeline, which halves the bubble with the same activations on the wire. It is about 8% faster than `zb-h1` there, and slower on short-64.
+Every other change to the order of passes or the in-flight limits that we tried was level or worse.
+
+## How it is built
+
+Chimera and DualPipe run two pipelines in opposite directions over the same workers. For us that is a V on half as many data-parallel
+groups, in which a micro-batch moves to the other half of its group at the turn. So it needed one new argument of `deal` in `plan/layout.py`,
+and nothing in the scheduler, the repair or the commit. Each micro-batch still passes through `--stages` different workers.
+The price is twice the state and twice the all-reduce on each worker.
+
+A review found that in a small group one fast worker can get the same micro-batch in both directions, against what `--stages` says.
+`auto` therefore takes this schedule only with six replicas or more, none of which has over half of the micro-batches.
+
+## How we measured
+
+All figures are from one-core virtual machines (AMD EPYC), 64 at a time. Their speed drifts by 10% in minutes, which drowns a gain of 3% between
+two runs. So most options were switched on and off from step to step within one run, in a factorial design, and the step times were regressed on
+them. The switches were throw-away edits of one line each. Such a run cannot show an effect that takes more than a step to build up.
+
+## Schedules
+
+One run each, of 25 or 33 timed steps. Rows of one setting ran on the same hosts, one after the other.
+
+| setting | schedule | groups | median step, s | share of the ideal |
+|---|---|---|---|---|
+| cluster-64 | `two-way` | 4 of 16 | 6.73 | 58.1% |
+| cluster-64 | `zb-h1` | 8 of 8 | 7.31 | 53.7% |
+| short-64 | `zb-h1` | 4 of 16 | 1.62 | 30.5% |
+| short-64 | `zb-h1` | 6 of 11 | 1.48 | 33.1% |
+| short-64 | `zb-h1` | 8 of 8 | 1.41 | 35.1% |
+| short-64 | `two-way` | 6 of 11 | 1.51 | 32.4% |
+
+On other hosts, short-64 took about 1.65 s in `two-way` with 4 groups, and 1.68 s in `zb-v` with 6. Its optimum is flat: whatever halves the bubble
+doubles either the all-reduce or the activations' messages, and the two cost about the same. On one machine `two-way` lost too ([one-machine.md](one-machine.md)).
+
+## The order of passes and the in-flight limits
+
+The change in step time, so negative is better. Standard errors are 1.4 to 2.2 points.
+
+| option | cluster-64, `two-way` | cluster-64, `zb-h1` | short-64, `zb-h1` |
+|---|---|---|---|
+| backward passes first | +8.3% | -0.8% | -0.9% |
+| forward passes first | +1.1%, and +5.6% in a second run | it is the default | it is the default |
+| in-flight limits a third lower | +4.2% | | |
+| twice as high | +0.6% | | |
+| none at all | +4.1% | +5.2% | +0.2% |
+| every backward pass split | +0.7% | | -3.0% with 8 stages, -3.3% with 6, +0.9% with 4 |
+
+Only the last was kept: between machines the planner now splits twice as many passes as the drain alone needs.
+`benchmarks/step_model.py` plays the real scheduler against noisy hosts. In it, 64 combinations of the two constants in the scheduler's
+priority, the limits and the splits put our order within one point of the best (70.4% against 71.4%), and backward-first 4 to 6 points behind.
+It values splitting at 2 points on cluster-64. That model's blocks now stay whole, because a split defers only 15% of their backward pass
+([cheaper-passes.md](cheaper-passes.md)), and the split itself costs about 1 point.
+
+## Wrong guesses
+
+- **A late micro-batch blocks a narrow in-flight limit, so lifting the limits would help.** It cost 4 to 5%. We suspect the first use of
+  further memory, which is slow on these machines, but did not check.
+- **The model's 68% for `two-way` would carry over.** It ranks layouts correctly, and is about 10 points too hopeful.
+  Real passes take 1.3 times as long as the ideal's, mostly because of [the network](network-price.md).
