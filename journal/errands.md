@@ -92,8 +92,8 @@ Switched on and off from step to step on 64 one-core virtual machines ([how](two
 | option | cluster-64 | short-64 |
 |---|---|---|
 | no offloading | **+8.9 ± 1.6%** | -4.3% to +3.1% in five layouts and runs, each ± 2 to 3 |
-| 6 replicas to ask in place of 3: its row and column of the all-reduce | 0.0 ± 0.8% | |
-| the whole group of 16, of which it asks 7 at a time | +1.2 ± 0.8% more, over all steps | |
+| 6 replicas to ask in place of 3: its row and column of the all-reduce | -1.2 ± 1.1% | |
+| the whole group of 16, of which it asks 7 at a time | +1.2 ± 1.1% | |
 | a giver needs 1.07 times its replica's work left, in place of 1.15 | +0.5 ± 0.8% | |
 | it keeps no runnable pass for itself | +0.9 ± 0.8% | |
 | it may ask after 15% of its passes | +0.1 ± 0.8% | |

@@ -25,7 +25,7 @@ A worker of cluster-64 sends about 37 MB in 80 messages a step, which is 0.55 s 
 - **The rate is measured.** In the first steps each vote says how long the worker was kept off its core, and how long its all-reduce took.
   `measured_link` in `coordinator/calibration.py` takes the dearer of the two.
 - **A straggler delays messages as well as passes,** so the allowance for the slowest host is now a share of the whole load.
-- **A further stage costs 0.5% in a close race, not 2%,** where every group has six workers or more. The 2% alone had kept short-64 at 4 or 6 stages.
+- **A further stage costs 0.5% in a close race, not 2%,** where every group has six workers or more. Otherwise 8 stages would have to beat 4 by 8%.
 - **Half of the workers may be left out** if less than a quarter of a step is computing, the gain is 15%, and every stage keeps three replicas
   and a holder of its state. Our first version had neither of the last two conditions, and a test of large models caught it.
   No setting that we measured triggers this rule, so only the model and the tests have exercised it.
@@ -35,7 +35,7 @@ Two constants were fitted to eight runs ([two-way.md](two-way.md)), with the rat
 | | `zb-h1`, 4 | `zb-h1`, 6 | `zb-h1`, 8 | `two-way`, 6 | `two-way`, 4 | `zb-v`, 6 | `zb-v`, 4 | cluster-64, `two-way` |
 |---|---|---|---|---|---|---|---|---|
 | measured | 1.62 | 1.48 | **1.41** | 1.51 | 1.53 | 1.56 | 1.7 | 6.3 |
-| before | 1.66 | 1.57 | 1.55 | 1.52 | 1.57 | **1.51** | 1.54 | 5.98 |
+| before the fit | 1.66 | 1.57 | 1.55 | 1.52 | 1.57 | **1.51** | 1.54 | 5.98 |
 | now | 1.58 | 1.47 | **1.43** | 1.59 | 1.64 | 1.54 | 1.62 | 5.92 |
 
 The fifth to seventh ran on slower hosts, and are scaled by their ideal. This is a fit, not a test of the model.
