@@ -33,7 +33,7 @@ from unbroken.exact.verdict import Verdict
 
 _LONG_PASS = 0.05
 """Seconds beyond which two passes are enough to time a layer."""
-_LEAST_DEFERRED = 0.2
+_LEAST_DEFERRED = 0.1
 """The share of a backward pass that a split must put off. The split itself costs 0.03 to 0.1 of that pass."""
 EXAMINED = 3
 """Layers of one make that are timed and tested for exactness. The rest are only hashed."""

@@ -19,23 +19,27 @@ REMOTE_BYTES_PER_SECOND = 150e6
 """What sending or receiving costs a worker, until a run has measured it."""
 _MESSAGE_BYTES = 100e3
 """A message costs as much as so many bytes more."""
-_BUBBLE, _REMOTE_BUBBLE = 1.4, 1.0
-"""How much longer a bubble takes because passes waver. Between hosts, `_WAVERING` accounts for that."""
-_WAVERING = 0.25
+_BUBBLE, _REMOTE_BUBBLE = 1.4, 0.6
+"""How much longer a bubble takes because passes waver. Between hosts, it overlaps the wait for the slowest."""
+_WAVERING = 0.2
 """How far a separate host strays from its pace in one micro-batch, as a share of that. It adds up as a random walk."""
+_DRIFT = 0.25
+"""How far a separate host is off its expected speed for a whole step. That evens out better in a larger pool."""
 _UPDATE_BYTES_PER_SECOND = 350e6
 """Of the sum, for clearing it, the norm, the update and the hashes."""
 _BULK_UPDATE_BYTES_PER_SECOND, _BULK_LOCAL_BYTES_PER_SECOND = 1200e6, 1500e6
 """The same for the bulk of large parts, which does not fit into shared memory. Between hosts, bulk is no different."""
 _DRAIN_COVER = 1.5
 """Enough weight gradients are put off to fill so many times the pipeline's drain."""
+_LEAST_DEFERRABLE, _LEAST_DEFERRABLE_REMOTE = 0.1, 0.05
+"""The share of all passes that splitting must put off, unasked. Separate hosts have longer waits to fill."""
 _SPLIT_GAIN = 0.7
 """The share of the drain that they can fill at best, since passes waver."""
 _TWO_WAY_REPLICAS = 6
 """The smallest pool of a two-way pipeline that was not asked for."""
 _WINDOWS = ((2.0, 1.0), (1.4, 1.02), (1.0, 1.07), (0.5, 1.8), (0.0, math.inf))
 """Windows, as multiples of the least that keeps all later workers busy, and how much longer each makes a step."""
-_WIDE_WINDOWS = ((4.0, 0.96), (3.0, 0.97))
+_WIDE_WINDOWS = ((4.0, 1.0), (3.0, 1.0))
 """On separate hosts with one span a stage. A neighbour is often late, and only running ahead gives other work."""
 
 
@@ -125,7 +129,7 @@ class Forecast:
         schedule = self._schedule = None if wishes.schedule == "auto" else wishes.schedule
         self._batches, self._local = facts.order.micro_batches, local
         self._rate = _LOCAL_BYTES_PER_SECOND if local else link
-        self._wavering, self._bubble = (0.0, _BUBBLE) if local else (_WAVERING, _REMOTE_BUBBLE)
+        self._bubble = _BUBBLE if local else _REMOTE_BUBBLE
         self._wide = () if local or schedule == "gpipe" else _WIDE_WINDOWS
         self._seconds: list[list[float]] = costs.seconds.tolist()
         self._forward: list[list[float]] = costs.forward.tolist()
@@ -135,7 +139,8 @@ class Forecast:
         bulk_price = _LOCAL_BYTES_PER_SECOND / _BULK_LOCAL_BYTES_PER_SECOND if local else 1
         self._sums: list[list[float]] = (small + costs.bulk * bulk_price).tolist()
         deferrable = sum(layer.deferrable for layer in facts.layers) / max(self._seconds[0][-1], 1e-12)
-        self._split = schedule in ("zb-h1", "zb-v", "two-way") or (schedule is None and deferrable > 0.05)
+        least = _LEAST_DEFERRABLE if local else _LEAST_DEFERRABLE_REMOTE
+        self._split = schedule in ("zb-h1", "zb-v", "two-way") or (schedule is None and deferrable > least)
         self._deferrable: list[list[float]] = (costs.deferrable * self._split).tolist()
 
     def is_two_way(self, draft: Draft) -> bool:
@@ -198,10 +203,13 @@ class Forecast:
         return max(last + delay + self._straggling(draft, loads), sum(spans))
 
     def _straggling(self, draft: Draft, loads: Sequence[float]) -> float:
-        """The worst of n random walks is about the root of 2 ln n deviations out."""
+        """The wait for the slowest worker and the slowest pool. The worst of n is about √(2 ln n) deviations out."""
         workers = sum(len(pool.workers) for pool in draft.pools)
-        turns = max(self._batches * len(draft.pools) / workers, 1)
-        return self._wavering * math.fsum(loads) / len(loads) * math.sqrt(2 * math.log(workers) / turns)
+        pools = len(draft.pools)
+        turns = max(self._batches * pools / workers, 1)
+        worker = _WAVERING * math.sqrt(2 * math.log(workers) / turns)
+        pool = _DRIFT * math.sqrt(2 * math.log(pools) * pools / workers)
+        return 0.0 if self._local else (worker + pool) * math.fsum(loads) / pools
 
     def layout(self, draft: Draft) -> Layout:
         fit = self._fit(draft)
