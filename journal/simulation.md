@@ -106,7 +106,8 @@ A second reader went through each place where a fault had been taken out or a ch
 | d461590 | the same, until we stopped it | eight or more of `healthy`: the check's own, see below | |
 | 8971ddc, whose `src/` is cbd48c0's | the same | none | |
 | 8971ddc | 138,000 new ones | five, see below | |
-| **ffcd8bf**, whose `src/` is 098c823's | `make simulate` | none | `simulation.txt`, and `-relays`, `-saves`, `-failovers` |
+| ffcd8bf, whose `src/` is 098c823's | `make simulate` | none | `simulation-ffcd8bf.txt`, and `simulation-relays.txt`, `-saves`, `-failovers` |
+| **5ff0f6b** | the first fifth of each range of `make simulate`, for want of time: 23,900 runs | none | `simulation.txt` |
 
 **The crashes were the model's** (seeds 52043, 61247, 68819 and 83958). Once a letter had been lost, its mail dropped all
 further ones, even a worker's to itself. An errand in the last span takes such a letter without waiting for it.
