@@ -1,5 +1,6 @@
 """For any job and workers: plans are whole and fit, schedules end, and so does a step after any repairs."""
 
+import math
 import random
 from collections import Counter
 from typing import get_args
@@ -209,6 +210,26 @@ def test_a_repair_is_declined_if_its_quotas_do_not_fit_the_memory() -> None:
         return placement.choose(["a"], roster.live, state, may_repair=True)[1] is not None
 
     assert repaired(1 << 40) and not repaired(Costs(facts).stage_memory(layout, 0) + 1)
+
+
+def test_a_repair_is_declined_if_it_leaves_fewer_workers_than_stages() -> None:
+    """A two-way pipeline of four stages has two pools, so one survivor in each could finish the step."""
+    facts, spans = any_facts(random.Random(0), 4, 8), tuple(Span(i, i + 1, min(i, 3 - i), 8) for i in range(4))
+    layout = Layout(spans, (("a", "b"), ("c", "d")), ((4, 4), (4, 4)), "two-way")
+    state = Holding(1, {part: Digests("", "") for part in facts.parts(range(4))})
+
+    def repaired(stages: int) -> bool:
+        roster, wishes = Roster(5), Wishes(stages, None, "two-way")
+        for name in ("a", "b", "c", "spare"):
+            done = (Pass(0, 0, Kind.FORWARD),) if name == "a" else ()
+            answer = Inventory(None, None, News(), layout, Progress(2, 1, layout.cuts, done))
+            peer = Peer(name, "", 0, "", 1 << 40)
+            roster.hear(Report(peer, 1, Turn(2, 0), answer, state, None, None, (), (), "", False), False)
+        placement = Placement(Charter(facts, wishes, Cadence(1), 5, 1 << 40, 0, Process("", 0)), roster)
+        placement.layout, placement._busiest = layout, lambda _: math.inf  # Starting afresh is never quicker.
+        return placement.choose(list(roster.live), roster.live, state, may_repair=True)[1] is not None
+
+    assert repaired(stages=3) and not repaired(stages=4)
 
 
 def test_no_gain_in_speed_makes_a_last_holder_free_its_part() -> None:

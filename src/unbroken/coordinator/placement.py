@@ -148,7 +148,8 @@ class Placement:
                     offers[report.peer.id] = report.answer.progress
         speeds = {worker: self.speeds.of(worker) for worker in offers}
         mended = mend(self._facts, self.layout, state.step + 1, offers, speeds, afresh)
-        return mended if mended and self._fits(mended.layout) else None
+        # A two-way pipeline has half as many pools as stages, so each can keep a worker and still too few remain.
+        return mended if mended and self._fits(mended.layout) and self.usable(mended.layout.workers) else None
 
     def _fits(self, layout: Layout) -> bool:
         """A smaller pool has larger quotas, which fill more of the same windows."""
