@@ -3,8 +3,8 @@ BIN := .venv/bin
 READY := .venv/.ready
 PEERS := build/peers/.ready
 BENCH ?= local-12 --title local-12-own
-# One test for every two cores. Each starts up to a dozen processes, but mostly waits, and must pass on two cores.
-JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
+# Five tests for every eight cores. Each starts up to a dozen processes, but mostly waits, and must pass on two cores.
+JOBS ?= $(shell echo $$(( ($$(nproc) * 5 + 3) / 8 )))
 
 .PHONY: setup demo bench report bench-setup cluster-bundle storm crowd simulate fuzz slurm test lint format
 
