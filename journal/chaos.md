@@ -230,7 +230,17 @@ With its limits, timing and seeds unchanged, on 12 cores of a busy machine. Thes
 | c324267, `make storm` on 16 cores | 1,379, 38 | none | 7.1, 0, 5 | `storm-c324267.txt` |
 | e2b9664, `make storm` on 14 cores | 1,387, 38 | none | 6.2, 0, 3 | `storm-e2b9664.txt` |
 | cbd48c0, `make storm` on 15 cores | 1,423, 33 | none | 7.0, 0, 4 | `storm-cbd48c0.txt` |
-| **098c823**, `make storm` on 15 cores | 1,386, 39 | none | 6.3, 0, 3 | `storm.txt` |
+| 098c823, `make storm` on 15 cores | 1,386, 39 | none | 6.3, 0, 3 | `storm-098c823.txt` |
+| **5ff0f6b**, six runs at once on 17 cores | 3,144, 26 | one traceback, see below | 3.0, 0, 3 | `storm.txt` |
+
+The last was on a slower machine, whose other cores were busy, so each run lasted longer and met more faults. Runs that started in its last four minutes had the fix below.
+
+## A repair with too few workers
+
+In seed 2000 the coordinator crashed, and its successor finished the run with the right bits. A two-way pipeline of four stages has two pools.
+A repair needed only one survivor in each, so it laid out fewer workers than `--stages`. When no other worker was ready, the planner was asked
+for a layout of nobody. Such a repair is now declined (ac5f757), and `test_plans.py` has the case. Seed 2000 then passed, with 77 faults.
+The simulation could not find this, since it never asks for more than three stages.
 
 ## Still open
 
