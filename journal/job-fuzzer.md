@@ -81,7 +81,7 @@ With the chain check (`d100d19`), we ran seeds 0 to 1,165 and 2,040 to 2,119, an
 | seeds 0 to 1,165 | 698 | 362 | 91 | 15 |
 | seeds 2,040 to 2,119 | 48 | 0 | 32, all by the chain check | 0 |
 
-Seeds 2,120 to 2,199 ran later, from `ac5f757` on. **One failed, and is not explained yet:** in seed 2182, which has no trap, the norm of step 163 is 0.6094, and 0.5942 in the plain loop. Seeds 1,166 to 1,999 have not run with the chain check.
+Seeds 2,120 to 2,199 ran later, from `ac5f757` on. **One failed, and is not explained yet:** in seed 2182, which has no trap, the norm of step 163 is 0.6094, and 0.5942 in the plain loop. It repeats. Only the norms of steps 163 and 164 are beyond the tolerance, and no loss or final weight is. That would fit an input of its ReLU that crosses zero within rounding, since the learning rate is under 1e-7 by then, but we have not shown it. Seeds 1,166 to 1,999 have not run with the chain check.
 
 ## Choices
 
