@@ -57,6 +57,7 @@ simulate: $(READY)
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 1000 --first 22000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 2500 --first 23000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 5000 --first 30000000000
+	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 1000 --first 31000000000
 
 fuzz: $(READY)
 	$(BIN)/python -m tests.job_fuzzer --jobs 2200

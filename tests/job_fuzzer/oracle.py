@@ -17,6 +17,7 @@ from tests.harness import Bits, bits_of
 from tests.job_fuzzer import plain_loop
 from tests.job_fuzzer.commands import Result, in_new_process, unbroken
 from tests.job_fuzzer.generator import Case, Layout
+from tests.job_fuzzer.plain_loop import Weights
 from tests.plain import Curve
 
 _NAMES_A_CAUSE = re.compile(r"layer \d|tied weight|data set|collate|loss|optimizer|learning_rate|lr_scheduler", re.I)
@@ -122,29 +123,65 @@ def _judge_training(case: Case, folder: Path, results: dict[str, Result], finish
         return Judgement(Outcome.BAD_EXIT, f"export: {export.errors}")
     curve, initial, final = torch.load(folder / "plain.pt")
     weights = safetensors.torch.load_file(folder / "export" / "model.safetensors")
-    errors = [*_curve_errors(case, bits[first], curve), *_weight_errors(case, weights, initial, final)]
+    errors = [
+        *_curve_errors(case, folder, bits[first], curve),
+        *_weight_errors(case.steps, 0.25 if case.low_precision else 2e-3, weights, initial, final),
+    ]
     if beyond := [detail for error, detail in errors if not error <= 1]:
         return Judgement(Outcome.NOT_THE_PLAIN_LOOP, f"{first}: {beyond[0]}")
     return Judgement(Outcome.TRAINED, error=max(error for error, _ in errors))
 
 
-def _curve_errors(case: Case, bits: Bits, curve: Curve) -> Iterator[tuple[float, str]]:
-    """Rounding errors add up, so the tolerances grow with the step."""
-    tolerances = (1e-2, 5e-2, 1e-12) if case.low_precision else (1e-5, 1e-4, 1e-12)
+def _curve_errors(case: Case, folder: Path, bits: Bits, curve: Curve) -> Iterator[tuple[float, str]]:
+    """Rounding errors add up, so the tolerances grow with the step. It ends at the first step that is wrong."""
     for step, expected in enumerate(curve, 1):
-        for what, tolerance, ours, theirs in zip(("loss", "norm", "count"), tolerances, bits[step], expected):  # noqa: B905
-            error = abs(ours - theirs) / max(abs(theirs), 1e-3) / (tolerance * (1 + step / 10))
-            yield error, f"the {what} of step {step} is {ours}, and {theirs} in the plain loop"
+        loss, norm, count = _step_errors(case, step, bits, expected, 1 + step / 10)
+        errors = [loss, norm, count]
+        if step > 1 and norm[0] > 1 and loss[0] <= 1:
+            again = _errors_from_equal_weights(case, folder, bits, step)
+            errors = [loss, count, *((error, f"{norm[1]}; compared again, {detail}") for error, detail in again)]
+        yield from errors
+        if not all(error <= 1 for error, _ in errors):
+            return
+
+
+def _errors_from_equal_weights(case: Case, folder: Path, bits: Bits, step: int) -> Iterator[tuple[float, str]]:
+    """A gradient jumps where a ReLU's input crosses zero, so the last bit of a weight can change a norm by 10%.
+
+    That excuses a norm only if the weights before its step differ from the plain loop's by rounding alone, and the
+    plain loop, given our weights, agrees on the step with no allowance for earlier steps.
+    """
+    job, run, export = folder / "job.py", folder / f"before-{step}", folder / f"export-before-{step}"
+    before = unbroken("reference", job, "--dir", run, "--json", "--set", f"steps={step - 1}")
+    if before.status != 0 or bits_of(before.events)[step - 1] != bits[step - 1]:
+        yield math.inf, f"the reference did not repeat step {step - 1}: {before.errors}"
+        return
+    assert unbroken("export", run, export).status == 0, case.seed
+    weights = safetensors.torch.load_file(export / "model.safetensors")
+    if (plain := in_new_process(partial(plain_loop.train, job, folder / "again.pt", (step, weights)))).status != 0:
+        yield math.inf, f"the plain loop failed: {plain.errors}"
+        return
+    curve, initial, replaced = torch.load(folder / "again.pt")
+    yield from _weight_errors(step - 1, 0.0, weights, initial, replaced)
+    yield from _step_errors(case, step, bits, curve[-1], 1.0)
+
+
+def _step_errors(
+    case: Case, step: int, bits: Bits, expected: tuple[float, ...], growth: float
+) -> Iterator[tuple[float, str]]:
+    tolerances = (1e-2, 5e-2, 1e-12) if case.low_precision else (1e-5, 1e-4, 1e-12)
+    for what, tolerance, ours, theirs in zip(("loss", "norm", "count"), tolerances, bits[step], expected):  # noqa: B905
+        error = abs(ours - theirs) / max(abs(theirs), 1e-3) / (tolerance * growth)
+        yield error, f"the {what} of step {step} is {ours}, and {theirs} in the plain loop"
 
 
 def _weight_errors(
-    case: Case, weights: dict[str, torch.Tensor], initial: dict[str, torch.Tensor], final: dict[str, torch.Tensor]
+    steps: int, share: float, weights: Weights, initial: Weights, final: Weights
 ) -> Iterator[tuple[float, str]]:
-    """Each parameter's error is held against how far training moved it, and against its own rounding."""
+    """Each parameter's error is held against a share of how far training moved it, and against its own rounding."""
     for name, expected in final.items():
         error, moved, size = (
             t.abs().double().norm().item() for t in (weights[name] - expected, expected - initial[name], expected)
         )
-        rounding = torch.finfo(expected.dtype).eps * math.sqrt(case.steps) * size
-        tolerance = (0.25 if case.low_precision else 2e-3) * moved + rounding + 1e-12
+        tolerance = share * moved + torch.finfo(expected.dtype).eps * math.sqrt(steps) * size + 1e-12
         yield error / tolerance, f"{name} ends {error:.3g} from the plain loop's, which moved it by {moved:.3g}"

@@ -21,16 +21,26 @@ from unbroken.exact.digests import keyed
 from unbroken.exact.order import DataOrder
 
 
-def train(job_file: Path, result_file: Path) -> None:
-    """Writes the curve, and the weights before and after. The job may change the process, so use a new one."""
+Weights = dict[str, torch.Tensor]
+
+
+def train(job_file: Path, result_file: Path, last: tuple[int, Weights] | None = None) -> None:
+    """Writes the curve, and the weights before and after. The job may change the process, so use a new one.
+
+    With `last`, it ends with that step, and computes it from those weights. It writes the ones that they replaced.
+    """
     _seed(0)
     job = runpy.run_path(str(job_file))["job"]()
     model = _build(job)
-    initial = {name: p.detach().clone() for name, p in model.named_parameters()}
+    initial, replaced = _weights(model), None
     optimizer = job.optimizer([(name, p) for name, p in model.named_parameters() if p.requires_grad])
     scheduler = job.lr_scheduler(optimizer) if getattr(job, "lr_scheduler", None) else None
     curve: Curve = []
-    for step in range(1, job.steps + 1):
+    for step in range(1, (last[0] if last else job.steps) + 1):
+        if last and step == last[0]:
+            replaced = _weights(model)
+            for name, parameter in model.named_parameters():
+                parameter.detach().copy_(last[1][name])
         model.zero_grad()
         total, count = _accumulate(job, model, step)
         gradients = [p.grad for p in model.parameters() if p.grad is not None]
@@ -45,7 +55,11 @@ def train(job_file: Path, result_file: Path) -> None:
         if scheduler:
             scheduler.step()
         curve.append((total / (count or 1), norm, count))
-    torch.save((curve, initial, {name: p.detach().clone() for name, p in model.named_parameters()}), result_file)
+    torch.save((curve, initial, replaced or _weights(model)), result_file)
+
+
+def _weights(model: nn.Module) -> Weights:
+    return {name: p.detach().clone() for name, p in model.named_parameters()}
 
 
 def _build(job: Any) -> nn.Sequential:

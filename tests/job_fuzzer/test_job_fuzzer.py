@@ -32,7 +32,7 @@ def test_the_second_series_has_all_its_features() -> None:
 
 
 def test_jobs_that_once_failed() -> None:
-    failed = {736: "hook_on_alias", 807: "evaluation", 1014: "activation_hook"}
+    failed = {736: "hook_on_alias", 807: "evaluation", 1014: "activation_hook", 2182: "identity_saves_work"}
     assert all(feature in generate(seed).features for seed, feature in failed.items()), "The seeds give other jobs now."
     assert_passes(failed)
 

@@ -12,6 +12,8 @@ from unbroken.wire.settings import FAN_IN, Cadence
 _FIRST_SCHEDULES = ("gpipe", "1f1b", "interleaved", "zb-h1", "zb-v")
 """Later schedules have seeds of their own, so that no seed changes its meaning."""
 TWO_WAY = range(30 * 10**9, 31 * 10**9)
+DEEP_TWO_WAY = range(31 * 10**9, 32 * 10**9)
+"""Two-way runs with `--stages` 4 to 6 and few workers to spare, so that a repair can leave fewer than that."""
 HARMLESS = (
     *("kill_coordinator", "freeze_coordinator", "jump_clock", "store_away", "slow_store", "flaky_store"),
     *("etcd_away", "empty_etcd", "slow_worker"),
@@ -121,6 +123,8 @@ def workers_for(seed: int) -> int:
     draw = random.Random(-seed)
     if seed in RELAYED:
         return 1000 if seed % 1000 >= 998 else draw.randint(130, 400) if seed % 100 >= 98 else draw.randint(7, 16)
+    if seed in DEEP_TWO_WAY:
+        return _deep_stages(seed) + draw.choice((0, 0, 1, 1, 2, 4))
     if seed % 10_000 == 9_999:
         return 1000
     if seed % 100 == 99:
@@ -133,9 +137,31 @@ def scenario_for(seed: int, draw: random.Random) -> Scenario:
     if seed in TWO_WAY:
         scenario = _restless(scenario, draw) if seed % 2 and sum(scenario.hosts) < 100 else scenario
         return replace(scenario, wishes=Wishes(scenario.wishes.stages, scenario.wishes.max_stages, "two-way"))
+    if seed in DEEP_TWO_WAY:
+        return _deep_two_way(_deep_stages(seed), scenario, draw)
     if seed in RELAYED:
         return _relayed(seed, scenario, draw)
     return _restless(scenario, draw) if seed in RESTLESS and sum(scenario.hosts) < 100 else scenario
+
+
+def _deep_stages(seed: int) -> int:
+    return 4 + seed % 3
+
+
+def _deep_two_way(stages: int, steady: Scenario, draw: random.Random) -> Scenario:
+    workers = sum(steady.hosts)
+    shape = replace(steady.shape, layers=draw.choice((6, 8)), micro_batches=draw.choice((6, 12)))
+    work = shape.micro_batches * sum(layer.seconds for layer in shape.facts(1).layers)
+    mild = steady.kinds in (WITNESSED, GRACEFUL) or set(steady.kinds) <= set(HARMLESS)
+    return replace(
+        steady,
+        shape=shape,
+        wishes=Wishes(stages, None, "two-way"),
+        memory=int(costs_of(shape).worker_memory([(0, shape.layers, 1)])) + (draw.choice((32, 999, 999)) << 20),
+        pace=draw.choice((0.3, 1.0)) * min(workers, shape.micro_batches) / work,
+        kinds=steady.kinds if mild else ("kill_in_pass", *steady.kinds),
+        lasting=steady.lasting and workers > stages + 1,
+    )
 
 
 def _relayed(seed: int, steady: Scenario, draw: random.Random) -> Scenario:
