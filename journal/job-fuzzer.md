@@ -29,6 +29,7 @@ Each job goes through `reference`, a run of 2 to 6 stages, and a run with 2 or 3
 - They must also match a plain loop: the loss to 1e-5 and the gradient norm to 1e-4, times 1 + step/10, and each
   final parameter to 0.2% of how far it moved. Jobs with 16-bit arithmetic get 1%, 5% and 25%. Of the traps, only autocast
   at the top of the file gets those. The jobs that trained used at most 16% of their tolerance.
+  A norm that differs is [compared again from equal weights](#seed-2182-a-relu-input-at-zero).
 
 ## What it found
 
@@ -81,7 +82,36 @@ With the chain check (`d100d19`), we ran seeds 0 to 1,165 and 2,040 to 2,119, an
 | seeds 0 to 1,165 | 698 | 362 | 91 | 15 |
 | seeds 2,040 to 2,119 | 48 | 0 | 32, all by the chain check | 0 |
 
-Seeds 2,120 to 2,199 ran later, from `ac5f757` on. **One failed, and is not explained yet:** in seed 2182, which has no trap, the norm of step 163 is 0.6094, and 0.5942 in the plain loop. It repeats. Only the norms of steps 163 and 164 are beyond the tolerance, and no loss or final weight is. That would fit an input of its ReLU that crosses zero within rounding, since the learning rate is under 1e-7 by then, but we have not shown it. Seeds 1,166 to 1,999 have not run with the chain check.
+Seeds 2,120 to 2,199 ran later, from `ac5f757` on. One failed, and the oracle was wrong: see below. Seeds 1,166 to 1,999 have not run with the chain check.
+
+## Seed 2182: a ReLU input at zero
+
+The job has no trap. Two of its gradient norms differed from the plain loop's by 3% and 11%, and no loss or final weight did.
+We exported our weights of the step before, loaded them into the plain loop, and recorded the inputs of its ReLU.
+
+| step | our norm | plain loop | plain loop from our weights | largest difference of a weight | ReLU inputs on different sides of zero |
+|---|---|---|---|---|---|
+| 163 | 0.60943605 | 0.59419742 | 0.60943605 | 6e-8 | 2 of 176: 0 in the plain loop, 1.5e-8 in ours |
+| 164 | 0.59251870 | 0.53489114 | 0.59251873 | 6e-8 | 4 of 208: the same two values |
+
+So both gradients are right for their weights. The oracle had assumed that a gradient is continuous in the weights.
+
+| option | verdict |
+|---|---|
+| A wider tolerance for norms | No. It would have to be 11%. |
+| No ReLU in the generator, or skipping the seed | No. Real jobs have ReLUs, and also `max`, `abs` and `clamp`. |
+| Our weights in the plain loop at every step | No. It would hide a wrong update, and needs a checkpoint for every step. |
+| **On a differing norm, compare that step again from equal weights** | Chosen. It costs one more reference run and plain loop for each such step. |
+
+No tolerance grew. The step's loss and count must still match the uninterrupted plain loop, as must the other steps and the final weights.
+The second comparison has two conditions, both tighter than the usual ones:
+
+| condition | step 163, as a share of the tolerance | with a planted error |
+|---|---|---|
+| The weights before the step differ from the plain loop's by rounding alone, without the 0.2% of how far they moved. | 2% | One update of 162 is 1% too large: 1,200%, fails. |
+| From our weights, the loss and the norm match without the factor 1 + step/10. | less | The norm is 0.02% too large: 200%, fails. |
+
+If such a crossing comes while the learning rate is large, the two runs may diverge, and the oracle would still report it. No seed has done that.
 
 ## Choices
 

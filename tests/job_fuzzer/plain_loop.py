@@ -20,7 +20,6 @@ from tests.plain import Curve
 from unbroken.exact.digests import keyed
 from unbroken.exact.order import DataOrder
 
-
 Weights = dict[str, torch.Tensor]
 
 

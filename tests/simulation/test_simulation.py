@@ -15,6 +15,7 @@ from tests.simulation.planted import BUGS
 from tests.simulation.run import simulate
 from tests.simulation.scenario import (
     AIMED,
+    DEEP_TWO_WAY,
     ERRANDS,
     EVALUATING,
     KINDS,
@@ -61,8 +62,13 @@ _ERRAND_PATHS = (
 
 @pytest.mark.parametrize(
     ("seeds", "required"),
-    [(range(1000), _PATHS), (RESTLESS[:300], _ERRAND_PATHS), (TWO_WAY[:100], _TWO_WAY_PATHS)],
-    ids=["steady", "restless", "two-way"],
+    [
+        (range(1000), _PATHS),
+        (RESTLESS[:300], _ERRAND_PATHS),
+        (TWO_WAY[:100], _TWO_WAY_PATHS),
+        (DEEP_TWO_WAY[70:100], ("layout: two-way", "repair")),  # In the last, a repair would leave too few workers.
+    ],
+    ids=["steady", "restless", "two-way", "deep-two-way"],
 )
 def test_the_promises_hold_in_a_sample_whose_faults_bite(seeds: range, required: tuple[str, ...]) -> None:
     paths = Counter[str]()
