@@ -21,8 +21,8 @@ _READMES = (ROOT / "README.md", ROOT / "benchmarks" / "README.md")
 _PLOTTED = {
     "local-12-own": "local-12, no faults, our GEMM on all sides",
     "local-12-stock": "local-12, no faults, stock MKL on all sides",
-    "local-12-storm-60s": "local-12, a fault a minute, our GEMM on all sides",
-    "local-12-storm-15s": "local-12, a fault every 15 s, our GEMM on all sides",
+    "local-12-storm-60s": "local-12, a fault a minute, our GEMM, an earlier version",
+    "local-12-storm-15s": "local-12, a fault every 15 s, our GEMM, an earlier version",
 }
 _COLUMNS = {
     "share": ("share of the ideal", "{:.1%}"),

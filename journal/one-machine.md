@@ -81,3 +81,32 @@ the promises. We left all of it.
 
 A run's last step waits for every spot check, and takes about 0.6 s longer. Over 20 timed steps that was 4%, although a run pays it only once. The
 peers' start and end were never timed. Every trainer now runs two further steps that are not timed.
+
+## The final figures
+
+Three rounds of `desk.py` at `a5a637d`, as medians with the range. [benchmarks/](../benchmarks/README.md#results-on-desk) has every run.
+
+| local-12 | share of the ideal | target | `31758e7` | speed over `31758e7` | over the better pipelined peer (target 1.15) |
+|---|---|---|---|---|---|
+| our GEMM | 82% (78 to 87) | 77% | 73% (73 to 84) | 1.07 (0.98 to 1.18) | 1.22 (1.02 to 1.30) |
+| stock MKL | 89% (78 to 97) | 85% | 82% (78 to 92) | 1.01 (0.96 to 1.19) | 1.18 (0.99 to 1.42) |
+
+The medians meet the targets, but `31758e7` is 7 to 9 points higher here than on the machine where they were set, and the
+rounds differ by more than the gain. `unbroken plan` was 9 to 32% short of the measured step. The likely cause is that it times one core of
+an otherwise idle set, which is faster than twelve busy ones. We did not test that.
+
+The convnet, the GRU and the mixture of experts are level with `31758e7`. In their traces 75 to 90% of a step is passes.
+
+**The Llama** was 1.08 times as fast, where the target is 1.1. Its head takes about a third of all compute, and the planner mostly
+chose a V in which a pool of six held the head and some middle blocks. In the traces of one step a run, workers then waited for input for
+310 to 670 ms of 1,600 to 2,000, and for 240 ms with one chunk a stage. Our reading is that the middle chunk's passes queue behind the head's.
+The all-reduce, with the tied weight, took 70 to 150 ms.
+
+| the planner's choice | goodput over that of `31758e7` in the same round |
+|---|---|
+| zb-v | 0.97, 1.07, 1.00, 1.08 |
+| zb-h1, by chance of the preflight's timings | 1.09, 1.13 |
+| zb-h1, with the new term | 1.06, 1.12, 1.23 |
+
+So on one machine the forecast now charges a stage of several chunks for what the longest chunk takes beyond twice the median one (`Forecast._blocking`).
+The factor is a guess: half of it still gave a V in one of two plans. The term is zero for the GPT, whose chunks are even. It has not been tried between hosts, and is off there.
