@@ -40,7 +40,7 @@ _TWO_WAY_REPLICAS = 6
 """The smallest pool of a two-way pipeline that was not asked for."""
 _WINDOWS = ((2.0, 1.0), (1.4, 1.02), (1.0, 1.07), (0.5, 1.8), (0.0, math.inf))
 """Windows, as multiples of the least that keeps all later workers busy, and how much longer each makes a step."""
-_WIDE_WINDOWS = ((4.0, 1.0), (3.0, 1.0))
+_WIDE_WINDOWS = ((4.0, 0.99), (3.0, 0.99))
 """On separate hosts with one span a stage. A neighbour is often late, and only running ahead gives other work."""
 
 
