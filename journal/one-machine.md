@@ -106,7 +106,10 @@ The all-reduce, with the tied weight, took 70 to 150 ms.
 |---|---|
 | zb-v | 0.97, 1.07, 1.00, 1.08 |
 | zb-h1, by chance of the preflight's timings | 1.09, 1.13 |
-| zb-h1, with the new term | 1.06, 1.12, 1.23 |
+| zb-h1, with a charge for long chunks (below) | 1.06, 1.12, 1.23, 1.11, 1.13 |
+| zb-v after 13 layouts, with that charge | 0.96, 0.69 |
 
-So on one machine the forecast now charges a stage of several chunks for what the longest chunk takes beyond twice the median one (`Forecast._blocking`).
-The factor is a guess: half of it still gave a V in one of two plans. The term is zero for the GPT, whose chunks are even. It has not been tried between hosts, and is off there.
+**A fix that we withdrew** (`96870d4`). On one machine the forecast charged a V for what its longest chunk takes beyond twice the median one.
+On top of `a5a637d` all three runs chose zb-h1. But on the code of `96870d4`, two of four runs went through 13 layouts in 26 steps, where no run before had more than 4.
+The charge may be the cause, since it jumps when a cut moves. So may the other changes between the two commits: we did not run the Llama with those alone.
+The Llama's target stays missed. `--schedule zb-h1` asks for the kind of layout that won.

@@ -1,7 +1,6 @@
 """A layout while it is being chosen, and the model of its step time and memory."""
 
 import math
-import statistics
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
@@ -201,16 +200,7 @@ class Forecast:
             last = max(last, load + self._bubble * bubble)
         # A little of the other stages' loads counts too: they delay the busiest whenever they jitter.
         delay: float = (math.fsum((load / max(loads)) ** 24 for load in loads) ** (1 / 96) - 1) * max(loads)
-        return max(last + delay + self._blocking(draft, spans) + self._straggling(draft, loads), sum(spans))
-
-    def _blocking(self, draft: Draft, spans: Sequence[float]) -> float:
-        """Passes are not interrupted, so an unusually long model chunk delays the other chunks of its stage.
-
-        The size of this term is a guess that has been raced only on one machine: see journal/one-machine.md.
-        """
-        if not self._local or len(spans) == len(draft.pools):
-            return 0.0
-        return 2 * self._bubble * max(max(spans) - 2 * statistics.median(spans), 0)
+        return max(last + delay + self._straggling(draft, loads), sum(spans))
 
     def _straggling(self, draft: Draft, loads: Sequence[float]) -> float:
         """The wait for the slowest worker and the slowest pool. The worst of n is about √(2 ln n) deviations out."""
