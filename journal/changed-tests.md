@@ -430,10 +430,28 @@ Checked by someone who wrote none of them.
 | `test_edited_resume.py`, `test_evaluation.py`, `test_layouts.py`, `test_preflight.py`, `test_spot_checks.py`, the other jobs, the fuzzer's second series | Additions only. |
 
 The same reader then ran the whole suite, in which four tests failed. One found a bug: the preflight's wait overflowed with a long `--deadline`.
-These three changes have yet to be checked by someone else.
+A fifth reader checked these three changes, below.
 
 | test | why it was wrong | now |
 |---|---|---|
 | `test_planted.py`: a float sum | The bug was planted in `Slot.add`, which a step no longer calls, so the run was right. | It is planted in `add_gradients`. The assertion is unchanged. |
 | `test_fuzz.py`: mail after any nonsense | It polled the socket, which resets the descriptor that the mail waits on, so it spun for ever. No worker polls that socket. | It waits on the mail's own descriptors, with the same limit, inputs and assertions. |
 | `test_p2p.py`: offloading under 1F1B | It waited for the first stage to hand work over, which needs a gradient to return within one pass. That took 1, 16 and over 39 steps in three runs. | One worker's backward passes are slowed until it has happened. Every assertion is unchanged. |
+
+## A fifth reader
+
+Checked by someone who wrote none of the three. All pass.
+
+| test | verdict |
+|---|---|
+| `test_planted.py`: a float sum | As strict. `add_gradients` is a step's only way into a slot, each slot is still rounded to float32 after each addition, and the reference gets the bug too. If the bug stops taking effect, the test fails, as it did. |
+| `test_fuzz.py`: mail after any nonsense | As strict, and it now covers the wake-up that `Mail.wait` relies on. With a `begin` that does not clear `lost_from`, it fails at the changed line. |
+| `test_p2p.py`: offloading under 1F1B | As strict. The old wait and every assertion remain, and a new wait requires a handover in stage 0. It no longer needs that to happen by chance, which was a race and not a promise. The two-way case is unchanged. |
+
+## The job fuzzer's norms
+
+This change has yet to be checked by someone else.
+
+| test | why it was wrong | now |
+|---|---|---|
+| `job_fuzzer/oracle.py`: the gradient norm of a step | It assumed that a gradient is continuous in the weights. In seed 2182, one rounding error moves a ReLU's input across zero. | A norm that differs is [compared again from equal weights](job-fuzzer.md#seed-2182-a-relu-input-at-zero), with tighter limits. No tolerance grew. |

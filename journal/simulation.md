@@ -146,6 +146,19 @@ Five of those 138,000 failed.
 | 10000015776 | The check's. The worker had been evicted, and a rival that woke then listed it. | A dead worker now stays reported. |
 | 173836 | The check's. The worker that could not hear its peer was in no layout. | Only a member's or a pupil's complaint counts. |
 
+## Two-way pipelines of 4 to 6 stages
+
+The simulation missed the coordinator's crash that ac5f757 fixed, in which a repair left fewer workers than `--stages`.
+Its two-way seeds never ask for more than 3 stages. The seeds from 31,000,000,000 on ask for 4 to 6, with at most 4 workers to spare.
+
+| the first 1,000 of them | violations |
+|---|---|
+| with the fix | none |
+| with the fix reverted | 4, all that crash (seeds ending in 099, 539, 629 and 749). The first is in `make test` |
+
+In the one that we read, two workers of a host froze, and new ones arrived before their eviction. So the run had enough workers, and the repair did not.
+Drawing more freezes did not find the crash more often: 1 of the first 200 seeds either way.
+
 ## Wrong guesses
 
 - We thought that `deadline` covered every eviction. It watches one coordinator at a time, so it missed a quiet worker that a
