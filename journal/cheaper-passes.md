@@ -50,6 +50,7 @@ None of it changes a bit.
   kernel in one call, which skips runs of zeros. A gradient that nothing else owns is not copied between layers.
 - **The last layer's output is searched for NaN only if the loss is not finite.** It names the culprit and decides nothing.
 - **A layer is split only if that puts off a fifth of its backward pass,** and not a tenth. The GRU put off 11% at a cost of up to 10%.
+  That was taken back, because it [slowed cluster-64](two-way.md#two-regressions). The planner now decides, and asks for more on one machine than between machines.
 
 A layer falls back to a whole pass if it has a gradient hook, a custom autograd function or another version of PyTorch.
 The preflight compares the two ways' bits, and spot checks compute sampled passes again, whole.

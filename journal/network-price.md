@@ -36,9 +36,11 @@ Two constants were fitted to eight runs ([two-way.md](two-way.md)), with the rat
 |---|---|---|---|---|---|---|---|---|
 | measured | 1.62 | 1.48 | **1.41** | 1.51 | 1.53 | 1.56 | 1.7 | 6.3 |
 | before the fit | 1.66 | 1.57 | 1.55 | 1.52 | 1.57 | **1.51** | 1.54 | 5.98 |
-| now | 1.58 | 1.47 | **1.43** | 1.59 | 1.64 | 1.54 | 1.62 | 5.92 |
+| the first fit | 1.58 | 1.47 | **1.43** | 1.59 | 1.64 | 1.54 | 1.62 | 5.92 |
+| now | 1.57 | 1.49 | **1.46** | 1.64 | 1.65 | 1.59 | 1.63 | 6.16 |
 
 The fifth to seventh ran on slower hosts, and are scaled by their ideal. This is a fit, not a test of the model.
+The first fit [chose wrongly on cluster-64](two-way.md#two-regressions), so the second has a further term, and that setting's `zb-h1` as a ninth run.
 
 ## Small messages
 

@@ -52,8 +52,18 @@ The change in step time, so negative is better. Standard errors are 1.4 to 2.2 p
 Only the last was kept: between machines the planner now splits twice as many passes as the drain alone needs.
 `benchmarks/step_model.py` plays the real scheduler against noisy hosts. In it, 64 combinations of the two constants in the scheduler's
 priority, the limits and the splits put our order within one point of the best (70.4% against 71.4%), and backward-first 4 to 6 points behind.
-It values splitting at 2 points on cluster-64. That model's blocks now stay whole, because a split defers only 15% of their backward pass
-([cheaper-passes.md](cheaper-passes.md)), and the split itself costs about 1 point.
+It values splitting at 2 points on cluster-64.
+
+## Two regressions
+
+Our first final series, at `ca7d683`, gave 51.9% (51.6 to 52.7) on cluster-64, against 50.6% for `31758e7` and 51.3% for PyTorch's 1F1B. The gain had gone.
+
+- A threshold that was raised for the GRU on one machine had switched off splitting for these blocks, which defer only 13 to 15% of a backward pass.
+- The planner's model had been fitted to seven layouts of short-64 and one of cluster-64. It now rated one stage a worker above `two-way`, and in two runs
+  of three it changed to `1f1b` after step 2. The run that stayed got 52.7%.
+
+`582e738` mends both. The model now counts the slowest group as well as the slowest worker, and groups of 16 even out better than groups of 8.
+We had measured options one at a time with the schedule forced, and had not run the defaults again after each merge.
 
 ## Wrong guesses
 
