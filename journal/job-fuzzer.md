@@ -82,7 +82,7 @@ With the chain check (`d100d19`), we ran seeds 0 to 1,165 and 2,040 to 2,119, an
 | seeds 0 to 1,165 | 698 | 362 | 91 | 15 |
 | seeds 2,040 to 2,119 | 48 | 0 | 32, all by the chain check | 0 |
 
-Seeds 2,120 to 2,199 ran later, from `ac5f757` on. One failed, and the oracle was wrong: see below. Seeds 1,166 to 1,999 have not run with the chain check.
+Seeds 2,120 to 2,199 ran later, from `ac5f757` on. One failed, and the oracle was wrong: see below. Seeds 1,166 to 1,999 ran last, with no failure.
 
 ## Seed 2182: a ReLU input at zero
 
