@@ -450,8 +450,14 @@ Checked by someone who wrote none of the three. All pass.
 
 ## The job fuzzer's norms
 
-This change has yet to be checked by someone else.
+The verdict of a reader who did not write this change follows the table.
 
 | test | why it was wrong | now |
 |---|---|---|
 | `job_fuzzer/oracle.py`: the gradient norm of a step | It assumed that a gradient is continuous in the weights. In seed 2182, one rounding error moves a ReLU's input across zero. | A norm that differs is [compared again from equal weights](job-fuzzer.md#seed-2182-a-relu-input-at-zero), with tighter limits. No tolerance grew. |
+
+**As strict for a wrong norm, and looser only as intended** (1bd449b; read, not run). The plain loop computes the step again from our weights, so a wrong gradient or norm
+still differs, now with no allowance for earlier steps. Step 1, a NaN, a loss, a count and the final weights get no second comparison, a second run that fails is a failure,
+and the early return comes only after a failure. What newly passes is a norm that is right for weights within the rounding bound of the plain loop's.
+For bfloat16 parameters that bound is wide, 8% of a parameter's norm after 100 steps, so a small drift that only a norm would have shown can now pass there.
+The commit adds no test that plants a wrong norm to show that the second comparison rejects it.

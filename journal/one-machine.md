@@ -113,3 +113,7 @@ The all-reduce, with the tied weight, took 70 to 150 ms.
 On top of `a5a637d` all three runs chose zb-h1. But on the code of `96870d4`, two of four runs went through 13 layouts in 26 steps, where no run before had more than 4.
 The charge may be the cause, since it jumps when a cut moves. So may the other changes between the two commits: we did not run the Llama with those alone.
 The Llama's target stays missed. `--schedule zb-h1` asks for the kind of layout that won.
+
+**The charge was not the cause.** We then ran `124e17b`, which lacks it, for three rounds of 26 steps on 12 cores of an otherwise idle machine: 0.66, 1.10 and 0.99 of the goodput of `31758e7`, with the same bits.
+Those runs went through 13, 1 and 8 layouts, against 2, 5 and 2 for `31758e7`, and their median steps took 2.45, 1.56 and 1.58 s, against 1.54, 1.71 and 1.60.
+The two with many layouts began with zb-h1 and changed to zb-v at their second layout; we have not found why they kept changing.
