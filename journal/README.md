@@ -76,7 +76,9 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 - **On rack,** the cost of repair and the storm at a fault a minute meet their targets by less than the noise ([rack.md](rack.md#thirty-faults-of-each-kind)).
 - **1,000 hosts on today's code.** The relays and the new order of passes have run on 512 hosts, but the [run on 997](../benchmarks/README.md#results-on-larkspur) came before them.
 - **The peers in a storm at a fault a minute** have been compared like for like over fewer than 30 faults ([like-for-like.md](like-for-like.md)).
-- **`unbroken plan`** is 22 to 37% too hopeful on separate AMD hosts, where passes take longer than the survey says ([planner.md](planner.md)).
+- **`unbroken plan`** is about 20% too hopeful on separate hosts, since it times the layers on one of them, with no traffic ([network-price.md](network-price.md)).
+- **On one machine, some runs of the Llama changed layout 8 to 13 times in 26 steps,** and ran at as little as 0.66 of `31758e7`. The cause is not established ([one-machine.md](one-machine.md)).
+- **In a storm on 64 hosts,** one eviction of a worker that may have been healthy is unexamined ([benchmarks](../benchmarks/README.md#results-on-rack)).
 - **A starved coordinator** keeps its office, though another host is idle ([relays.md](relays.md#on-a-real-network)).
 - **Reports of an eviction** can be late if the coordinator freezes too, or false if it is cut off. A new one may miss a stalled newcomer, or [a worker that nobody awake knows of](simulation.md#the-last-runs) ([failover.md](failover.md#a-quiet-worker-and-a-new-coordinator)).
 - **Descriptors.** A worker in a larger pool holds more of them, and the storm's check cannot tell that from a leak ([chaos.md](chaos.md#still-open)).
@@ -85,5 +87,6 @@ Each entry has a problem, the options that were tried, their numbers, and the wr
 
 ## The next bottleneck
 
-On one machine it is Python, in many small pieces ([cheaper-passes.md](cheaper-passes.md#what-is-left)). On many it is waiting,
-for inputs and for the slowest host, which takes a third of a step on rack ([rack.md](rack.md)).
+On one machine it is Python, in many small pieces ([cheaper-passes.md](cheaper-passes.md#what-is-left)). On many, passes take 1.3 times as long as the ideal's, mostly because [the network uses the same core](network-price.md),
+and a fifth of a step on cluster-64 is waiting for hosts whose speed has just changed. Half of a step on short-64 is waiting: for the pipeline to fill and drain, and for the first stages'
+all-reduce, which nothing hides ([two-way.md](two-way.md)). We would next try routing forward passes by load, smaller first stages, and a balancer that undoes a layout that did not pay.

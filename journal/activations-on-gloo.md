@@ -64,7 +64,8 @@ Times are for one worker and step. A step took about 0.85 s and 1.35 s.
 - Between hosts, `torch-grid` is level with ZeroMQ, although it does not encrypt, and the ring of `torch` is about 5% behind.
 - The default pays nothing that we could measure: one more call for each message, and no thread or port.
 
-**NOT MEASURED YET: the race on 64 machines (cluster-64 and short-64, with `zeromq`, `torch` and `torch-grid`).**
+On 64 one-core virtual machines ZeroMQ won. On cluster-64 it got 53.4% of the ideal in two runs, against 50.2% for `torch-grid` and 48.3% for `torch` in one each.
+On short-64 it got 31.3% (28.8 to 31.3) against 27.0% (26.5 to 27.4) for `torch-grid`, in three alternating runs. Only ZeroMQ [packs](packing.md) its messages.
 
 ## Under faults
 

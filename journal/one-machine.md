@@ -70,6 +70,13 @@ The row "no splits" was an accident: in that run the preflight found the blocks 
   its peers if it hashes while they need its answer. Removed without a race, since the most that it can save is 4 ms.
 - **Keeping each worker pinned between two moves round the cores:** 0.94 (0.08), and 0.96 (0.07) with a spin of 5 ms before each sleep. Not moving them at all: 0.92 (0.04).
 
+## Two late changes
+
+- **Under a process's own memory limit, `--memory` now defaults to 85% of it,** as it does of a host. A test with a limit of 700 MiB failed now and then,
+  when the planner gave a worker five layers. Such a worker's data peaked at 690 MiB, at 698 with `31758e7`, and at 646 without the spot check of an update.
+- **On one machine the planner again counts only layers that defer a fifth of their backward pass,** as it did when local-12 was measured.
+  That is the one planner input that changed before the Llama's runs with many layouts. We have not shown that it was their cause.
+
 ## The end of a step
 
 From the last pass of a step to the first of the next takes 21 ms: 8.6 until the last vote, 2.4 until the workers have

@@ -36,13 +36,13 @@ _EXPIRY_SECONDS = 1.5
 
 
 def memory_share(workers: int) -> int:
-    """The default of `--memory`."""
+    """The default of `--memory`. It leaves some slack below a process's own limits too, since plans are estimates."""
     total = psutil.virtual_memory().total
     for path in ("/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"):
         with suppress(OSError, ValueError):
             total = min(total, int(Path(path).read_text()))
     limits = [resource.getrlimit(kind)[0] for kind in (resource.RLIMIT_AS, resource.RLIMIT_DATA)]
-    return min([int(0.85 * total / max(workers, 1)), *(limit for limit in limits if limit > 0)])
+    return int(0.85 * min([total / max(workers, 1), *(limit for limit in limits if limit > 0)]))
 
 
 def survey_job(forker: Forker, settings: Settings) -> Survey:

@@ -18,6 +18,8 @@ _ACTIVATION_SLACK = 1.25
 """For fragmentation, and for micro-batches larger than the one that was measured."""
 _BUFFERS = 80 << 20
 """The most that messages in flight, a shard being written and holes in the heap take."""
+_MUCH_DEFERRED = 0.2
+"""On one machine, waits are short, and splitting pays only for layers that defer this share of a backward pass."""
 _SMALL_SUM = 2 << 20
 """Up to this size, a part's sum costs mostly by its number of tensors and letters. Further bytes are cheaper."""
 
@@ -43,6 +45,7 @@ class Costs:
         self.seconds = _sums([layer.seconds for layer in layers])
         self.forward = _sums([layer.forward for layer in layers])
         self.deferrable = _sums([layer.deferrable for layer in layers])
+        self.much_deferrable = _sums([x.deferrable * (x.deferrable > _MUCH_DEFERRED * x.backward) for x in layers])
         self.activations = _sums([layer.activations * _ACTIVATION_SLACK for layer in layers])
         """For each micro-batch in a window."""
         self._outputs = [0, *(layer.output for layer in layers)]

@@ -31,8 +31,8 @@ _BULK_UPDATE_BYTES_PER_SECOND, _BULK_LOCAL_BYTES_PER_SECOND = 1200e6, 1500e6
 """The same for the bulk of large parts, which does not fit into shared memory. Between hosts, bulk is no different."""
 _DRAIN_COVER = 1.5
 """Enough weight gradients are put off to fill so many times the pipeline's drain."""
-_LEAST_DEFERRABLE, _LEAST_DEFERRABLE_REMOTE = 0.1, 0.05
-"""The share of all passes that splitting must put off, unasked. Separate hosts have longer waits to fill."""
+_LEAST_DEFERRABLE = 0.05
+"""The share of all passes that splitting must put off, unasked."""
 _SPLIT_GAIN = 0.7
 """The share of the drain that they can fill at best, since passes waver."""
 _TWO_WAY_REPLICAS = 6
@@ -138,10 +138,10 @@ class Forecast:
         self._updates: list[list[float]] = updates.tolist()
         bulk_price = _LOCAL_BYTES_PER_SECOND / _BULK_LOCAL_BYTES_PER_SECOND if local else 1
         self._sums: list[list[float]] = (small + costs.bulk * bulk_price).tolist()
-        deferrable = sum(layer.deferrable for layer in facts.layers) / max(self._seconds[0][-1], 1e-12)
-        least = _LEAST_DEFERRABLE if local else _LEAST_DEFERRABLE_REMOTE
-        self._split = schedule in ("zb-h1", "zb-v", "two-way") or (schedule is None and deferrable > least)
-        self._deferrable: list[list[float]] = (costs.deferrable * self._split).tolist()
+        deferred = costs.much_deferrable if local else costs.deferrable
+        deferrable = float(deferred[0, -1]) / max(self._seconds[0][-1], 1e-12)
+        self._split = schedule in ("zb-h1", "zb-v", "two-way") or (schedule is None and deferrable > _LEAST_DEFERRABLE)
+        self._deferrable: list[list[float]] = (deferred * self._split).tolist()
 
     def is_two_way(self, draft: Draft) -> bool:
         """A V with fewer pools than --stages meets that flag only if micro-batches change workers at its turn."""
