@@ -75,7 +75,7 @@ The row "no splits" was an accident: in that run the preflight found the blocks 
 - **Under a process's own memory limit, `--memory` now defaults to 85% of it,** as it does of a host. A test with a limit of 700 MiB failed now and then,
   when the planner gave a worker five layers. Such a worker's data peaked at 690 MiB, at 698 with `31758e7`, and at 646 without the spot check of an update.
 - **On one machine the planner again counts only layers that defer a fifth of their backward pass,** as it did when local-12 was measured.
-  That is the one planner input that changed before the Llama's runs with many layouts. We have not shown that it was their cause.
+  That is the one planner input that changed before the Llama's runs with many layouts. Two later runs had 2 layouts in 19 steps, which does not show that it was their cause.
 
 ## The end of a step
 
