@@ -13,8 +13,6 @@ from typing import NamedTuple
 
 PACKED_SUM_BYTES, PACKED_TOTAL_BYTES = 4.4, 3.45
 """For a parameter with a dense gradient, on the way in and on the way out. journal/packing.md has the figures."""
-PACKED_FLOAT_SHARE = 0.87
-"""What packing leaves of the bytes of dense float32 activations and their gradients."""
 
 _SEGMENT = 1 << 21
 """Fewer than twice so many cells are exchanged at a time, which bounds the memory that messages take."""
