@@ -1,137 +1,38 @@
-"""`make report`: the tables and the plot, made from the raw results and from nothing else.
+"""Turns raw results and logs into figures.
 
-It prints a table for each title, and puts it wherever a README has `<!-- results: TITLE -->` and `<!-- end -->`.
+python benchmarks/report.py tables                   # `make report`: README.md's tables and the plot
+python benchmarks/report.py cluster LOGS series >> benchmarks/results/cluster-64.jsonl
+python benchmarks/report.py time-lost < benchmarks/results/cluster-64.jsonl
 """
 
 import json
-import re
-from collections.abc import Iterator, Mapping, Sequence
-from statistics import median
-from typing import Any
+import sys
+from argparse import ArgumentParser, RawDescriptionHelpFormatter
+from pathlib import Path
 
-from matplotlib import rc_context
-from matplotlib.figure import Figure
-from peers.commands import PEERS
-from results import FOLDER
-from settings import ROOT
-
-Record = dict[str, Any]
-
-_READMES = (ROOT / "README.md", ROOT / "benchmarks" / "README.md")
-_PLOTTED = {
-    "local-12-own": "local-12, no faults, our GEMM on all sides",
-    "local-12-stock": "local-12, no faults, stock MKL on all sides",
-    "local-12-storm-60s": "local-12, a fault a minute, our GEMM, an earlier version",
-    "local-12-storm-15s": "local-12, a fault every 15 s, our GEMM, an earlier version",
-}
-_COLUMNS = {
-    "share": ("share of the ideal", "{:.1%}"),
-    "slowed_share": ("once slowed", "{:.1%}"),
-    "goodput": ("tokens/s", "{:,.0f}"),
-    "trained": ("workers that trained", "{:.1f}"),
-    "hosts": ("hosts up", "{:.1f}"),
-    "median_step": ("median step, s", "{:.2f}"),
-    "p99_step": ("p99 step, s", "{:.2f}"),
-    "first_step": ("to step 1, s", "{:.1f}"),
-    "peak_mib": ("a worker's peak, MiB", "{:,.0f}"),
-}
-
-
-def all_series() -> list[Record]:
-    """The newest first. Files of one title, one commit and one processor add up."""
-    found = (json.loads(path.read_text()) | {"files": [path.name]} for path in FOLDER.glob("*.json"))
-    series: dict[tuple[str, ...], Record] = {}
-    for record in sorted(found, key=lambda record: record["date"], reverse=True):
-        kept = series.setdefault((record["title"], record["commit"], record["processor"]), record)
-        if kept is not record:
-            _merge(kept, record)
-    return list(series.values())
-
-
-def _merge(kept: Record, older: Record) -> None:
-    kept["ideal"] += older["ideal"]
-    kept["files"] += older["files"]
-    kept["failures"] += older["failures"]
-    kept["runs"] = dict.fromkeys(name for name in older["runs"] if name in kept["runs"]) | kept["runs"]  # Its order.
-    for name, columns in older["runs"].items():
-        ours = kept["runs"].setdefault(name, {"as": columns["as"]})
-        for key in columns.keys() - {"as"} if ours["as"] == columns["as"] else ():
-            ours[key] = ours.get(key, []) + columns[key]
-
-
-def tables(record: Record) -> str:
-    runs = {f"{name} ({columns['as']})": columns for name, columns in record["runs"].items()}
-    keys = [key for key in _COLUMNS if any(key in columns for columns in runs.values())]
-    rows = [
-        [name, len(columns.get("share", [])), *(_spread(columns.get(key, []), _COLUMNS[key][1]) for key in keys)]
-        for name, columns in runs.items()
-    ]
-    note = f"Medians, with the range. The ideal was {_spread(record['ideal'], '{:,.0f}')} tokens/s. "
-    note += f"Commit {record['commit']}, on {record['processor']}. Raw results: {_links(record)}."
-    note += f" Runs that failed and are left out: {record['failures']}." * bool(record["failures"])
-    return "\n\n".join([_table(["", "runs", *(_COLUMNS[key][0] for key in keys)], rows), *_losses(runs), note])
-
-
-def _links(record: Record) -> str:
-    return ", ".join(f"[{number}](results/{name})" for number, name in enumerate(sorted(record["files"]), 1))
-
-
-def _losses(runs: Mapping[str, Record]) -> Iterator[str]:
-    kinds = sorted({kind for columns in runs.values() for run in columns.get("lost", []) for kind in run})
-    rows = []
-    for name, columns in runs.items():
-        pooled = [[loss for run in columns.get("lost", []) for loss in run.get(kind, [])] for kind in kinds]
-        rows.append([name, *(f"{median(s):.1f}, {max(s):.1f} ({len(s)})" if s else "" for s in pooled)])
-    if kinds:
-        yield _table(["seconds lost: median, worst (faults)", *kinds], rows)
-
-
-def _table(head: Sequence[str], rows: Sequence[Sequence[object]]) -> str:
-    return "\n".join(f"| {' | '.join(map(str, row))} |" for row in [head, ["---"] * len(head), *rows])
-
-
-def _spread(values: Sequence[float], form: str) -> str:
-    if not values:
-        return ""
-    middle, low, high = (form.format(pick(values)) for pick in (median, min, max))
-    return middle if low == high else f"{middle} ({low} to {high})"
-
-
-def plot(records: Mapping[str, Record]) -> Figure:
-    heights = [len(record["runs"]) + 1 for record in records.values()]
-    figure = Figure(figsize=(7, 0.3 * sum(heights) + 0.7), layout="constrained")
-    panels = figure.subplots(len(records), 1, sharex=True, squeeze=False, height_ratios=heights)[:, 0]
-    for axes, (title, record) in zip(panels, records.items(), strict=True):
-        for name, columns in record["runs"].items():
-            if shares := [100 * share for share in columns.get("share", [])]:
-                middle, colour = median(shares), "#a8b0b8" if name in PEERS else "#1f6feb"
-                axes.barh(name, middle, xerr=[[middle - min(shares)], [max(shares) - middle]], color=colour)
-                axes.text(max(shares) + 1, name, f"{middle:.0f}%", va="center")
-        axes.set_title(title, loc="left")
-        axes.invert_yaxis()
-        axes.spines[["top", "right"]].set_visible(False)
-    panels[-1].set(xlim=(0, 100), xlabel="goodput, % of the ideal (median and range)")
-    return figure
-
-
-def filled(page: str, title: str, text: str) -> str:
-    slot = rf"(<!-- results: {re.escape(title)} -->\n).*?(<!-- end -->)"
-    return re.sub(slot, lambda found: f"{found[1]}{text}\n{found[2]}", page, flags=re.DOTALL)
+from harness.cluster import figures, time_lost
+from harness.results import json_line
 
 
 def main() -> None:
-    if not (series := all_series()):
-        raise SystemExit(f"There are no results in {FOLDER}. Run `make bench` first.")
-    records = {record["title"]: record for record in reversed(series)}  # The newest of each title.
-    texts = {title: tables(records[title]) for title in sorted(records)}
-    for title, text in texts.items():
-        print(f"## {title}\n\n{text}\n")
-        for readme in _READMES:
-            linked = text.replace("](results/", f"]({FOLDER.relative_to(readme.parent)}/")
-            readme.write_text(filled(readme.read_text(), title, linked))
-    with rc_context({"svg.hashsalt": "", "svg.fonttype": "none"}):  # The same results give the same file.
-        shown = {caption: records[title] for title, caption in _PLOTTED.items() if title in records}
-        plot(shown or records).savefig(FOLDER / "goodput.svg", metadata={"Date": None})
+    parser = ArgumentParser(description=__doc__, formatter_class=RawDescriptionHelpFormatter)
+    commands = parser.add_subparsers(dest="command", required=True)
+    commands.add_parser("tables", help="update the tables and the plot from results/")
+    cluster = commands.add_parser("cluster", help="print one JSON line for each run in the logs of cluster.py")
+    cluster.add_argument("logs", type=Path, help="a folder that holds every host's --out, at any depth")
+    cluster.add_argument("series", nargs="+", help="the last part of the series' --dir; `series` with --serve")
+    commands.add_parser("time-lost", help="read such lines from stdin, and print the time lost to each kind of fault")
+    flags = parser.parse_args()
+    if flags.command == "tables":
+        from harness import tables  # It needs matplotlib, which only `make bench-setup` installs.
+
+        tables.update()
+    elif flags.command == "cluster":
+        for series in flags.series:
+            for record in figures.run_records(flags.logs, series):
+                print(json_line(record))
+    else:
+        time_lost.print_table([json.loads(line) for line in sys.stdin])
 
 
 if __name__ == "__main__":

@@ -1,7 +1,10 @@
-"""`make storm`: a thousand faults against real processes, on three unlike jobs and both exchanges.
+"""The long fault tests, on real processes. They need root, for the network cuts.
 
-Each run is one `unbroken chaos` with a seed of its own. From outside, this also watches every process that lives long
-for growth in memory, threads and descriptors. It needs root for the cuts, and about ten minutes on 12 cores.
+python benchmarks/storm.py          # `make storm`: 1,000 faults, in about ten minutes on 12 cores
+python benchmarks/storm.py scale    # `make storm-scale`: 1,000 workers on one machine
+
+`make storm` runs `unbroken chaos` once for each seed, on three different jobs and both communication backends. From
+outside, it also checks every long-lived process for growth in memory, threads and file descriptors.
 """
 
 import argparse
@@ -23,12 +26,13 @@ from statistics import median
 import msgspec
 import psutil
 
+from harness.local import scale
+from harness.machine import UNBROKEN
+from harness.settings import ROOT
 from unbroken.chaos.analysis import costs
-from unbroken.chaos.report import Report
-from unbroken.chaos.trial import HOSTS_LOG
+from unbroken.chaos.faults import HOSTS_LOG
+from unbroken.chaos.report import ChaosReport
 
-ROOT = Path(__file__).parent.parent
-UNBROKEN = [sys.executable, "-m", "unbroken"]
 TINY_GPT = ["blocks=3", "width=16", "sequence=16", "batch=12", "micro_batch=2", "dropout=0.1", "tied=True"]
 JOBS = {
     "gpt": ["examples/gpt.py", *(f"--set={argument}" for argument in TINY_GPT), "--set=steps=1500"],
@@ -38,18 +42,20 @@ JOBS = {
 CHAOS = ["--workers=6", "--spare=2", "--deadline=1", "--gap=1.8", "--save-every=25", "--json"]
 
 RELAYED = 1000
-"""From this seed on, a run has enough hosts for relays. These come on top of the others."""
+"""From this seed on, a run has enough hosts to use relays. These runs do not count towards --faults."""
 TWO_WAY = 2000
-"""From this seed on, a run has a two-way pipeline in place of relays. These come on top too."""
+"""From this seed on, a run has a two-way pipeline instead of relays. These runs do not count towards it either."""
 
 LONG_LIFE, WARM_UP = 30, 5
-"""Samples, one a second."""
+"""In samples, one per second: the shortest life in which growth is checked, and the shortest early period."""
 ALLOWED = {"memory (MiB)": 16, "threads": 2, "descriptors": 8}
-"""How much a process may hold at the end beyond its early peak. Its share of layers and peers changes, too."""
+"""How far a process may end above its early peak. The limits are not 0, since a worker's layers and peers change."""
 
 
 @dataclass(frozen=True)
 class Growth:
+    """How much one long-lived process grew in each resource of ALLOWED."""
+
     role: str
     seconds: int
     amounts: dict[str, float]
@@ -57,41 +63,44 @@ class Growth:
 
 @dataclass(frozen=True)
 class Outcome:
+    """The result of one seed. The run passed if `problems` is empty, and `command` repeats it."""
+
     name: str
-    report: Report | None
+    report: ChaosReport | None
     growths: list[Growth]
     problems: list[str]
     command: str
 
 
 def flags_of(seed: int) -> tuple[str, list[str]]:
-    """Twelve seeds in a row cover every combination of job, exchange and mix."""
+    """A seed's job and flags. Twelve consecutive seeds cover every combination of job, backend and fault mix."""
     job, exchange = list(JOBS)[seed % 3], ("zeromq", "torch")[seed % 2]
     flags = [f"--seed={seed}", f"--exchange={exchange}", f"--stages={(2, 2, 3, 1, 2)[seed % 5]}"]
     if seed >= TWO_WAY:
         flags += ["--schedule=two-way", "--workers=8", f"--stages={(4, 2)[seed // 3 % 2]}"]
     elif seed >= RELAYED:
         flags += [f"--workers={(9, 12)[seed // 3 % 2]}", f"--fan-in={(2, 3)[seed // 6 % 2]}"]
-    # Faults that pile up find wrong states. Faults that wait for the run to recover find hangs.
+    # Overlapping faults find wrong states. Faults that wait for the run to recover find hangs.
     return job, flags + ["--harsh"] * (seed // 2 % 2) + ["--hold-after=0.3"] * (seed // 4 % 2)
 
 
 def run(seed: int, scratch: Path) -> Outcome:
     job, flags = flags_of(seed)
-    directory, words = scratch / f"seed-{seed}", ["chaos", *JOBS[job], *CHAOS, *flags]
+    directory, arguments = scratch / f"seed-{seed}", ["chaos", *JOBS[job], *CHAOS, *flags]
     with open(scratch / f"seed-{seed}.out", "w+b") as output:
-        command = [*UNBROKEN, *words, f"--dir={directory}", f"--against={scratch / job}"]
+        command = [*UNBROKEN, *arguments, f"--dir={directory}", f"--against={scratch / job}"]
         growths = watch(subprocess.Popen(command, cwd=ROOT, stdout=output, stderr=output))
         output.seek(0)
         last = output.read().strip().rpartition(b"\n")[2]
-    report = msgspec.json.decode(last, type=Report) if last.startswith(b'{"event":"verdict"') else None
+    report = msgspec.json.decode(last, type=ChaosReport) if last.startswith(b'{"event":"verdict"') else None
     problems = list(problems_in(report, growths, directory)) if report else [f"no verdict: {last.decode()}"]
     for folder in () if problems else ("evidence", "history", "saves"):
         shutil.rmtree(directory / folder)
-    return Outcome(" ".join([job, *flags]), report, growths, problems, shlex.join(["unbroken", *words, "--dir=DIR"]))
+    repeat = shlex.join(["unbroken", *arguments, "--dir=DIR"])
+    return Outcome(" ".join([job, *flags]), report, growths, problems, repeat)
 
 
-def problems_in(report: Report, growths: list[Growth], directory: Path) -> Iterator[str]:
+def problems_in(report: ChaosReport, growths: list[Growth], directory: Path) -> Iterator[str]:
     for finding in report.findings:
         yield from (f"{finding.claim}: {violation}" for violation in finding.violations)
     for growth, (what, allowed) in itertools.product(growths, ALLOWED.items()):
@@ -102,7 +111,7 @@ def problems_in(report: Report, growths: list[Growth], directory: Path) -> Itera
 
 
 def watch(chaos: "subprocess.Popen[bytes]") -> list[Growth]:
-    """Samples all that `chaos` starts, until it exits."""
+    """Samples every process that `unbroken chaos` starts, until it exits."""
     samples: dict[tuple[psutil.Process, str], list[tuple[float, int, int]]] = defaultdict(list)
     while chaos.poll() is None:
         with suppress(psutil.Error):
@@ -123,7 +132,7 @@ def role_of(process: psutil.Process) -> str:
 
 
 def growth_of(role: str, samples: list[tuple[float, int, int]]) -> Growth:
-    """What is usual in the last quarter of a life, less the peak of its first half."""
+    """The median of the last quarter of a process's life, minus the peak of its first half."""
     early, late = samples[: max(len(samples) // 2, WARM_UP)], samples[-len(samples) // 4 :]
     amounts = {what: median(s[i] for s in late) - max(s[i] for s in early) for i, what in enumerate(ALLOWED)}
     return Growth(role, len(samples), amounts)
@@ -159,41 +168,43 @@ def summary(outcomes: list[Outcome], seconds: float) -> Iterator[str]:
 
 
 def train_references(scratch: Path) -> None:
-    commands = [[*UNBROKEN, "reference", *words, f"--dir={scratch / job}"] for job, words in JOBS.items()]
+    commands = [[*UNBROKEN, "reference", *arguments, f"--dir={scratch / job}"] for job, arguments in JOBS.items()]
     processes = [subprocess.Popen(command, cwd=ROOT, stdout=subprocess.DEVNULL) for command in commands]
     if any([process.wait() for process in processes]):  # noqa: C419
         sys.exit("A reference failed.")
 
 
 def storm(flags: argparse.Namespace, scratch: Path) -> Iterator[Outcome]:
+    """Runs consecutive seeds in parallel, until both --faults and --seeds are reached."""
     seeds, faults, started = itertools.count(flags.first_seed), 0, 0
     running: set[Future[Outcome]] = set()
-    with ThreadPoolExecutor(flags.parallel) as pool:
+    with ThreadPoolExecutor(flags.parallel) as threads:
         while True:
             usual = faults / max(started - len(running), 1)
             while len(running) < flags.parallel and (
                 faults + usual * len(running) < flags.faults or started < flags.seeds
             ):
-                running.add(pool.submit(run, next(seeds), scratch))
+                running.add(threads.submit(run, next(seeds), scratch))
                 started += 1
             if not running:
                 return
             done, running = wait(running, return_when=FIRST_COMPLETED)
             for future in done:
-                faults += faults_in([future.result()]).total() or flags.faults // 20  # So that failing runs end it too.
+                faults += faults_in([future.result()]).total() or flags.faults // 20  # Failed runs must count too.
                 yield future.result()
 
 
 def larger_runs(flags: argparse.Namespace, scratch: Path) -> Iterator[Outcome]:
+    """Runs the seeds that have relays or a two-way pipeline."""
     seeds = [*range(RELAYED, RELAYED + flags.relayed), *range(TWO_WAY, TWO_WAY + flags.two_way)]
-    with ThreadPoolExecutor(max(1, flags.parallel // 2)) as pool:  # They have up to twice the hosts.
-        yield from pool.map(lambda seed: run(seed, scratch), seeds)
+    with ThreadPoolExecutor(max(1, flags.parallel // 2)) as threads:  # They have up to twice the hosts.
+        yield from threads.map(lambda seed: run(seed, scratch), seeds)
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--faults", type=int, default=1000, help="at least (default: 1000)")
-    parser.add_argument("--seeds", type=int, default=12, help="at least (default: 12)")
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--faults", type=int, default=1000, help="inject at least this many (default: 1000)")
+    parser.add_argument("--seeds", type=int, default=12, help="run at least this many (default: 12)")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--relayed", type=int, default=8, help="further runs, with relays (default: 8)")
     parser.add_argument("--two-way", type=int, default=6, help="further runs, with that schedule (default: 6)")
@@ -202,7 +213,11 @@ def main() -> int:
         "--scratch", type=Path, default=ROOT / "build", help="logs, and all of a failed run, are kept under it"
     )
     parser.add_argument("--out", type=Path, help="also write the results to this file")
+    commands = parser.add_subparsers(dest="command", metavar="[scale]")
+    scale.add_flags(commands.add_parser("scale", help="1,000 workers on one machine", description=scale.__doc__))
     flags = parser.parse_args()
+    if flags.command:
+        return scale.main(flags)
     scratch, began = flags.scratch.absolute() / time.strftime("storm-%Y%m%d-%H%M%S"), time.monotonic()
     scratch.mkdir(parents=True)
     train_references(scratch)

@@ -4,12 +4,12 @@
 #
 # Add your job in an image of your own, which starts FROM this one.
 
-# The full image has the compiler for the two C kernels.
+# The full image has the compiler for the C extensions.
 FROM python:3.11-bookworm AS build
 RUN python -m venv /opt/unbroken
 ENV PATH=/opt/unbroken/bin:$PATH
 WORKDIR /source
-# Every host needs the same build of PyTorch, so the versions come from the lock.
+# Every host needs the same build of PyTorch, so the versions come from requirements.lock.
 COPY requirements.lock ./
 RUN pip install --no-cache-dir --no-deps --index-url https://download.pytorch.org/whl/cpu "$(grep ^torch== requirements.lock)"
 COPY pyproject.toml README.md LICENSE ./

@@ -1,9 +1,9 @@
 #!/bin/bash
-# Trains on every node of a Slurm job. All that follows the script's name goes to `unbroken join`:
+# Trains on every node of a Slurm job. The script's arguments are passed to `unbroken join`:
 #
 #     sbatch --nodes 8 deploy/slurm.sh job.py --dir /shared/run --workers 4 --stages 2
 #
-# A killed task is started again, alone. A preemption or the time limit saves the run and puts the job back in the queue.
+# A killed task is restarted on its own. On preemption or at the time limit, the run checkpoints and the job is requeued.
 #
 #SBATCH --job-name=unbroken
 #SBATCH --exclusive
@@ -15,7 +15,7 @@
 
 export UNBROKEN_TOKEN=${UNBROKEN_TOKEN:-$(openssl rand -hex 32)}
 
-# With no ETCD=A:PORT,B:PORT of your own, one runs beside this script. Slurm ends the job with this node anyway.
+# Unless you set ETCD=A:PORT,B:PORT, etcd runs on this node. Slurm ends the job anyway if this node fails.
 if [[ -z $ETCD ]]; then
     port=$((20000 + SLURM_JOB_ID % 5000 * 2)) data=$(mktemp -d)
     ETCD=$(hostname):$port
@@ -25,7 +25,7 @@ if [[ -z $ETCD ]]; then
     trap 'pkill -KILL --parent $etcd; kill -KILL $etcd; rm -rf "$data"' EXIT  # The etcd that pip installs is a wrapper.
 fi
 
-# A step of its own for each node, since Slurm cannot start one task of a step again.
+# One job step per node, since Slurm cannot restart a single task of a job step.
 keep_host() {
     while true; do
         srun --nodes 1 --ntasks 1 --nodelist "$1" --whole unbroken join "${@:2}" --etcd "$ETCD"
@@ -46,6 +46,6 @@ for host in "${hosts[@]}"; do
 done
 
 [[ $statuses == *" 0 "* ]] && exit 0
-# `scancel` ends this script too, so it does not come this far.
+# `scancel` ends this script too, so a cancelled job never reaches this line.
 [[ $statuses == *" 143 "* ]] && scontrol requeue "$SLURM_JOB_ID"
 exit 1

@@ -1,9 +1,9 @@
-"""A convolutional net that names the shapes in generated pictures.
+"""A convolutional net that classifies the shapes in generated pictures.
 
     unbroken run examples/convnet.py --dir runs/convnet --workers 4 --stages 2
 
-Its layers are very uneven, which makes it hard to cut. The first ones take most of the time and hand on large
-tensors, while the last ones hold nearly all the weights.
+Its layers are very uneven, which makes it hard to split into stages. The first layers take most of the time and
+produce large activations, while the last layers hold nearly all the weights.
 """
 
 from functools import partial
@@ -18,7 +18,7 @@ SHAPES = 6
 
 
 class Pictures:
-    """A disc, a square or a diamond, solid or hollow, somewhere in noise. The index decides everything."""
+    """A disc, a square or a diamond, solid or hollow, at a random place in noise. The index seeds the picture."""
 
     def __init__(self, side: int, size: int) -> None:
         self.size = size
@@ -55,7 +55,7 @@ def loss(logits: Tensor, shapes: Tensor) -> tuple[Tensor, int]:
 
 
 def job(steps: int = 200, side: int = 64, width: int = 32, batch: int = 576, micro_batch: int = 8) -> Job:
-    """`side` is a multiple of 16, and `width` of 4."""
+    """`side` must be a multiple of 16, and `width` a multiple of 4."""
     return Job(
         layers=[
             partial(convolution, 3, width),

@@ -24,13 +24,13 @@ Event = dict[str, Any]
 UNBROKEN = [sys.executable, "-m", "unbroken"]
 SIZES = {"blocks": 4, "width": 64, "sequence": 64, "batch": 24, "dropout": 0.1, "rate": 0.003}
 GPT = [str(Path(__file__).with_name("gpt.py")), *(f"--set={name}={value}" for name, value in SIZES.items())]
-# The run is stopped when the show is over, however fast the machine is.
+# `steps` is huge, so that the run lasts until the demo stops it, however fast the machine is.
 HOST = ["--set=steps=100000", "--stages=2", "--max-stages=2", "--deadline=2", "--save-every=20", "--max-restarts=0"]
 STEPS_BETWEEN = 15
 
 
 class Watcher:
-    """Reads a run's events, and tells the story."""
+    """Reads a run's events and prints what happens."""
 
     def __init__(self, process: "subprocess.Popen[str]", console: Console) -> None:
         assert process.stdout is not None
@@ -38,7 +38,7 @@ class Watcher:
         self.steps: dict[int, Event] = {}
         self.workers: list[Event] = []
         self.notes: dict[int, str] = {}
-        """By step: the change that it was the first to come after."""
+        """For the first step after each fault or join: what had happened."""
         self._console, self._latest = console, ""
 
     def until(self, kind: str, where: Callable[[Event], bool] = lambda _: True) -> Event:
@@ -59,7 +59,7 @@ class Watcher:
         self._console.print(f"\n{what}: {how}", style="bold yellow")
 
     def spare_worker(self) -> int:
-        """The process id of one whose stage has a replica, so that no save has to be loaded."""
+        """The process id of a worker that has a peer replica, so that losing it needs no checkpoint."""
         stage, _ = Counter(worker["stage"] for worker in self.workers).most_common(1)[0]
         return next(int(worker["pid"]) for worker in self.workers if worker["stage"] == stage)
 
@@ -70,8 +70,8 @@ class Watcher:
                 self._console.print(f"  step {event['step']:<4} loss {event['loss']:.4f}", style="dim")
         elif event["event"] == "layout":
             self.workers = event["workers"]
-            pools = Counter((w["layers"][0], w["layers"][-1]) for w in self.workers)
-            stages = [f"[layers {first}-{last}] x {count}" for (first, last), count in sorted(pools.items())]
+            replicas = Counter((w["layers"][0], w["layers"][-1]) for w in self.workers)
+            stages = [f"[layers {first}-{last}] x {count}" for (first, last), count in sorted(replicas.items())]
             self._console.print(f"  {len(self.workers)} workers: {' -> '.join(stages)}", style="cyan")
         elif event["event"] == "evicted":
             self._console.print(f"  evicted a worker: {event['reason']}", style="red")
@@ -90,9 +90,9 @@ def started(*words: str, token: str = "") -> Iterator["subprocess.Popen[str]"]:
 
 def train_through_faults(directory: str, console: Console) -> Watcher:
     token, words = secrets.token_hex(16), [*GPT, *HOST, f"--dir={directory}"]
-    with ExitStack() as held:
+    with ExitStack() as stack:
         console.print("Training a small GPT on 4 workers: 2 pipeline stages, each with 2 replicas", style="bold")
-        run = held.enter_context(started("run", *words, "--workers=4", token=token))
+        run = stack.enter_context(started("run", *words, "--workers=4", token=token))
         watcher = Watcher(run, console)
         etcd = watcher.until("started")["etcd"]
         watcher.train_on(workers=4)
@@ -106,7 +106,7 @@ def train_through_faults(directory: str, console: Console) -> Watcher:
         watcher.train_on(workers=2)
 
         watcher.announce("Add a new one", f"unbroken join gpt.py --etcd {etcd} ...")
-        newcomer = held.enter_context(started("join", *words, f"--etcd={etcd}", token=token))
+        newcomer = stack.enter_context(started("join", *words, f"--etcd={etcd}", token=token))
         watcher.train_on(workers=3)
 
         watcher.announce("Wake the frozen one", f"kill -CONT {frozen}")
@@ -127,15 +127,15 @@ def train_undisturbed(directory: str, steps: int, console: Console) -> dict[int,
         return {event["step"]: event for event in Watcher(process, console).events if event["event"] == "step"}
 
 
-def compare(ours: Watcher, theirs: dict[int, Event], console: Console) -> bool:
-    same = {n for n, step in theirs.items() if all(ours.steps[n][key] == step[key] for key in ("loss", "hash"))}
+def compare(faulty: Watcher, reference: dict[int, Event], console: Console) -> bool:
+    same = {n for n, step in reference.items() if all(faulty.steps[n][key] == step[key] for key in ("loss", "hash"))}
     table = Table("step", "", "loss, with faults", "loss, undisturbed", "all weights", box=None)
-    for number in sorted({1, len(theirs), *ours.notes}):
-        losses = [repr(steps[number]["loss"]) for steps in (ours.steps, theirs)]
-        table.add_row(str(number), ours.notes.get(number), *losses, "identical" if number in same else "DIFFERENT")
+    for number in sorted({1, len(reference), *faulty.notes}):
+        losses = [repr(steps[number]["loss"]) for steps in (faulty.steps, reference)]
+        table.add_row(str(number), faulty.notes.get(number), *losses, "identical" if number in same else "DIFFERENT")
     console.print("", table, "")
-    exact = len(same) == len(ours.steps)
-    summary = f"{len(same)} of {len(ours.steps)} steps have the same loss and weights, bit for bit."
+    exact = len(same) == len(faulty.steps)
+    summary = f"{len(same)} of {len(faulty.steps)} steps have the same loss and weights, bit for bit."
     console.print(summary, style="bold green" if exact else "bold red")
     return exact
 
@@ -143,9 +143,9 @@ def compare(ours: Watcher, theirs: dict[int, Event], console: Console) -> bool:
 def main() -> int:
     console = Console(markup=False, highlight=False)
     with tempfile.TemporaryDirectory(prefix="unbroken-demo-") as scratch:
-        ours = train_through_faults(f"{scratch}/run", console)
-        theirs = train_undisturbed(f"{scratch}/reference", len(ours.steps), console)
-    return 0 if compare(ours, theirs, console) else 1
+        faulty = train_through_faults(f"{scratch}/run", console)
+        reference = train_undisturbed(f"{scratch}/reference", len(faulty.steps), console)
+    return 0 if compare(faulty, reference, console) else 1
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 
     unbroken run examples/gpt.py --dir runs/gpt --workers 4 --stages 2 --set text=book.txt
 
-The defaults are the "desk" setting of benchmarks/README.md.
+The defaults are the local-12 setting of benchmarks/README.md.
 """
 
 import math
@@ -65,7 +65,7 @@ class Head(nn.Module):
 
 
 class Windows:
-    """Consecutive stretches of a text, each with the same stretch one byte later as its target."""
+    """Consecutive windows of a text. The target is the same window shifted by one byte."""
 
     def __init__(self, text: bytes, sequence: int) -> None:
         self.text, self.sequence = text, sequence
@@ -110,7 +110,7 @@ def job(
         return torch.optim.AdamW(groups, fused=True)
 
     def learning_rate(step: int) -> float:
-        # It does not depend on `steps`, so a finished run can be trained on.
+        # The rate does not depend on `steps`, so a finished run can be continued with a larger `steps`.
         return rate * min((step + 1) / warm_up, math.sqrt(warm_up / (step + 1)))
 
     return Job(

@@ -1,4 +1,4 @@
-"""A Hugging Face language model, trained on tokens in memory-mapped files. It needs the extra `huggingface`.
+"""A Hugging Face language model, trained on tokens in memory-mapped files. Needs unbroken[huggingface].
 
     unbroken run examples/llama.py --dir runs/llama --workers 4 --set model=MODEL --set 'tokens=data/*.bin'
     unbroken export runs/llama trained --huggingface MODEL
@@ -21,15 +21,15 @@ from unbroken import Job
 from unbroken.huggingface import CausalLM, token_loss
 
 # isort: split
-# After ours, which says how to install it.
+# Imported after unbroken.huggingface, which says how to install transformers if it is missing.
 from transformers import LlamaConfig
 
 
 class Tokens(torch.utils.data.Dataset[tuple[Tensor, Tensor]]):
-    """Windows over flat files of token ids, as `ndarray.tofile` writes them. A host's workers share the pages."""
+    """Windows over flat files of token ids, as `ndarray.tofile` writes them. Workers share the mapped memory."""
 
     def __init__(self, pattern: str, kind: str, sequence: int) -> None:
-        # Sorted, since every host must number the examples alike.
+        # Sorted, since every host must number the examples in the same way.
         paths = [path for path in sorted(glob.glob(pattern)) if os.path.getsize(path)]
         if not paths:
             raise FileNotFoundError(f"No file with tokens matches {pattern}.")

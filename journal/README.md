@@ -1,92 +1,162 @@
 # The journal
 
-Each entry has a problem, the options that were tried, their numbers, and the wrong guesses.
+The journal records why Unbroken is built as it is. Each entry covers one decision, and opens with the problem, the options and the result.
+The rest of an entry has every option that was tried with its measurements, what failed, and our wrong guesses.
+Entries describe the code at the time. [The docs](../docs/architecture.md) say what is true now.
 
-| exactness | |
-|---|---|
-| [gradient-sum.md](gradient-sum.md) | Gradients are summed as integers, so their order does not matter. |
-| [one-optimizer-per-part.md](one-optimizer-per-part.md) | An optimizer must not be able to tell how the model was cut. |
-| [preflight.md](preflight.md) | Before step 1, isolated layers are compared with a plain loop. Also related inputs, hooks, schedulers and wide gradients. |
-| [chain-check.md](chain-check.md) | A spot check also runs a layer with the next ones, if they could tell copies from its outputs. |
-| [spot-checks.md](spot-checks.md) | A fresh process computes samples of each step again, to find inexact jobs and faulty machines. |
-| [portable-arithmetic.md](portable-arithmetic.md) | The same bits on Intel and AMD, and what they cost. |
+To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit.md](commit.md) and [repair.md](repair.md).
 
-| faults | |
+- local-12, cluster-64, short-64, cluster-512 and large-model are [benchmark settings](../benchmarks/README.md#settings).
+- **The ideal** is the summed speed of one plain PyTorch loop on each core. **The peers** are the other trainers that we compare with.
+- A **race** is a timed comparison of variants, which usually take turns so that the machine's drift affects them alike. A **storm** is a run under a seeded series of faults.
+- Some scripts and raw results that entries name have left the tree. Commit `fae5830` has them: `git show fae5830:benchmarks/NAME.py` for a script
+  such as `race.py`, and `git show fae5830:benchmarks/results/NAME` for a result. To run such a script, check that commit out.
+  [This table](readable-step.md#the-renaming) translates the words of that commit.
+
+## Getting the same bits on any layout
+
+| entry | subject |
 |---|---|
-| [commit.md](commit.md) | A step happens everywhere or nowhere. |
-| [failure-detection.md](failure-detection.md) | Telling the dead, the stuck and the cut off from the slow. |
-| [call-timeout.md](call-timeout.md) | Letting a call outlast the deadline, while a hang is still noticed. |
-| [retries.md](retries.md) | Telling a transient error from a bad host and from a bug. |
-| [rendezvous.md](rendezvous.md) | Electing a coordinator, with no step waiting for etcd. |
-| [failover.md](failover.md) | Replacing it within the deadline, also when etcd's leader goes with it. |
-| [repair.md](repair.md) | Keeping the survivors' work when a fault breaks a step. |
-| [abandoning-gloo.md](abandoning-gloo.md) | Leaving a blocked Gloo group without ending the process. |
-| [saves.md](saves.md) | Saves with many writers that count wholly or not at all. |
+| [gradient-sum.md](gradient-sum.md) | Gradients are summed as integers, so the order of the additions does not matter. |
+| [one-optimizer-per-layer.md](one-optimizer-per-layer.md) | Each layer has its own optimizer, so the result cannot depend on how the model was cut into stages. |
+| [preflight.md](preflight.md) | Before step 1, the layers are compared with a plain PyTorch loop, and a job that differs is refused. |
+| [spot-checks.md](spot-checks.md) | A fresh process recomputes samples of each step, to find inexact jobs and faulty machines. |
+| [chain-check.md](chain-check.md) | A spot check also runs a layer together with the next ones, if they could tell its outputs from copies. |
+| [portable-arithmetic.md](portable-arithmetic.md) | How to get the same bits on Intel and AMD processors, and what it costs. |
+
+## Surviving faults
+
+| entry | subject |
+|---|---|
+| [commit.md](commit.md) | A step is applied on every worker or on none. |
+| [repair.md](repair.md) | After a fault, only the lost micro-batches are recomputed, and new workers catch up in the background. |
+| [failure-detection.md](failure-detection.md) | Telling dead, stuck and cut-off workers from slow ones. |
+| [call-timeout.md](call-timeout.md) | A call into the user's code may outlast the deadline, and a hang is still noticed. |
+| [retries.md](retries.md) | Telling a transient error in the user's code from a bad host and from a bug. |
+| [rendezvous.md](rendezvous.md) | Electing a coordinator through etcd, without making any step wait for etcd. |
+| [failover.md](failover.md) | Replacing the coordinator within the deadline, even when etcd's leader fails with it. |
+| [abandoning-gloo.md](abandoning-gloo.md) | Leaving a blocked Gloo process group without ending the process. |
+| [evaluation.md](evaluation.md) | Evaluating a held-out set as part of the next step, so that it survives faults as a step does. |
+
+## Checkpoints
+
+| entry | subject |
+|---|---|
+| [checkpoints.md](checkpoints.md) | A checkpoint with many writers counts completely or not at all. |
 | [edited-resumes.md](edited-resumes.md) | Refusing a resume whose data or code has changed where the preflight does not look. |
-| [store-trouble.md](store-trouble.md) | Checkpoints that stopped when two hosts lost the store, and a full store that was reported late. |
-| [evaluation.md](evaluation.md) | A held-out loss that outlives faults by riding on the next step. |
-| [oversize.md](oversize.md) | Training, moving and saving a model that no host can hold. |
-| [security.md](security.md) | Keeping strangers out with one token. |
-| [launching.md](launching.md) | Slurm, Kubernetes, and an etcd with TLS and logins. |
+| [store-trouble.md](store-trouble.md) | Two bugs: checkpoints stopped when two hosts lost the store, and a full store was reported late. |
 
-| speed | |
+## Schedules, planning and balancing
+
+| entry | subject |
 |---|---|
-| [schedules.md](schedules.md) | The order of passes, from GPipe to split backward passes. |
-| [two-way.md](two-way.md) | A two-way pipeline, and orders of passes raced on 64 hosts. |
-| [network-price.md](network-price.md) | What a byte and a message cost, the planner's use of that, and fewer pings. |
-| [planner.md](planner.md) | Choosing the stages, the cuts and the pools. |
-| [balancing.md](balancing.md) | Moving work off slow workers, and back. |
-| [errands.md](errands.md) | Balancing within a step, by handing backward passes to mates. |
-| [exchange.md](exchange.md) | Three ways to sum gradients over a pool, raced. |
-| [activations-on-gloo.md](activations-on-gloo.md) | Activations through torch.distributed's send and receive, raced against ZeroMQ. |
-| [packing.md](packing.md) | Lossless encodings for sums and activations between hosts, raced. |
-| [all-reduce-shape.md](all-reduce-shape.md) | Rows, hops, segments and slices of the all-reduce, chosen by a model. |
-| [step-overheads.md](step-overheads.md) | Where a step's time goes besides its passes. |
-| [one-machine.md](one-machine.md) | Shared memory, pings, schedules and the end of a step, with twelve workers on one machine. |
+| [schedules.md](schedules.md) | 1F1B, interleaved and zero-bubble schedules, compared. |
+| [two-way.md](two-way.md) | A two-way pipeline, and orders of passes compared on 64 hosts. |
+| [planner.md](planner.md) | Fitting the cost model that chooses the stages, the cuts and the data-parallel groups. |
+| [balancing.md](balancing.md) | Moving work off slow workers between steps, and back. |
+| [offloading.md](offloading.md) | Balancing within a step, by handing backward passes to peer replicas. |
+
+## Communication
+
+| entry | subject |
+|---|---|
+| [all-reduce-backends.md](all-reduce-backends.md) | Three all-reduce implementations, compared. |
+| [all-reduce-shape.md](all-reduce-shape.md) | How the all-reduce is divided into hops and messages, chosen with a cost model. |
+| [activations-on-gloo.md](activations-on-gloo.md) | Sending activations through torch.distributed, compared with ZeroMQ. |
+| [packing.md](packing.md) | Lossless encodings for gradient sums and activations, compared. |
+| [network-price.md](network-price.md) | What a byte and a message cost, and how the planner accounts for that. |
+
+## Speed on one machine
+
+| entry | subject |
+|---|---|
+| [step-overheads.md](step-overheads.md) | Where a step's time goes besides its forward and backward passes. |
 | [cost-of-passes.md](cost-of-passes.md) | Why a pass costs more than in a plain loop, item by item. |
-| [cheaper-passes.md](cheaper-passes.md) | A split backward pass with one call of autograd, raced against one graph for each chunk and traced graphs. |
-| [matrix-products.md](matrix-products.md) | Our own kernel, where PyTorch's is slow. |
-| [like-for-like.md](like-for-like.md) | The baselines lacked our GEMM and torchft lost groups, so our published figures were unfair. |
-| [starting.md](starting.md) | From the command to the first layout, on one core. |
-| [rack.md](rack.md) | The benchmark on many machines. |
-| [watching.md](watching.md) | A dashboard and TensorBoard files that cost the run next to nothing. |
-| [crowds.md](crowds.md) | Planning for a crowd: stragglers, returns, needless layouts and peers. |
-| [scale.md](scale.md) | A thousand workers under one coordinator. |
-| [relays.md](relays.md) | Relays combine a crowd's messages, so that few connections end at the coordinator. |
+| [cheaper-passes.md](cheaper-passes.md) | Splitting a backward pass with one call of autograd, compared with other ways to make passes cheaper. |
+| [gemm.md](gemm.md) | Our own GEMM kernel, for the AMD processors on which PyTorch's is slow. |
+| [one-machine.md](one-machine.md) | Shared memory, pings, schedules and the end of a step, with twelve workers on one machine. |
+| [starting.md](starting.md) | Shortening the time from the command to the first layout. |
+| [like-for-like.md](like-for-like.md) | Our published figures were unfair: the baselines lacked our GEMM, and torchft had lost some of its replica groups. |
 
-| checks | |
+## Many hosts and large models
+
+| entry | subject |
 |---|---|
-| [simulation.md](simulation.md) | Whole runs in one thread, with faults drawn from a seed. |
-| [job-fuzzer.md](job-fuzzer.md) | Generated jobs, with and without traps, against layouts, a resume and the plain loop. |
-| [planted-bugs.md](planted-bugs.md) | The bugs that each check is shown to catch. |
+| [cluster-64.md](cluster-64.md) | Speed, and the cost of each kind of fault, on 64 hosts. |
+| [scale.md](scale.md) | A thousand workers under one coordinator. |
+| [relays.md](relays.md) | Relays batch the hosts' messages, so that few connections end at the coordinator. |
+| [large-runs.md](large-runs.md) | Planning for large runs: stragglers, returning hosts, needless layouts and too many peers. |
+| [large-model.md](large-model.md) | Training, moving and checkpointing a model that no host can hold. |
+
+## Operating a run
+
+| entry | subject |
+|---|---|
+| [launching.md](launching.md) | Launching on Slurm and Kubernetes, and with an etcd that uses TLS and logins. |
+| [security.md](security.md) | Keeping attackers out with one shared token. |
+| [watching.md](watching.md) | A dashboard and TensorBoard files that do not slow the run. |
+
+## Testing
+
+| entry | subject |
+|---|---|
+| [simulation.md](simulation.md) | Whole runs simulated in one thread, with faults drawn from a seed. |
+| [simulating-the-real-worker.md](simulating-the-real-worker.md) | The real trainer, all-reduce and checkpoint writer in the simulation, on greenlets. |
 | [chaos.md](chaos.md) | A thousand faults against real processes. |
-| [audit.md](audit.md) | The promises checked from outside, on 16 machines. |
-| [second-audit.md](second-audit.md) | A fresh audit on 32 machines, with relays and without. |
-| [final-audit.md](final-audit.md) | A third audit, of the last commits, on two clusters of 32 hosts. |
-| [repair-bugs.md](repair-bugs.md) | What a review of repairs and joins found. |
+| [job-fuzzer.md](job-fuzzer.md) | Generated jobs, compared across layouts, across a resume and with a plain loop. |
+| [planted-bugs.md](planted-bugs.md) | The bugs that we plant to show that each check can fail. |
+| [changed-tests.md](changed-tests.md) | Whether each fault test that was changed is as strict as before. |
+
+## Independent audits and reviews
+
+| entry | subject |
+|---|---|
+| [audit.md](audit.md) | The first audit, which checked the promises from outside on 16 machines. |
+| [second-audit.md](second-audit.md) | A second audit, on 32 machines, with relays and without. |
+| [final-audit.md](final-audit.md) | A third audit, on two clusters of 32 hosts. |
+| [one-audit-harness.md](one-audit-harness.md) | The three audits' checks merged into one harness, with every old and new limit. |
+| [repair-bugs.md](repair-bugs.md) | What two reviews of repairs, joins and offloading found. |
 | [relay-bugs.md](relay-bugs.md) | What a review and a simulation of the relays found. |
-| [second-review.md](second-review.md) | What a review of the matrix product, the cheaper passes and `replay` found. |
-| [tidying.md](tidying.md) | A newcomer's reading of all the code, and the bugs that it found. |
-| [changed-tests.md](changed-tests.md) | Whether each fault test that was replaced is as strict as before. |
+| [second-review.md](second-review.md) | What a review of the GEMM kernel, the cheaper passes and `replay` found. |
+
+## The structure of the code
+
+| entry | subject |
+|---|---|
+| [readable-step.md](readable-step.md) | One function that reads from data to commit, and the change to standard terms. |
+| [readers.md](readers.md) | What misled two independent readers, and why the source did not shrink. |
+| [coordinator-structure.md](coordinator-structure.md) | The coordinator as separate state machines, with one liveness state for each worker. |
+| [tidying.md](tidying.md) | An earlier reading of all the code as a newcomer would read it, and the bugs that it found. |
 
 ## Open questions
 
-- **`make storm`** passes, but the worker that once gained three threads was never caught again, and most relays live too briefly to be judged ([chaos.md](chaos.md#holding-less)).
-- **A late upload** from a silent writer can put one shard into a store that has room for four saves only ([saves.md](saves.md#left-open)).
-- **On rack,** the cost of repair and the storm at a fault a minute meet their targets by less than the noise ([rack.md](rack.md#thirty-faults-of-each-kind)).
-- **1,000 hosts on today's code.** The relays and the new order of passes have run on 512 hosts, but the [run on 997](../benchmarks/README.md#results-on-larkspur) came before them.
-- **The peers in a storm at a fault a minute** have been compared like for like over fewer than 30 faults ([like-for-like.md](like-for-like.md)).
-- **`unbroken plan`** is about 20% too hopeful on separate hosts, since it times the layers on one of them, with no traffic ([network-price.md](network-price.md)).
-- **On one machine, some runs of the Llama changed layout 8 to 13 times in 26 steps,** and ran at as little as 0.66 of `31758e7`. The cause is not established ([one-machine.md](one-machine.md)).
-- **In a storm on 64 hosts,** one eviction of a worker that may have been healthy is unexamined ([benchmarks](../benchmarks/README.md#results-on-rack)).
-- **A starved coordinator** keeps its office, though another host is idle ([relays.md](relays.md#on-a-real-network)).
-- **Reports of an eviction** can be late if the coordinator freezes too, or false if it is cut off. A new one may miss a stalled newcomer, or [a worker that nobody awake knows of](simulation.md#the-last-runs) ([failover.md](failover.md#a-quiet-worker-and-a-new-coordinator)).
-- **Descriptors.** A worker in a larger pool holds more of them, and the storm's check cannot tell that from a leak ([chaos.md](chaos.md#still-open)).
-- **The simulation** has its own model of `worker/seat.py` and `worker/trainer.py`, since it has no tensors.
-- **On desk,** the planner sometimes picks cuts that are 7 to 9% slower ([step-overheads.md](step-overheads.md#what-is-left)), and about one join in four costs over half a step ([repair.md](repair.md#on-desk)).
+Faults:
+
+- **An `evicted` event can be late, false or missing.** It can be late if the coordinator freezes together with the worker, and false if the coordinator is cut off. A new coordinator may miss a new worker that has stalled, or [a dead worker that only frozen workers know of](simulation.md#the-last-runs) ([failover.md](failover.md#a-suspected-worker-and-a-new-coordinator)).
+- **A large run's new coordinator can evict a healthy worker** that its predecessor was still waiting for, and so can one that has to restore ([changed-tests.md](changed-tests.md)).
+- **`make audit` has not passed as a whole.** It found a restore 0.4 s after a partition healed, and one of its checks can mistake a returning host's old events for a rollback ([one-audit-harness.md](one-audit-harness.md)).
+- **One eviction is unexplained.** In a storm on 64 hosts, a worker that may have been healthy was evicted, and we have not examined why ([cluster-64.md](cluster-64.md#notes-on-the-runs-at-582e738)).
+- **A coordinator that gets too little processor time keeps the leadership,** even when another host is idle ([relays.md](relays.md#on-a-real-network)).
+- **A store can briefly hold a fifth checkpoint,** although room for four should be enough. A late upload from a silent writer can add one shard ([checkpoints.md](checkpoints.md#left-open)).
+- **A leak of threads is not ruled out.** In `make storm`, one worker once gained three threads, which never happened again, and most relays live too briefly to show a leak ([chaos.md](chaos.md#fewer-threads-and-descriptors)).
+- **The storm's check for leaked file descriptors can raise a false alarm.** A worker in a larger data-parallel group holds more descriptors, and the check cannot tell that from a leak ([chaos.md](chaos.md#still-open)).
+
+Speed:
+
+- **`unbroken plan` is about 20% too optimistic on separate hosts,** since it times the layers on one host, with no network traffic ([network-price.md](network-price.md)).
+- **Some runs of the Llama on one machine go through 8 to 14 layouts in 26 steps,** and run at as little as 0.66 of the speed of `31758e7`. One of the latest five runs did. We have not found the cause ([one-machine.md](one-machine.md)).
+- **On local-12, the planner sometimes picks cuts that are 7 to 9% slower** ([step-overheads.md](step-overheads.md#what-is-left)), and about one join in four costs over half a step ([repair.md](repair.md#on-local-12)).
+
+Measurements that are missing or too noisy:
+
+- **Today's code has not run on 1,000 hosts.** The relays and the new order of passes have run on 512 hosts, but the [run on 997](scale.md#the-figures-on-512-and-1000-hosts) came before them.
+- **Two targets on cluster-64 are met by less than the noise:** the cost of repair, and the speed kept at a fault a minute ([cluster-64.md](cluster-64.md#thirty-faults-of-each-kind)).
+- **The comparison with the peers at a fault a minute is short.** The like-for-like runs had fewer than 30 faults ([like-for-like.md](like-for-like.md)).
 
 ## The next bottleneck
 
-On one machine it is Python, in many small pieces ([cheaper-passes.md](cheaper-passes.md#what-is-left)). On many, passes take 1.3 times as long as the ideal's, mostly because [the network uses the same core](network-price.md),
-and a fifth of a step on cluster-64 is waiting for hosts whose speed has just changed. Half of a step on short-64 is waiting: for the pipeline to fill and drain, and for the first stages'
-all-reduce, which nothing hides ([two-way.md](two-way.md)). We would next try routing forward passes by load, smaller first stages, and a balancer that undoes a layout that did not pay.
+On one machine the bottleneck is Python's overhead, in many small pieces ([cheaper-passes.md](cheaper-passes.md#what-is-left)).
+
+On many hosts, passes take 1.3 times as long as in a plain loop, mostly because [the network uses the same core](network-price.md).
+A fifth of a step on cluster-64 is waiting for hosts whose speed has just changed. Half of a step on short-64 is waiting: for the pipeline to fill and drain, and for the first stages'
+all-reduce, which no computation overlaps ([two-way.md](two-way.md)). We would next try routing forward passes by load, smaller first stages, and a balancer that undoes a change of layout that did not pay.

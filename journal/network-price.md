@@ -1,10 +1,10 @@
-# What the network costs, and what the planner makes of it
+# What the network costs, and how the planner accounts for it
 
-On one-core hosts the network runs on the only core. At `31758e7` the planner knew one fixed price for a byte and none for a message, so on
-short-64 it chose layouts that sent the most. It now prices both, measures the rate in a run's first steps, and picks 8 stages of `zb-h1`
-there. Sending fewer heartbeats and pings gained too little to be worth slower detection of faults.
+On one-core hosts, network traffic uses the same core as training: we measured about 2.2 ms for a message and 10 ms for a megabyte. At `31758e7` the planner assumed one fixed cost for a byte and none for a message, so on
+the short-64 benchmark it chose the layouts that sent the most. It now counts both costs, measures the network's rate in a run's first steps, and picks 8 stages of `zb-h1`
+there, the fastest layout that we measured (1.41 s a step). We also tried sending fewer heartbeats and pings, which gained too little to be worth slower detection of faults.
 
-## The price
+## The cost
 
 All 64 virtual machines ran a plain training loop while a second process on each sent and received over TCP, in phases of 8 s, twice.
 
@@ -16,21 +16,22 @@ All 64 virtual machines ran a plain training loop while a second process on each
 | 128 KB, 40 times a second | 15% |
 | 100 bytes, 40 times a second, to 16 peers or to one | 8 to 9% |
 
-So a message costs about 2.2 ms and a megabyte 10 ms, both ends together. A third of that shows up as slower passes, and not as time off the core.
+So a message costs about 2.2 ms and a megabyte 10 ms, both ends together. A third of that shows up as slower passes, and not as time during which the training thread is descheduled.
 A worker of cluster-64 sends about 37 MB in 80 messages a step, which is 0.55 s beside the ideal's 3.5 s. That is with [packing](packing.md).
 
 ## The planner
 
-- **Messages have a price,** and the all-reduce's bytes and messages come from its real hops (`traffic` in `plan/butterfly.py`).
-- **The rate is measured.** In the first steps each vote says how long the worker was kept off its core, and how long its all-reduce took.
-  `measured_link` in `coordinator/calibration.py` takes the dearer of the two.
+- **Messages have a cost,** and the all-reduce's bytes and messages come from its real hops (`traffic` in `plan/butterfly.py`).
+- **The rate is measured.** In the first steps each worker's vote says how long the worker was descheduled, and how long its all-reduce took.
+  `measured_link` in `coordinator/balancer/calibration.py` derives a rate from each, and takes the slower one.
 - **A straggler delays messages as well as passes,** so the allowance for the slowest host is now a share of the whole load.
-- **A further stage costs 0.5% in a close race, not 2%,** where every group has six workers or more. Otherwise 8 stages would have to beat 4 by 8%.
+- **When layouts are close, each further stage is penalised by 0.5%, not 2%,** if every data-parallel group has six workers or more. Otherwise 8 stages would have to beat 4 by 8%.
 - **Half of the workers may be left out** if less than a quarter of a step is computing, the gain is 15%, and every stage keeps three replicas
-  and a holder of its state. Our first version had neither of the last two conditions, and a test of large models caught it.
+  and a worker that already holds its state. Our first version had neither of the last two conditions, and a test of large models caught it.
   No setting that we measured triggers this rule, so only the model and the tests have exercised it.
 
-Two constants were fitted to eight runs ([two-way.md](two-way.md)), with the rate left at 150 MB/s. Predicted against measured seconds:
+Two constants were fitted to eight runs ([two-way.md](two-way.md)), with the rate left at 150 MB/s. The table gives measured and predicted seconds a step,
+by schedule and number of stages. All columns but the last are short-64.
 
 | | `zb-h1`, 4 | `zb-h1`, 6 | `zb-h1`, 8 | `two-way`, 6 | `two-way`, 4 | `zb-v`, 6 | `zb-v`, 4 | cluster-64, `two-way` |
 |---|---|---|---|---|---|---|---|---|
@@ -39,23 +40,23 @@ Two constants were fitted to eight runs ([two-way.md](two-way.md)), with the rat
 | the first fit | 1.58 | 1.47 | **1.43** | 1.59 | 1.64 | 1.54 | 1.62 | 5.92 |
 | now | 1.57 | 1.49 | **1.46** | 1.64 | 1.65 | 1.59 | 1.63 | 6.16 |
 
-The fifth to seventh ran on slower hosts, and are scaled by their ideal. This is a fit, not a test of the model.
-The first fit [chose wrongly on cluster-64](two-way.md#two-regressions), so the second has a further term, and that setting's `zb-h1` as a ninth run.
+The fifth to seventh runs were on slower hosts, and are scaled by those hosts' ideal. This is a fit, not a test of the model.
+The first fit [chose wrongly on cluster-64](two-way.md#two-regressions), so the second has a further term, and uses that setting's `zb-h1` as a ninth run.
 
 ## Small messages
 
-Changes in step time within one run, as in [two-way.md](two-way.md#how-we-measured).
+The table gives changes in step time within one run, measured as in [two-way.md](two-way.md#how-we-measured).
 
 | option | cluster-64 | short-64 | kept? |
 |---|---|---|---|
 | no ping to a peer that is being sent data | not measured alone | | yes |
-| load reports only from a worker that is late ([errands.md](errands.md#load-reports-on-demand)) | not measured alone | | yes |
+| load reports only from a worker that is late ([offloading.md](offloading.md#load-reports-on-demand)) | not measured alone | | yes |
 | a ping every 1.3 s in place of 0.5 s | -2.4 ± 1.0%, and -0.7 ± 1.4% | +1%, between two runs | no |
 | a tenth of even those pings | -1.1 ± 1.6% | -1.0 ± 1.2% | no |
 | a tenth of the heartbeats | -0.2 ± 1.6% | -1.9 ± 1.2% | no |
 | a tenth of both, by `--deadline 50` | | -4%, between two runs | no |
 
-The sparser pings first got a healthy worker evicted, whose layer held the GIL. The cause was that a worker's clock leaves such pauses out, so
-its next ping did not seem due. Commit `e3cbc5c` mends that and passes the test, but we left it out: a point or two does not pay for a smaller margin.
+The less frequent pings at first got a healthy worker evicted, whose layer held the GIL. The cause was that a worker's clock leaves such pauses out, so
+its next ping did not seem due. Commit `e3cbc5c` fixes that and passes the test, but we did not adopt it: a point or two of speed does not pay for a smaller safety margin.
 
 **Wrong guess.** From the first table we expected small messages to cost 8%. They cost 3 to 4%, probably because ours travel in bursts, and partly while the worker waits anyway.

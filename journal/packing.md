@@ -1,17 +1,19 @@
-# Packing what travels between hosts
+# Lossless packing of gradient sums and activations
 
-## The problem
+On one-core virtual machines, each byte sent between hosts costs about 15 ns of the only core, sender and receiver together. The all-reduce sent
+8 bytes a parameter for partial sums and 4 for totals, which on the short-64 benchmark took as much processor time as plain PyTorch needs for the whole step.
+We compared two bit-packing codes of our own with blosc and zstd, on recorded tensors. Bit-packing in blocks of 64 elements won. It shrinks a partial
+sum from 8 bytes to 4.19, and takes 1.2 ns an element to encode and decode.
 
-On one-core virtual machines a byte costs about 15 ns of the only core, sender and receiver together. The all-reduce sent
-8 bytes a parameter on the way in and 4 on the way out. On short-64 that took as much processor time as the ideal's whole step.
+## Why the data can be packed
 
 A partial sum adds a few float32 gradients on a fixed-point scale. In recorded sums, an element has 26 to 29 significant bits, between
 empty top bits and trailing zeros. A float's exponent has 2.4 to 2.8 bits of entropy, given the largest among its 64 neighbours.
 
 ## The race
 
-`benchmarks/packing_samples.py` trains each job for 30 updates (the GPTs and the GRU with fewer blocks) and records sums of so many micro-batches,
-totals of 48, and the activations in the middle of the model. `benchmarks/packing.py` races on them. A cell has, for one element:
+`benchmarks/packing_samples.py` trains each job for 30 updates (the GPTs and the GRU with fewer blocks). It records partial sums of the number of micro-batches that each row names,
+totals of 48, and the activations in the middle of the model. `benchmarks/packing.py` times the encodings on them. Both scripts are at commit `fae5830`. Each entry gives, for one element:
 **bytes / ns to encode and decode (and add) / cost in ns at 15 ns a byte**. Times are a thread's CPU time, the median of 7, on a busy AMD EPYC.
 
 | | raw | bit-packing by blocks | a code for each element | blosc: bit shuffle, lz4 | blosc: byte shuffle, zstd | zstd |
@@ -31,31 +33,31 @@ totals of 48, and the activations in the middle of the model. `benchmarks/packin
 | convnet, activations | 4.00 / 0.1 / 60 | 0.62 / 0.9 / 10 |  | 1.43 / 6.3 / 28 | 0.60 / 11.6 / 21 | 0.55 / 5.2 / 13 |
 | convnet, their gradients | 4.00 / 0.1 / 60 | 3.49 / 1.2 / 54 |  | 3.36 / 4.8 / 55 | 2.69 / 21.4 / 62 | 2.37 / 12.9 / 48 |
 
-- **Bit-packing by blocks** (`wire/packing.py`) gives 64 elements one width and one shift. A block of zeros costs 3 bytes, which covers
+- **Bit-packing by blocks** (`comm/packing.py`) gives 64 elements one width and one shift. A block of zeros costs 3 bytes, which covers
   an embedding's untouched rows. A mask leaves out scattered zeros, as after a ReLU. It takes bf16 activations from 2 bytes to 1.47.
-- **A code for each element** adds 2 bits for the element's top and 3 for its shift. It is 2.5 bits shorter, and within half a bit of an
-  ideal entropy code for those two positions. But each element's place depends on the one before, so it does not vectorise, and it loses by 3 to 6%.
+- **A code for each element** adds 2 bits for the position of the element's top bit and 3 for its shift. It is 2.5 bits shorter, and within half a bit of an
+  ideal entropy code for those two positions. But each element's offset depends on the element before, so the code does not vectorise, and it loses by 3 to 6%.
   It would win where a byte costs over 25 ns. Its source is `benchmarks/packing_per_element.c` in the commit "Race encodings on recorded gradients".
 - **A shift for each element with one width for the block** takes 34.3 bits where the block alone takes 33.2 (short-64, sums of 6).
   **float32 plus a packed residual** takes 5.06 bytes against 4.19. Both lost on size, so neither was timed.
-- **Libraries.** Bit shuffle with lz4 comes closest. It is 11 to 16% dearer on dense sums, and would be a new dependency. zstd wins once, on the convnet's
+- **Libraries.** Bit shuffle with lz4 comes closest. It costs 11 to 16% more on dense sums, and would be a new dependency. zstd wins once, on the convnet's
   activation gradients, probably because values repeat in them.
 
 Bit-packing by blocks won or came within 1% everywhere else, and one kernel serves integers and floats.
 
 ## When to pack
 
-The sender decides alone, and a message says whether it is packed. It packs if the peer is on another host, the C kernel is built,
-the tensor has 16 KiB or more, and packing takes off 4% or more. Only a step's messages are packed: packing state would copy
-it, when memory is tightest. A host without the kernel sends raw bytes and unpacks with NumPy, at about 18 ns an element. That still pays
-for sums (81 against 120), but not for dense floats (70 against 60), so build the kernel on every host.
+The sender decides alone, and a message says whether it is packed. The sender packs if the peer is on another host, the C kernel is built,
+the tensor has 16 KiB or more, and packing removes 4% or more. Only a step's messages are packed: packing a state transfer would copy
+the state when memory is tightest. A host without the kernel sends raw bytes and unpacks with NumPy, at about 18 ns an element. That still pays
+for sums (a cost of 81 ns against 120), but not for dense floats (70 against 60), so build the kernel on every host.
 
-There is no switch for fast networks. Sums pay once a MB costs 0.3 ms, and dense floats at 2 ms. Encryption alone costs about 1.2 ms on this
+There is no switch for fast networks. Packing sums pays once sending a MB costs 0.3 ms, and packing dense floats at 2 ms. Encryption alone costs about 1.2 ms on our test
 machine, so on the fastest link sums still gain, and floats lose at most half a nanosecond an element. Without AVX-512 the
 codec takes 1.5 ns with AVX2, and 2.4 to 2.9 ns with SSE2.
 
-`python benchmarks/exchange.py --ranks 16 --cells 800000 2660000 --rounds 2 --contestants zeromq zeromq-plain` shows the fast case, since loopback
-costs a tenth of what those hosts' network does. CPU ms of a rank in three alternating runs, on a busy machine:
+At commit `fae5830`, `python benchmarks/exchange.py --ranks 16 --cells 800000 2660000 --rounds 2 --contestants zeromq zeromq-plain` shows the case of a fast network, since loopback
+costs a tenth of what the virtual machines' network does. The table has one rank's CPU ms for an all-reduce, in three alternating runs on a busy machine:
 
 | parameters | | before | packed |
 |---|---|---|---|
@@ -71,6 +73,6 @@ which pack to almost nothing. It now sums normally distributed gradients, on bot
 
 ## Wrong guesses
 
-- We expected to need a shift for each element. But the scale already cuts off the smallest gradients' last bits, and the
+- We expected to need a shift for each element. But the fixed-point scale already cuts off the smallest gradients' last bits, and the
   block's width is only 7 bits above the average element's.
 - We meant to forward packed totals as they are. Packing a slice again takes 0.2 ms, once for all peers of a hop, so the code does that.

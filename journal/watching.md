@@ -1,45 +1,48 @@
-# Watching a run without slowing it
+# A dashboard and TensorBoard files that do not slow the run
 
-A dashboard, metrics and TensorBoard files may cost 1% of the goodput, also on 1,000 one-core hosts. Nobody looks at
-999 of those, and any of them may die. The options below were weighed, not raced: only the chosen ones were built.
+A dashboard, metrics and TensorBoard files may cost at most 1% of the training speed, even on 1,000 one-core hosts. Nobody looks at
+999 of those hosts, and any of them may die. We weighed running the dashboard in the coordinator, in a thread of each host, or in a process of its own, and built a process that starts
+at the first visit and reads the store. With twelve workers, watching took at most 0.4% of the cores, and no slowdown showed within the noise.
+
+The options below were compared by reasoning. Only the chosen ones were built.
 
 ## The dashboard
 
-| where it could run | why not |
+| where it could run | assessment |
 |---|---|
 | in the coordinator | A visitor would share an interpreter lock with every commit, and the address would move at each failover. |
-| in a thread of each host, fed by its events | It would share that lock with the host's heartbeat, and a host that joined late has not heard the past. |
+| in a thread of each host's agent, fed by its events | It would share that lock with the host's heartbeat, and a host that joined late has not seen the earlier events. |
 | in a process on each host, always | 25 MiB and an idle interpreter, a thousand times. |
-| **in a process that starts at the first visit, and reads the store** | Chosen. The host holds the socket, and a thread that sleeps in `poll`. The same code serves a past run. |
+| **in a process that starts at the first visit, and reads the store** | Chosen. The agent holds the socket, and a thread that sleeps in `poll`. The same code serves a finished run. |
 
 The page is plain JavaScript and SVG, since it must work with no internet and there is no build step. The server keeps
-at most 600 slices of the history, and joins neighbours when it runs out. So the answer does not grow with the run.
+at most 600 slices of the history, and merges neighbouring slices when it runs out. So the response does not grow with the run.
 
 ## TensorBoard
 
-The usual writer appends from the trainer. Here steps are reported again after a restore, a coordinator dies with
-points unwritten, two can be in office at once, and S3 cannot append. So the files are made from the history, which has
-no gap, and never changed. File N is written with create-if-absent, and names the place in the history where it ends.
+The usual TensorBoard writer appends to a file from the trainer. Here steps are reported again after a restore, a coordinator dies with
+points unwritten, two coordinators can lead at once, and S3 cannot append. So the files are made from the run's history, which has
+no gap, and are never changed. File N is written with create-if-absent, and names the place in the history where it ends.
 A writer needs no lock and no memory, and can be killed at any time. The price is many small files, so the wait between
 them grows from 30 s to ten minutes.
 
 ## Costs
 
-Processor time on a busy shared machine, with the store in memory. The long run is recorded by `tests/weeks.py`, and
+Processor time on a busy shared machine, with the store in memory. The long run is recorded by `tests/support/large_run.py`, and
 lacks the examples' indices, which are most of a real history.
 
-| | to start | each look, every 2 s | memory | answer |
+| | to start | each refresh, every 2 s | memory | response |
 |---|---|---|---|---|
 | a live run on 2 workers | 0.13 s | 2 ms | 25 MiB | 11 kB |
 | 1,000 workers, 180,000 steps, 233 segments | 1.3 s | 10 ms | 30 MiB | 205 kB |
 
 One TensorBoard write took 0.35 s, on one host: 1.2% of a core at first and 0.06% in a long run, at nice 10. `--help`
 took 0.10 to 0.18 s.
-Each look lists the history, which will be slow on S3 with tens of thousands of segments. That was not measured.
+Each refresh lists the history's segments, which will be slow on S3 with tens of thousands of them. That was not measured.
 
-## What it costs desk
+## What it costs on local-12
 
-**No slowdown showed, but the noise is too large to prove the 1%.** A machine's speed drifts, so two runs of desk went at
+**No slowdown showed, but the noise is too large to prove the 1%.** A machine's speed drifts, so two runs of local-12 went at
 the same time, under `taskset` on cores 0-11 and 16-27 of an otherwise idle 32-core virtual machine (AMD EPYC, `46eacbf`).
 One had `--dashboard off`. The other had `--tensorboard --dashboard PORT`, and a script that was free to use any core
 fetched `/view.json` and `/metrics` every 2 s. Each pair ran for about a minute. The times are means after step 8.
@@ -56,14 +59,14 @@ fetched `/view.json` and `/metrics` every 2 s. Each pair ran for about a minute.
 The mean is -2.3%, the range -8.1% to +1.7%, and the 95% interval of the mean -5.9% to +1.3%. Watching cannot make a run
 faster, so that is noise: cores 16-27 were the faster side in five pairs of six. Both runs of a pair had the same hash.
 
-Processor time says more. The server's includes 0.11 to 0.17 s to start. The writer ran once in each pair, and was not
-timed alone: the host's ended children took 1.6 to 2.4 s, which also counts those of its start. (On a tiny job, on another
+Processor time is a more precise measure. The server's time includes 0.11 to 0.17 s to start. The TensorBoard writer ran once in each pair, and was not
+timed alone: the agent's finished child processes took 1.6 to 2.4 s, which also counts those of its start. (On a tiny job, on another
 machine, that was 0.49 s before the write and 0.45 s for it.) Even so, server and children together took at most 0.4% of
 the 12 cores. That is no bound on the goodput, since a step can wait for the one worker that shares a core with them.
 
-## What looking at it found
+## What looking at the dashboard found
 
 - A healthy run showed as stale, since a busy disk held up its writes for 30 s. The banner had said that the run was
   killed or could not reach its store. It now names a slow store first.
-- In that run the banner was green while a save hung. It now turns amber on a warning that is newer than the last save.
-- The test of `--help` caught NumPy, which a change to the planner had pulled in, within minutes of being written.
+- In that run the banner was green while a checkpoint hung. It now turns amber on a warning that is newer than the last checkpoint.
+- The test of `--help` caught an import of NumPy, which a change to the planner had pulled in, within minutes of being written.

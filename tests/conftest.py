@@ -1,4 +1,4 @@
-"""Tests that train in their own process use one thread, as workers do. More would only wait for each other."""
+"""Tests that train in their own process use one thread, as workers do. More threads would compete for the cores."""
 
 import torch
 

@@ -12,9 +12,9 @@ from pathlib import Path
 import psutil
 import pytest
 
-from tests.harness import ROOT, Event, bits_of, sets, unbroken
-from tests.keepsakes import JOB
-from tests.servers import eventually
+from tests.support.checkpoint_runs import JOB
+from tests.support.harness import ROOT, Event, bits_of, sets, unbroken
+from tests.support.servers import eventually
 
 CONFIGURATION = """
 ClusterName=test
@@ -120,7 +120,7 @@ def test_a_killed_task_and_a_preemption_change_no_bit(tmp_path: Path) -> None:
     unbroken("verify", tmp_path / "run", "--against", tmp_path / "reference")
 
 
-def test_a_cancelled_job_saves_and_stays_cancelled(tmp_path: Path) -> None:
+def test_a_cancelled_job_checkpoints_and_stays_cancelled(tmp_path: Path) -> None:
     batch = Batch(tmp_path)
     batch.train_on_all()
     ask("scancel", batch.id)

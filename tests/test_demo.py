@@ -1,10 +1,10 @@
-"""`make demo` tells its story, and the story is true."""
+"""`make demo` runs through its faults and ends bit-identical to the reference."""
 
 import re
 import subprocess
 import sys
 
-from tests.harness import PATIENCE, ROOT
+from tests.support.harness import PATIENCE, ROOT
 
 
 def test_the_demo_survives_its_faults_with_every_bit() -> None:

@@ -1,4 +1,4 @@
-"""The files in deploy/ that no test can run pass their validators, and give `join` flags that it takes."""
+"""The files in deploy/ that no test can run pass their validators, and use only valid flags of `join`."""
 
 import re
 import shutil
@@ -10,7 +10,7 @@ import kubernetes_validate
 import pytest
 import yaml
 
-from tests.harness import ROOT
+from tests.support.harness import ROOT
 from unbroken.cli.main import command_line
 
 DEPLOY = ROOT / "deploy"

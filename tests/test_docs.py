@@ -1,6 +1,7 @@
-"""The commands in the README and docs/ work. They are run as written, with a few words added to keep them small.
+"""The README and docs/ stay true: their commands work, and their links, source paths and names exist.
 
-The `console` blocks of projection.md are run by test_plan_command.py.
+Commands are run as written, except that the slow ones get extra arguments that make them small. The `console` blocks of
+projection.md are run by tests/cli/test_plan_command.py.
 """
 
 import os
@@ -16,22 +17,26 @@ from typing import get_args
 import numpy
 import pytest
 
-from tests.harness import PATIENCE, ROOT
+from tests.support.harness import PATIENCE, ROOT
 from unbroken.cli.main import command_line
 from unbroken.events import Event
 
-PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]
-ADDED = {
+README, PACKAGE = ROOT / "README.md", ROOT / "src/unbroken"
+PAGES = [README, *sorted(ROOT.glob("docs/*.md"))]
+EXTRA_ARGUMENTS = {
     "unbroken run examples/gpt.py": "--set blocks=2 --set width=16 --set sequence=16 --set batch=8",
     "unbroken run examples/llama.py": "--set steps=2 --set sequence=8 --set batch=8 --workers 2",
     "unbroken chaos": "--set steps=3 --set width=16 --workers 2 --deadline 60",  # test_chaos.py has the faults.
     "unbroken dashboard": "--dashboard 0",
     "tensorboard": "--port 0",
-    "make": "--dry-run --directory " + shlex.quote(str(ROOT)),  # test_demo.py has the demo.
 }
 SERVERS = ("unbroken dashboard", "tensorboard")
-NOT_HERE = (". .venv/bin/activate", "kubectl", "etcdctl")
-"""test_etcd_tls.py gives etcdctl the same orders."""
+SKIPPED = ("kubectl", "etcdctl")
+"""test_etcd_tls.py gives etcdctl the same commands."""
+MAKE_RUNS_GPT = "unbroken run examples/gpt.py --dir runs/gpt --workers 4 --stages 2 --set steps=20"
+"""Creates the run directory that some pages inspect."""
+NOT_SOURCE = {"JOB.py", "train.py", "DIR/chaos/", "claims/", "train/", "eval/", "throughput/", "membership/"}
+"""Placeholders, folders of a run's directory and TensorBoard tags, which look like source paths."""
 
 
 def blocks(page: Path, language: str) -> list[str]:
@@ -41,7 +46,7 @@ def blocks(page: Path, language: str) -> list[str]:
 
 def commands(page: Path) -> list[str]:
     lines = (re.sub(r"(^|\s+)#.*", "", line) for block in blocks(page, "sh") for line in block.splitlines())
-    return [line for line in lines if line and not line.startswith(NOT_HERE)]
+    return [line for line in lines if line and not line.startswith(SKIPPED)]
 
 
 def execute(line: str, folder: Path) -> None:
@@ -50,7 +55,7 @@ def execute(line: str, folder: Path) -> None:
         after = words.index("join" if words[0] == "unbroken" else "deploy/slurm.sh") + 1
         command_line().parse_args(["join", "--etcd", "a:1", *words[after:]])
         return
-    words += [word for start, added in ADDED.items() if line.startswith(start) for word in shlex.split(added)]
+    words += [word for start, extra in EXTRA_ARGUMENTS.items() if line.startswith(start) for word in shlex.split(extra)]
     env = os.environ | {"PATH": sysconfig.get_path("scripts") + os.pathsep + os.environ["PATH"]}
     if not line.startswith(SERVERS):
         subprocess.run(words, cwd=folder, env=env, check=True, timeout=PATIENCE)
@@ -60,14 +65,14 @@ def execute(line: str, folder: Path) -> None:
     ) as server:
         try:
             assert server.stdout is not None
-            url = next(url for said in server.stdout for url in re.findall(r"http://(?:localhost|127\.)\S+", said))
+            url = next(url for text in server.stdout for url in re.findall(r"http://(?:localhost|127\.)\S+", text))
             with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=PATIENCE) as page:
                 assert page.status == 200
         finally:
             os.killpg(server.pid, signal.SIGKILL)
 
 
-def bring_a_model_and_tokens(folder: Path) -> None:
+def write_model_and_tokens(folder: Path) -> None:
     import transformers
 
     sizes = {"vocab_size": 32, "hidden_size": 16, "intermediate_size": 16, "num_attention_heads": 2}
@@ -81,12 +86,11 @@ def bring_a_model_and_tokens(folder: Path) -> None:
 def test_the_commands_work(page: Path, tmp_path: Path) -> None:
     lines = commands(page)
     (tmp_path / "examples").symlink_to(ROOT / "examples")
-    if page.name == "your-model.md":
-        (tmp_path / "job.py").write_text(blocks(page, "python")[0])
+    (tmp_path / "job.py").write_text(blocks(README, "python")[0])  # Exactly as a reader would paste it.
     if page.name == "huggingface.md":
-        bring_a_model_and_tokens(tmp_path)
-    if page.name != "README.md" and any("runs/gpt" in line for line in lines):
-        lines.insert(0, next(line for line in commands(PAGES[0]) if line.startswith("unbroken run")))
+        write_model_and_tokens(tmp_path)
+    if any("runs/gpt" in line for line in lines):
+        lines.insert(0, MAKE_RUNS_GPT)
     for line in lines:
         execute(line, tmp_path)
 
@@ -94,6 +98,32 @@ def test_the_commands_work(page: Path, tmp_path: Path) -> None:
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
 def test_no_command_hides_in_an_unmarked_block(page: Path) -> None:
     assert not re.search(r"^(sudo|unbroken|make|pip|python) ", "".join(blocks(page, "")), re.MULTILINE)
+
+
+def test_the_readme_is_short() -> None:
+    assert len(README.read_text().split()) <= 1000
+
+
+def test_the_readme_runs_its_job_unchanged() -> None:
+    """So `test_the_commands_work` runs the README's own job with the README's own command."""
+    [run] = [line for line in commands(README) if line.startswith("unbroken run job.py")]
+    assert not run.startswith(tuple(EXTRA_ARGUMENTS))
+
+
+def test_every_source_path_exists() -> None:
+    missing = [
+        f"{page.name}: {path}"
+        for page in (*PAGES, ROOT / "CONTRIBUTING.md", ROOT / "SECURITY.md")
+        for path in re.findall(r"[` ]([\w./-]+(?:\.py|\.c|\.sh|/))`", page.read_text())
+        if path not in NOT_SOURCE and not any((base / path).exists() for base in (ROOT, PACKAGE))
+    ]
+    assert missing == []
+
+
+def test_every_name_in_the_architecture_exists() -> None:
+    source = "".join(path.read_text() for path in PACKAGE.rglob("*.py"))
+    spans = re.findall(r"`([\w.]+)(?<!\.py)`", (ROOT / "docs/architecture.md").read_text())
+    assert {name for span in spans for name in span.split(".")} - set(re.findall(r"\w+", source)) == set()
 
 
 def test_the_links_lead_somewhere() -> None:

@@ -1,4 +1,4 @@
-"""Frames, messages and stored files that are broken or make no sense. Each ends in a result or in one of our errors."""
+"""Fuzzes frames, messages and stored files. Each input must give a result or one of the package's own errors."""
 
 import json
 import math
@@ -16,39 +16,42 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 from msgspec import inspect
 
-from tests.harness import GPT, PATIENCE, sets, unbroken
-from tests.loopback import KEYS, network_of
+from tests.support.harness import GPT, PATIENCE, sets, unbroken
+from tests.support.loopback import KEYS, network_of
 from tests.test_security import SMALL
+from unbroken.agent.startup_checks import refuses_connections
+from unbroken.checkpoint import catalog
+from unbroken.checkpoint.manifest import Manifest, decode_manifest, folder, manifest_path
+from unbroken.checkpoint.records import logs
+from unbroken.checkpoint.records import run as record
+from unbroken.checkpoint.shards import read_layer_states, read_tensors
+from unbroken.checkpoint.store import open_store
+from unbroken.cli.inspection import format_status
+from unbroken.comm import frames
+from unbroken.comm import messages as m
+from unbroken.comm.sockets import Codec, encode
+from unbroken.comm.transport import Transport, _Piece, _Ping
+from unbroken.device.host import memory_of
 from unbroken.errors import Damaged, UnbrokenError
-from unbroken.exact.digests import digest
-from unbroken.exact.tensors import memory_of
-from unbroken.host.admission import refuses_connections
+from unbroken.numerics.digests import digest
 from unbroken.observe.export import export
 from unbroken.observe.history import history
-from unbroken.observe.status import describe, status
+from unbroken.observe.status import status
 from unbroken.observe.verify import verify
-from unbroken.saves import catalogue, logs, record
-from unbroken.saves.manifest import Manifest, decode_manifest, folder, manifest_path
-from unbroken.saves.shards import read_parts, read_tensors
-from unbroken.saves.store import open_store
-from unbroken.wire import frames
-from unbroken.wire import messages as m
-from unbroken.wire.sockets import Codec, encode
-from unbroken.worker.mail import Mail, _Piece, _Ping
-from unbroken.worker.member import Member, Outcome
+from unbroken.worker.protocol import Outcome, WorkerProtocol
 
 pytestmark = pytest.mark.filterwarnings("ignore:ComplexHalf")
 fuzz = settings(derandomize=True, deadline=None, max_examples=300, suppress_health_check=list(HealthCheck))
 
 CPU = torch.device("cpu")
 NUMBERS = st.integers(0, 3) | st.sampled_from([-1, 1 << 31, 1 << 40, (1 << 63) - 1, (1 << 64) - 1, -(1 << 63)])
-# None of these is the address of another machine, so nothing leaves this one.
+# None of these is the address of another machine, so no traffic leaves this machine.
 WORDS = st.sampled_from(["", "a", "b", "\0", "é", "..", "/", ":", "*:*", "127.0.0.1:1", "127.0.0.1:" + "9" * 30])
 DTYPES = sorted(name for name, value in vars(torch).items() if isinstance(value, torch.dtype))
 
 
 def values_of(kind: inspect.Type) -> st.SearchStrategy[Any]:
-    """Values of the right type and no sense."""
+    """Well-typed but meaningless values."""
     match kind:
         case inspect.StructType():
             return st.builds(kind.cls, **{field.name: values_of(field.type) for field in kind.fields})
@@ -86,7 +89,7 @@ def any_of(kind: Any) -> st.SearchStrategy[Any]:
 
 
 @st.composite
-def spoilt(draw: st.DrawFn, data: bytes) -> bytes:
+def corrupted(draw: st.DrawFn, data: bytes) -> bytes:
     start = draw(st.integers(0, len(data)))
     stop = draw(st.sampled_from([start, start + 1, len(data)]))
     bombs = st.sampled_from([b"\xdd\xff\xff\xff\xff", b"\xdf\xff\xff\xff\xff", b"\x91" * 100_000, b"[" * 100_000])
@@ -94,13 +97,13 @@ def spoilt(draw: st.DrawFn, data: bytes) -> bytes:
 
 
 @st.composite
-def reworded(draw: st.DrawFn, value: Any) -> Any:
-    """The same JSON with one part replaced."""
+def mutated(draw: st.DrawFn, value: Any) -> Any:
+    """The same JSON with one value replaced."""
     if not isinstance(value, dict | list) or not value or draw(st.integers(0, 9)) == 9:
         return draw(NUMBERS | WORDS | st.sampled_from([None, [], {}, 1e308, 10**30]))
     key = draw(st.sampled_from(list(value) if isinstance(value, dict) else range(len(value))))
     changed = value.copy()
-    changed[key] = draw(reworded(value[key]))
+    changed[key] = draw(mutated(value[key]))
     return changed
 
 
@@ -129,53 +132,53 @@ def test_a_tensor_is_exactly_the_bytes_that_came(
 @pytest.mark.parametrize("kind", [m.ToCoordinator, m.ToWorker, m.ToHost], ids=["coordinator", "worker", "host"])
 @settings(fuzz, max_examples=150)
 @given(data=st.data())
-def test_a_spoilt_message_is_dropped_or_well_typed(kind: Any, data: st.DataObject) -> None:
-    whole, codec = encode(data.draw(any_of(kind))), Codec[Any](kind)
-    assert encode(codec.decode(whole)) == whole
-    assert isinstance(codec.decode(data.draw(spoilt(whole))), kind | None)
+def test_a_corrupted_message_is_dropped_or_well_typed(kind: Any, data: st.DataObject) -> None:
+    intact, codec = encode(data.draw(any_of(kind))), Codec[Any](kind)
+    assert encode(codec.decode(intact)) == intact
+    assert isinstance(codec.decode(data.draw(corrupted(intact))), kind | None)
 
 
 @settings(fuzz, max_examples=100)
-@given(st.lists(any_of(m.Order), max_size=4))
-def test_a_worker_can_report_after_any_orders(orders: list[m.Order]) -> None:
-    member = Member(m.Peer("a", "host", 1, "127.0.0.1:1", 1))
-    for order in orders:
-        for task in member.obey(order):
-            member.finished(task, Outcome(m.Holding()))
+@given(st.lists(any_of(m.Command), max_size=4))
+def test_a_worker_can_report_after_any_commands(commands: list[m.Command]) -> None:
+    member = WorkerProtocol(m.Peer("a", "host", 1, "127.0.0.1:1", 1))
+    for command in commands:
+        for task in member.obey(command):
+            member.finished(task, Outcome(m.StateHashes()))
         assert Codec[m.Report](m.Report).decode(encode(member.report())) is not None
 
 
-def test_mail_works_after_any_nonsense_from_a_member() -> None:
-    """It waits on the descriptors, as the training thread does. To poll the socket itself would reset them."""
+def test_transport_works_after_any_nonsense_from_a_member() -> None:
+    """Waits on the file descriptors, as the training thread does. Polling the socket itself would reset them."""
     heads = any_of(_Ping | _Piece).map(encode)
-    in_turn = any_of(_Piece).map(lambda piece: encode(msgspec.structs.replace(piece, generation=1, sent=1, key=("x",))))
-    messages = st.tuples(heads | in_turn | in_turn.flatmap(spoilt), st.lists(st.binary(max_size=8), max_size=2))
+    in_seq = any_of(_Piece).map(lambda piece: encode(msgspec.structs.replace(piece, generation=1, sent=1, key=("x",))))
+    messages = st.tuples(heads | in_seq | in_seq.flatmap(corrupted), st.lists(st.binary(max_size=8), max_size=2))
     with network_of(KEYS) as network:
-        mail = Mail(network, "a", 2.0)
-        peer = network.dial(zmq.DEALER, mail.address)
+        transport = Transport(network, "a", 2.0)
+        peer = network.dial(zmq.DEALER, transport.address)
 
         @fuzz
         @given(st.lists(messages, max_size=4), any_of(dict[str, str]))
         def check(nonsense: list[tuple[bytes, list[bytes]]], probed: dict[str, str]) -> None:
-            mail.begin(1)
+            transport.begin(1)
             for head, data in nonsense:
                 peer.send_multipart([head, *data])
             peer.send(encode(_Ping("last", 0, 0, "")))
-            mail.probe({"last": "127.0.0.1:1"})
-            while not mail.reached():
-                assert mail._alarms.poll(PATIENCE)
-                mail.receive(0.0)
-            if ("x",) in mail:
+            transport.probe({"last": "127.0.0.1:1"})
+            while not transport.reached():
+                assert transport._epoll.poll(PATIENCE)
+                transport.receive(0.0)
+            if ("x",) in transport:
                 with suppress(frames.Malformed):
-                    mail.take(1, ("x",), CPU)
-            mail.probe(probed)
-            mail.ping()
-            mail.begin(2)
+                    transport.take(1, ("x",), CPU)
+            transport.probe(probed)
+            transport.ping()
+            transport.begin(2)
             peer.send(encode(_Piece("b", 2, 1, ("sound",), (), b"note")))
-            while ("sound",) not in mail:
-                assert mail._alarms.poll(PATIENCE)
-                mail.receive(0.0)
-            assert mail.take(2, ("sound",), CPU).note == b"note"
+            while ("sound",) not in transport:
+                assert transport._epoll.poll(PATIENCE)
+                transport.receive(0.0)
+            assert transport.take(2, ("sound",), CPU).note == b"note"
 
         check()
 
@@ -198,31 +201,31 @@ def directory(finished: Path, tmp_path: Path) -> Path:
 def read_everything(directory: Path) -> None:
     store = open_store(str(directory))
     with suppress(Damaged):
-        if manifest := catalogue.newest_save(store):
-            list(read_parts(store, manifest, manifest.parts))
+        if manifest := catalog.newest_checkpoint(store):
+            list(read_layer_states(store, manifest, manifest.layer_states))
     for read in (record.read_run, record.read_bits, logs.highest_term, lambda s: list(logs.read_evidence(s))):
         with suppress(Damaged):
             read(store)
     with suppress(UnbrokenError):
         list(history(str(directory), examples=True))
     with suppress(UnbrokenError):
-        describe(status(str(directory)))
+        format_status(status(str(directory)))
     with suppress(UnbrokenError):
         str(verify(str(directory), str(directory)))
     with suppress(UnbrokenError), TemporaryDirectory() as out:
         export(str(directory), out)
 
 
-def test_a_spoilt_file_is_read_or_called_damaged(directory: Path) -> None:
+def test_a_corrupted_file_is_read_or_reported_as_damaged(directory: Path) -> None:
     files = {path: path.read_bytes() for path in sorted(directory.rglob("*")) if path.is_file()}
 
     @fuzz
     @given(st.sampled_from(list(files)), st.data())
     def check(path: Path, data: st.DataObject) -> None:
-        changes = [spoilt(files[path])]
+        changes = [corrupted(files[path])]
         if path.suffix.startswith(".json"):
-            whole = files[path] if path.suffix == ".json" else data.draw(st.sampled_from(files[path].splitlines()))
-            changes.append(reworded(json.loads(whole)).map(lambda value: json.dumps(value).encode()))
+            intact = files[path] if path.suffix == ".json" else data.draw(st.sampled_from(files[path].splitlines()))
+            changes.append(mutated(json.loads(intact)).map(lambda value: json.dumps(value).encode()))
         path.write_bytes(data.draw(st.one_of(changes)))
         try:
             read_everything(directory)
@@ -240,7 +243,7 @@ def test_any_address_in_a_status_can_be_tried(address: str) -> None:
 
 def test_a_manifest_with_a_good_checksum_still_names_only_its_own_files(directory: Path) -> None:
     store = open_store(str(directory))
-    manifest = catalogue.read_manifest(store, 2)
+    manifest = catalog.read_manifest(store, 2)
     pieces = st.sampled_from([folder(2), folder(1), "/", "/", "..", ".", "\\", "\0", "\n", "a", ".safetensors"])
     paths = st.lists(pieces, max_size=6).map("".join)
 
@@ -255,12 +258,12 @@ def test_a_manifest_with_a_good_checksum_still_names_only_its_own_files(director
     check()
 
 
-def test_a_forged_manifest_loads_or_is_called_damaged(directory: Path) -> None:
+def test_a_forged_manifest_loads_or_is_reported_as_damaged(directory: Path) -> None:
     store = open_store(str(directory))
-    genuine = json.loads(catalogue.read_manifest(store, 2).encode())
+    genuine = json.loads(catalog.read_manifest(store, 2).encode())
 
     @fuzz
-    @given(reworded(genuine))
+    @given(mutated(genuine))
     def check(forgery: Any) -> None:
         with suppress(msgspec.ValidationError):
             (directory / manifest_path(2)).write_bytes(msgspec.convert(forgery, Manifest).encode())
@@ -269,17 +272,17 @@ def test_a_forged_manifest_loads_or_is_called_damaged(directory: Path) -> None:
     check()
 
 
-def test_a_forged_shard_loads_or_is_called_damaged(directory: Path) -> None:
+def test_a_forged_shard_loads_or_is_reported_as_damaged(directory: Path) -> None:
     store = open_store(str(directory))
-    shard = catalogue.read_manifest(store, 2).shards[0]
-    whole = (directory / shard.path).read_bytes()
-    body = 8 + int.from_bytes(whole[:8], "little")
-    headers = reworded(json.loads(whole[8:body])).map(lambda header: json.dumps(header).encode())
+    shard = catalog.read_manifest(store, 2).shards[0]
+    intact = (directory / shard.path).read_bytes()
+    body = 8 + int.from_bytes(intact[:8], "little")
+    headers = mutated(json.loads(intact[8:body])).map(lambda header: json.dumps(header).encode())
 
     @fuzz
-    @given(spoilt(whole[:body]) | headers.map(lambda header: len(header).to_bytes(8, "little") + header))
+    @given(corrupted(intact[:body]) | headers.map(lambda header: len(header).to_bytes(8, "little") + header))
     def check(head: bytes) -> None:
-        data = head + whole[body:]
+        data = head + intact[body:]
         (directory / shard.path).write_bytes(data)
         with suppress(Damaged):
             tensors = read_tensors(store, msgspec.structs.replace(shard, size=len(data), checksum=digest(data)))

@@ -1,4 +1,4 @@
-"""What SECURITY.md promises, tried by someone without the token."""
+"""Attacks by someone without the token, against the guarantees of SECURITY.md."""
 
 import ast
 import json
@@ -15,19 +15,19 @@ import pytest
 import zmq
 import zmq.utils.z85
 
-from tests import strangers
-from tests.browser import fetch
-from tests.harness import GPT, PATIENCE, ROOT, Bits, Command, sets, unbroken
-from tests.loopback import KEYS, TOKEN, network_of
-from tests.servers import EtcdCluster, S3Server, eventually
-from tests.strangers import Tap, connect, say
+from tests.support import attacks
+from tests.support.attacks import Tap, connect, say
+from tests.support.browser import fetch
+from tests.support.harness import GPT, PATIENCE, ROOT, Bits, Command, sets, unbroken
+from tests.support.loopback import KEYS, TOKEN, network_of
+from tests.support.servers import EtcdCluster, S3Server, eventually
+from unbroken.checkpoint.records.run import read_run
+from unbroken.checkpoint.store import open_store
+from unbroken.comm import messages as m
+from unbroken.comm.etcd import Etcd
+from unbroken.comm.sockets import Connection, Keys, Network, Socket, drain, encode
+from unbroken.comm.transport import Transport
 from unbroken.coordinator.election import Claim, Election
-from unbroken.saves.record import read_run
-from unbroken.saves.store import open_store
-from unbroken.wire import messages as m
-from unbroken.wire.etcd import Etcd
-from unbroken.wire.sockets import Keys, Line, Network, Socket, drain, encode
-from unbroken.worker.mail import Mail
 
 SMALL = {"blocks": 2, "width": 16, "heads": 2, "sequence": 8, "batch": 8, "micro_batch": 2}
 ENDLESS = sets(steps=100_000, **SMALL)
@@ -54,12 +54,14 @@ def assert_only_members_are_heard(network: Network, server: Socket, address: str
 # One socket at a time.
 
 
-@pytest.mark.parametrize(("ours", "theirs"), [(zmq.PULL, zmq.PUSH), (zmq.ROUTER, zmq.DEALER), (zmq.DEALER,) * 2])
-def test_no_older_or_weaker_handshake_gets_in(network: Network, ours: int, theirs: zmq.SocketType) -> None:
-    server, address = network.listen(ours)
-    for name, opening in strangers.openings(theirs.name.encode(), b"stranger").items():
-        assert len(say(connect(address), opening)) <= len(strangers.greeting()), name
-    assert_only_members_are_heard(network, server, address, theirs)
+@pytest.mark.parametrize(
+    ("server_kind", "client_kind"), [(zmq.PULL, zmq.PUSH), (zmq.ROUTER, zmq.DEALER), (zmq.DEALER,) * 2]
+)
+def test_no_older_or_weaker_handshake_gets_in(network: Network, server_kind: int, client_kind: zmq.SocketType) -> None:
+    server, address = network.listen(server_kind)
+    for name, opening in attacks.openings(client_kind.name.encode(), b"stranger").items():
+        assert len(say(connect(address), opening)) <= len(attacks.greeting()), name
+    assert_only_members_are_heard(network, server, address, client_kind)
 
 
 @pytest.mark.parametrize("name", ["ZMTP 1.0 unversioned", "ZMTP 1.0", "ZMTP 2.0", "NULL", "PLAIN"])
@@ -69,7 +71,7 @@ def test_those_handshakes_do_get_into_an_open_socket(network: Network, name: str
     gate = network.context.socket(zmq.REP)
     gate.bind("inproc://zeromq.zap.01")
     with connect(f"127.0.0.1:{server.bind_to_random_port('tcp://127.0.0.1')}") as line:
-        line.sendall(strangers.openings(b"PUSH", b"stranger")[name])
+        line.sendall(attacks.openings(b"PUSH", b"stranger")[name])
         if name == "PLAIN":
             gate.send_multipart([*received(gate)[:2], b"200", b"", b"", b""])
         if name.startswith("ZMTP"):
@@ -110,7 +112,7 @@ def test_a_fake_server_learns_nothing_and_is_not_believed(network: Network) -> N
         client.send(b"")
         server.send_multipart([received(server)[0], b"order"])
         received(client)
-    for speech in (*strangers.openings(b"DEALER", b"order").values(), bytes(tap.answered)):
+    for speech in (*attacks.openings(b"DEALER", b"order").values(), bytes(tap.answered)):
         with socket.create_server(("127.0.0.1", 0)) as fake:
             client = network.dial(zmq.DEALER, f"127.0.0.1:{fake.getsockname()[1]}")
             client.send(b"gradient")
@@ -122,27 +124,27 @@ def test_a_fake_server_learns_nothing_and_is_not_believed(network: Network) -> N
 
 def test_strangers_who_say_too_much_or_nothing_are_hung_up_on(network: Network) -> None:
     server, address = network.listen(zmq.PULL)
-    for opening in (b"", strangers.greeting() + strangers.frame(b"", flags=4, size=1 << 40)):
+    for opening in (b"", attacks.greeting() + attacks.frame(b"", flags=4, size=1 << 40)):
         say(connect(address), opening)
     assert_only_members_are_heard(network, server, address, zmq.PUSH)
 
 
-def test_a_stranger_on_a_dead_peers_port_neither_blocks_mail_nor_hides_the_next_peer(network: Network) -> None:
-    mail = Mail(network, "a", 2.0)
+def test_a_stranger_on_a_dead_peers_port_neither_blocks_transport_nor_hides_the_next_peer(network: Network) -> None:
+    transport = Transport(network, "a", 2.0)
     with socket.create_server(("127.0.0.1", 0)) as stranger:
         address = f"127.0.0.1:{stranger.getsockname()[1]}"
-        mail.connect(0, {"b": address}, ["b"])
+        transport.connect(0, {"b": address}, ["b"])
         say(stranger.accept()[0], b"HTTP/1.1 400 Bad Request\r\n\r\n")
     peer = network.context.socket(zmq.DEALER)
     peer.curve_secretkey, peer.curve_server = KEYS.server_secret, True
     peer.bind(f"tcp://{address}")
-    eventually(lambda: mail.ping() or drain(peer), "a ping")
+    eventually(lambda: transport.ping() or drain(peer), "a ping")
 
 
-def test_a_flipped_bit_is_not_delivered_and_the_line_comes_back(network: Network) -> None:
+def test_a_flipped_bit_is_not_delivered_and_the_connection_recovers(network: Network) -> None:
     server, address = network.listen(zmq.ROUTER)
 
-    def exchange() -> list[m.ToHost]:
+    def round_trip() -> list[m.ToHost]:
         line.send(m.Ping())
         for route, _ in drain(server):
             server.send_multipart([route, encode(m.Refusal("intact"))])
@@ -150,12 +152,12 @@ def test_a_flipped_bit_is_not_delivered_and_the_line_comes_back(network: Network
         assert set(messages) <= {m.Refusal("intact")}
         return messages
 
-    with Tap(address) as tap, closing(Line[m.ToHost](network, tap.address, m.ToHost)) as line:
-        eventually(exchange, "an answer")
+    with Tap(address) as tap, closing(Connection[m.ToHost](network, tap.address, m.ToHost)) as line:
+        eventually(round_trip, "an answer")
         tap.spoil_answer.set()
-        eventually(lambda: exchange() is None or line.dropped(), "the connection to close")
+        eventually(lambda: round_trip() is None or line.dropped(), "the connection to close")
         line.receive()
-        eventually(exchange, "an answer on a new connection")
+        eventually(round_trip, "an answer on a new connection")
 
 
 def test_the_source_has_no_way_to_unpickle() -> None:
@@ -175,17 +177,17 @@ def test_the_source_has_no_way_to_unpickle() -> None:
 # Whole runs.
 
 
-def family(run: Command) -> list[psutil.Process]:
+def process_tree(run: Command) -> list[psutil.Process]:
     host = psutil.Process(run.process.pid)
     return [host, *host.children(recursive=True)]
 
 
-def lasting(run: Command) -> list[psutil.Process]:
-    """All but the checkers, which are replaced on purpose. A process that was just forked has no role yet."""
+def long_lived(run: Command) -> list[psutil.Process]:
+    """The long-lived processes: all but the spot checkers. A process that was just forked has no role yet."""
     found, fork_servers = [], []
-    for process in family(run):
+    for process in process_tree(run):
         with suppress(psutil.NoSuchProcess):
-            name, forked = process.name(), "zygote" in " ".join(process.cmdline())
+            name, forked = process.name(), "fork_server" in " ".join(process.cmdline())
             if name != "ub-checker" and process.status() != psutil.STATUS_ZOMBIE:
                 (fork_servers if forked and not name.startswith("ub-") else found).append(process)
     return [*found, min(fork_servers, key=psutil.Process.create_time)]
@@ -193,7 +195,7 @@ def lasting(run: Command) -> list[psutil.Process]:
 
 def open_ports(run: Command) -> list[str]:
     found = []
-    for process in family(run):
+    for process in process_tree(run):
         with suppress(psutil.NoSuchProcess):
             found += process.net_connections("inet")
     return [f"{c.laddr.ip}:{c.laddr.port}" for c in found if c.status in (psutil.CONN_LISTEN, psutil.CONN_NONE)]
@@ -207,7 +209,7 @@ def await_more_steps(run: Command, workers: int = 0) -> None:
 
 def assert_undisturbed_and_stop(run: Command, processes: list[psutil.Process], since: int) -> Bits:
     await_more_steps(run)
-    assert lasting(run) == processes
+    assert long_lived(run) == processes
     assert {event["event"] for event in run.events[since:]} <= {"step", "saved"}, run.story()
     run.process.terminate()
     return run.wait(128 + signal.SIGTERM).bits()
@@ -219,12 +221,12 @@ def assert_equals_reference(bits: Bits, folder: Path) -> None:
 
 
 def throw_junk(address: str, held: ExitStack) -> bool:
-    """Leaves half of the connections open. False if the port is deaf, as Gloo's is once its group has formed."""
+    """Leaves half of the connections open. False if the port does not accept, like Gloo's once its group has formed."""
     try:
         connect(address, timeout=2).close()
     except TimeoutError:
         return False
-    for data in [*strangers.junk(seed=0), *[b""] * 300]:
+    for data in [*attacks.junk(seed=0), *[b""] * 300]:
         for hang_up in (True, False):
             line = held.enter_context(connect(address))
             with suppress(ConnectionError):
@@ -244,7 +246,7 @@ def test_junk_on_every_port_changes_nothing(tmp_path: Path, exchange: str) -> No
         assert warned == (exchange != "zeromq")
         metrics = run.wait_for("started")["dashboard"] + "metrics"
         fetch(metrics)  # Starts the dashboard's process, which has to outlive the junk too.
-        processes, since, ports = lasting(run), len(run.events), set(open_ports(run))
+        processes, since, ports = long_lived(run), len(run.events), set(open_ports(run))
         assert all(port.startswith("127.0.0.1:") for port in ports), ports
         reached = 0
         for port in ports:
@@ -261,7 +263,7 @@ def test_a_wrong_token_cannot_join_and_etcd_cannot_steer(tmp_path: Path) -> None
     job = (GPT, "--dir", tmp_path / "run", "--json", *ENDLESS)
     with Command("run", *job, env={"UNBROKEN_TOKEN": TOKEN}) as run, ExitStack() as held:
         await_more_steps(run)
-        processes, since, address = lasting(run), len(run.events), run.wait_for("started")["etcd"]
+        processes, since, address = long_lived(run), len(run.events), run.wait_for("started")["etcd"]
         record, etcd = read_run(open_store(str(tmp_path / "run"))), Etcd(address, timeout=PATIENCE)
         assert record is not None
         election = Election(etcd, record.id, Keys(TOKEN, record.id))
@@ -307,7 +309,7 @@ def test_a_run_on_s3_leaks_no_secret_and_unpickles_nothing(tmp_path: Path, monke
             os.kill(run.all("layout")[-1]["workers"][0]["pid"], signal.SIGKILL)
             run.wait_for("step", since=run.events.index(run.wait_for("restored", lambda event: event["step"] > 0)))
             public = [fetch(run.wait_for("started")["dashboard"] + path) for path in ("view.json", "metrics")]
-            public += [" ".join(process.cmdline()).encode() for process in family(run)]
+            public += [" ".join(process.cmdline()).encode() for process in process_tree(run)]
             public += [e.key.encode() + e.value for e in Etcd(run.wait_for("started")["etcd"], PATIENCE).under("")]
             run.process.terminate()
             run.wait(128 + signal.SIGTERM)

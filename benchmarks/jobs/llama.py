@@ -17,7 +17,7 @@ from unbroken import Job
 from unbroken.huggingface import CausalLM, token_loss
 
 # isort: split
-# After ours, which says how to install it.
+# Imported after unbroken.huggingface, whose error says how to install transformers.
 from transformers import LlamaConfig
 
 PADDING, IGNORED = 0, -100

@@ -1,1 +1,1 @@
-"""What a user would pick instead of Unbroken, set up as well as we know how, for any job file."""
+"""The peers: trainers that a user might pick instead of Unbroken, tuned as well as we know how, for any job file."""

@@ -1,6 +1,6 @@
 """torchrun, except that an agent which gives up leaves the rendezvous open.
 
-As shipped it closes it for good. Two crashes 5 s apart then ended a run: no restarted agent was let in again.
+Stock torchrun closes the rendezvous for good. Two crashes 5 s apart then ended a run: no restarted agent could rejoin.
 """
 
 from torch.distributed import run

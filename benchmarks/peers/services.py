@@ -1,14 +1,14 @@
-"""What the peers need beside their workers: a store at which torchrun's agents meet, and torchft's lighthouse."""
+"""The peers' services: the store for torchrun's rendezvous, and torchft's lighthouse."""
 
 import signal
 import sys
 
 from torch.distributed import TCPStore
 
-_QUIET_MS = 1000
-"""After which a silent group is dropped. The default of 5 s would be added to the cost of each crash."""
-_JOIN_MS = 5000
-"""How long a quorum waits for a group that is alive but late. With 1 s, healthy groups were often left out."""
+_HEARTBEAT_TIMEOUT_MS = 1000
+"""Milliseconds after which torchft drops a silent group. The default would add 5 s to each crash."""
+_JOIN_TIMEOUT_MS = 5000
+"""Milliseconds that a quorum waits for a live but late group. With 1 s, healthy groups were often left out."""
 
 
 def serve(kind: str, address: str, port: int, least_groups: int = 1) -> object:
@@ -17,7 +17,11 @@ def serve(kind: str, address: str, port: int, least_groups: int = 1) -> object:
     from torchft.coordination import LighthouseServer
 
     return LighthouseServer(
-        f"{address}:{port}", least_groups, _JOIN_MS, quorum_tick_ms=20, heartbeat_timeout_ms=_QUIET_MS
+        f"{address}:{port}",
+        least_groups,
+        _JOIN_TIMEOUT_MS,
+        quorum_tick_ms=20,
+        heartbeat_timeout_ms=_HEARTBEAT_TIMEOUT_MS,
     )
 
 

@@ -1,4 +1,4 @@
-"""A worker of the second peer: torchft, with one pipeline as each replica group. A group that fails starts again."""
+"""A worker of the torchft peer. Each pipeline is one replica group, and a group that fails is restarted."""
 
 import os
 import sys
@@ -8,19 +8,19 @@ import msgspec
 from torch import distributed
 from torchft import Manager, ProcessGroupGloo
 
-from peers.brief import Brief, report, report_seat
-from peers.saves import Saves
+from peers.checkpoints import Checkpoints
+from peers.config import PeerConfig, report, report_ready
 from peers.stage import Stage
 
 
-def train(brief: Brief, group: int) -> None:
-    distributed.init_process_group("gloo", timeout=timedelta(seconds=4 * brief.deadline))
-    stage = Stage(brief, distributed.new_group(timeout=timedelta(seconds=brief.deadline)))
-    saves = Saves(brief, savers=list(range(brief.stages)))
-    done = saves.restore(stage)
-    manager = _manager(brief, stage, group)
+def train(config: PeerConfig, group: int) -> None:
+    distributed.init_process_group("gloo", timeout=timedelta(seconds=4 * config.deadline))
+    stage = Stage(config, distributed.new_group(timeout=timedelta(seconds=config.deadline)))
+    checkpoints = Checkpoints(config, writers=list(range(config.stages)))
+    done = checkpoints.restore(stage)
+    manager = _manager(config, stage, group)
     manager.load_state_dict({"step": done, "batches_committed": 0})
-    report_seat(group * brief.stages + distributed.get_rank())
+    report_ready(group * config.stages + distributed.get_rank())
     while manager.current_step() < stage.job.steps:
         manager.start_quorum()
         step, replica = manager.current_step() + 1, manager.participating_rank()
@@ -32,19 +32,19 @@ def train(brief: Brief, group: int) -> None:
         if distributed.get_rank() == 0:
             report("step", step=step, loss=loss, count=count)
         if replica == 0:
-            saves.after(step, stage)
-    saves.wait()
+            checkpoints.after(step, stage)
+    checkpoints.wait()
     distributed.barrier()
 
 
-def _manager(brief: Brief, stage: Stage, group: int) -> Manager:
-    timeout = timedelta(seconds=brief.deadline)
+def _manager(config: PeerConfig, stage: Stage, group: int) -> Manager:
+    timeout = timedelta(seconds=config.deadline)
     return Manager(
         ProcessGroupGloo(timeout),
         load_state_dict=stage.restore,
         state_dict=stage.state,
         min_replica_size=1,
-        # A fixed global batch can be shared out only once the quorum is known.
+        # A fixed global batch can be divided only once the quorum is known.
         use_async_quorum=False,
         timeout=timeout,
         replica_id=f"group_{group}",
@@ -54,5 +54,5 @@ def _manager(brief: Brief, stage: Stage, group: int) -> Manager:
 
 
 if __name__ == "__main__":
-    train(msgspec.json.decode(sys.argv[1], type=Brief), int(sys.argv[2]))
-    os._exit(0)  # Its threads would keep the process alive.
+    train(msgspec.json.decode(sys.argv[1], type=PeerConfig), int(sys.argv[2]))
+    os._exit(0)  # torchft's threads would keep the process alive.

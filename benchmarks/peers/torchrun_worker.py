@@ -1,5 +1,6 @@
-"""A worker of the first peer: pipelining and DCP. After a fault torchrun starts all again, from the newest save."""
+"""A worker of the torchrun peer. After a fault, torchrun restarts every worker from the newest checkpoint."""
 
+import os
 import signal
 import sys
 from datetime import timedelta
@@ -7,34 +8,35 @@ from datetime import timedelta
 import msgspec
 from torch import distributed
 
-from peers.brief import Brief, report, report_seat
-from peers.saves import Saves
+from peers.checkpoints import Checkpoints
+from peers.config import PeerConfig, report, report_ready
 from peers.stage import Stage
 
 
-def train(brief: Brief) -> None:
-    distributed.init_process_group("gloo", timeout=timedelta(seconds=4 * brief.deadline))
-    rank, stages, timeout = distributed.get_rank(), brief.stages, timedelta(seconds=brief.deadline)
+def train(config: PeerConfig) -> None:
+    distributed.init_process_group("gloo", timeout=timedelta(seconds=4 * config.deadline))
+    rank, stages, timeout = distributed.get_rank(), config.stages, timedelta(seconds=config.deadline)
     replicas = distributed.get_world_size() // stages
     ranks = range(replicas * stages)
     pipelines = [distributed.new_group(ranks[start : start + stages], timeout) for start in ranks[::stages]]
-    pools = [distributed.new_group(ranks[stage::stages], timeout) for stage in range(stages)]
-    saves = Saves(brief, savers=list(ranks[:stages]))
-    stage = Stage(brief, pipelines[rank // stages]) if rank in ranks else None
-    done = saves.restore(stage)
-    if stage is None:  # It fills no whole pipeline, so it waits for the next restart.
+    dp_groups = [distributed.new_group(ranks[stage::stages], timeout) for stage in range(stages)]
+    checkpoints = Checkpoints(config, writers=list(ranks[:stages]))
+    stage = Stage(config, pipelines[rank // stages]) if rank in ranks else None
+    done = checkpoints.restore(stage)
+    if stage is None:  # This rank is in no complete pipeline, and waits for the next restart.
         signal.pause()
-    report_seat(rank)
+    report_ready(rank)
     for step in range(done + 1, stage.job.steps + 1):
         stage.accumulate(step, rank // stages, replicas)
-        distributed.all_reduce(stage.sums, group=pools[rank % stages])
+        distributed.all_reduce(stage.sums, group=dp_groups[rank % stages])
         loss, count = stage.update(step)
         if rank == 0:
             report("step", step=step, loss=loss, count=count)
-        saves.after(step, stage)
-    saves.wait()
-    distributed.barrier(pools[rank % stages])
+        checkpoints.after(step, stage)
+    checkpoints.wait()
+    distributed.barrier(dp_groups[rank % stages])
 
 
 if __name__ == "__main__":
-    train(msgspec.json.decode(sys.argv[1], type=Brief))
+    train(msgspec.json.decode(sys.argv[1], type=PeerConfig))
+    os._exit(0)  # Gloo sometimes aborts while the interpreter shuts down, which would fail a finished run.

@@ -1,6 +1,7 @@
 # An etcd for the hosts. Checked against Kubernetes' schemas; NOT RUN ON A CLUSTER.
 #
-# It holds only who coordinates, so it needs no lasting disk. While its pod is replaced, a dead coordinator cannot be.
+# etcd stores only which host is the coordinator, so it needs no persistent volume. While its pod is down, training
+# continues, but a dead coordinator cannot be replaced.
 apiVersion: apps/v1
 kind: Deployment
 metadata:
@@ -43,7 +44,7 @@ spec:
   ports:
     - {port: 2379}
 ---
-# This etcd has no login, so only the run's own pods may reach it, and each other.
+# This etcd has no authentication, so only the run's own pods may connect to it and to each other.
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
 metadata:

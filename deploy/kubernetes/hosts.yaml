@@ -1,26 +1,26 @@
 # The hosts of a run. Checked against Kubernetes' schemas; NOT RUN ON A CLUSTER.
 #
-# A pod that dies or is evicted is replaced alone, and the others train on. The secret `unbroken` holds
+# A pod that dies or is evicted is replaced on its own, while the others keep training. The secret `unbroken` holds
 # UNBROKEN_TOKEN and the AWS_* variables.
 apiVersion: batch/v1
 kind: Job
 metadata:
   name: unbroken
 spec:
-  # Indexed only so that each pod ends once. No host needs its index.
+  # Indexed only so that each pod completes once. No host uses its index.
   completionMode: Indexed
   completions: 8
   parallelism: 8
-  # Faults of all pods count towards this. A job with a bug is tried again too, so alert on the run's state.
+  # Failures of all pods count towards this. A job with a bug is retried too, so alert on the run's state.
   backoffLimit: 100000
-  # A pod on a dead node may never be seen to end, so do not wait for that.
+  # A pod on a dead node may never be reported as terminated, so do not wait before replacing it.
   podReplacementPolicy: TerminatingOrFailed
   template:
     metadata:
       labels: {app: unbroken, role: host}
     spec:
       restartPolicy: OnFailure
-      # More than --stop-timeout, in which a pod hands its work over or saves it.
+      # Longer than --stop-timeout, within which a pod hands over its work or writes a checkpoint.
       terminationGracePeriodSeconds: 120
       automountServiceAccountToken: false
       tolerations:
@@ -46,7 +46,7 @@ spec:
             - --json
           envFrom:
             - secretRef: {name: unbroken}
-          # The default of --memory follows the limit.
+          # The default of --memory is derived from this limit.
           resources:
             requests: {cpu: "2", memory: 4Gi}
             limits: {memory: 4Gi}

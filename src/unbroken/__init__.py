@@ -1,5 +1,6 @@
-"""Pipeline- and data-parallel PyTorch training that survives faults with every bit intact."""
+"""Pipeline- and data-parallel PyTorch training that survives failures with bit-identical results. See `Job`."""
 
 from unbroken.job import Job
 
 __all__ = ["Job"]
+__version__ = "0.1.0"

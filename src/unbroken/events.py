@@ -1,10 +1,10 @@
-"""What a run reports. These are the JSON lines of `--json` and of `unbroken history`."""
+"""The events that a run reports: the JSON lines of `--json` and `unbroken history`. See docs/commands.md."""
 
 import msgspec
 
 
 class _Event(msgspec.Struct, frozen=True, tag_field="event", omit_defaults=True):
-    time: float
+    time: float  # Unix seconds.
 
 
 class Process(msgspec.Struct, frozen=True):
@@ -12,7 +12,7 @@ class Process(msgspec.Struct, frozen=True):
     pid: int
 
 
-class Placement(msgspec.Struct, frozen=True):
+class PlacedWorker(msgspec.Struct, frozen=True):
     id: str
     host: str
     pid: int
@@ -21,67 +21,71 @@ class Placement(msgspec.Struct, frozen=True):
 
 
 class Started(_Event, frozen=True, tag="started"):
-    etcd: str | None
+    etcd: str | None  # None for a reference run.
     from_step: int
     dashboard: str | None
     steps: int
-    from_save: bool = False
-    """Whether --from-save chose `from_step`."""
+    from_save: bool = False  # Whether --from-save chose `from_step`.
 
 
 class LaidOut(_Event, frozen=True, tag="layout", omit_defaults=False):
+    """The workers were assigned to pipeline stages. `generation` numbers the layouts of a run."""
+
     generation: int
     coordinator: Process
-    workers: tuple[Placement, ...]
+    workers: tuple[PlacedWorker, ...]
     schedule: str
-    repaired: bool = False
-    """Whether its first step takes up one that a fault interrupted."""
+    repaired: bool = False  # Whether the layout's first step reuses work from a step that a fault interrupted.
 
 
 class Evaluated(_Event, frozen=True, tag="evaluated"):
-    """The loss on the held-out set, of the state after `step`."""
+    """The loss on the held-out set, with the weights after `step`."""
 
     step: int
-    loss: float | None
-    """None if it is not finite, which JSON cannot say."""
+    loss: float | None  # None if it is not finite, which JSON cannot represent.
     count: int | float
 
 
 class Stepped(_Event, frozen=True, tag="step"):
+    """An optimizer step was committed. `hash` covers all parameters, and `grad_norm` is before clipping."""
+
     step: int
     loss: float
     grad_norm: float
     count: int | float
     hash: str
     seconds: float
-    examples: tuple[int, ...] | None = None
-    """The indices that the workers loaded. Kept in the history, and shown only on request."""
-    evaluated: Evaluated | None = None
-    """Of the step before. It travels with this one, so that what keeps steps from being lost keeps it too."""
-    data: int = 0
-    """The hash of the step's batch, which a resume checks. Kept in the history only. 0 if none was recorded."""
+    examples: tuple[int, ...] | None = None  # The data set indices that the workers loaded.
+    evaluated: Evaluated | None = None  # Of the previous step. Carried here so that it survives failovers as steps do.
+    data: int = 0  # Hash of the step's batch, which a resume checks. 0 if none was recorded.
 
     def brief(self) -> "Stepped":
+        """The event as users see it, without the fields that only the stored history needs."""
         return msgspec.structs.replace(self, examples=None, evaluated=None, data=0)
 
 
 class Saved(_Event, frozen=True, tag="saved"):
     step: int
-    manifest: str
+    manifest: str  # Path of the committed checkpoint's manifest, within the run's directory.
 
 
 class Evicted(_Event, frozen=True, tag="evicted"):
     worker: str
     reason: str
 
+    @property
+    def for_corruption(self) -> bool:
+        """Whether the worker's state was corrupt. Stored histories record that only as this prefix of the reason."""
+        return self.reason.startswith("corrupt")
+
 
 class Paused(_Event, frozen=True, tag="paused"):
     have: int
-    need: int
+    need: int  # Workers required for one pipeline.
 
 
 class Restored(_Event, frozen=True, tag="restored"):
-    step: int
+    step: int  # Of the checkpoint that was loaded. 0 if there was none.
 
 
 class Finished(_Event, frozen=True, tag="finished"):
@@ -95,21 +99,19 @@ class Warned(_Event, frozen=True, tag="warning"):
 
 class Failed(_Event, frozen=True, tag="failed"):
     message: str
-    status: int
-    in_doubt: tuple[int, int] | None = None
-    """The first and last of the steps that may hold a wrong gradient, if a spot check stopped the run."""
-    rejected: int | None = None
-    """A step that the workers applied, and that was not recorded because its hash contradicts the history."""
+    status: int  # The exit status.
+    in_doubt: tuple[int, int] | None = None  # After a failed spot check: the first and last step that may be wrong.
+    rejected: int | None = None  # A step that was applied but not recorded, since its hash contradicts the history.
 
 
 Event = Started | LaidOut | Stepped | Evaluated | Saved | Evicted | Paused | Restored | Finished | Warned | Failed
 
 
 def is_overtaken(event: Event, shown: Saved | None) -> bool:
-    """What the other side of a partition did before the last save that was `shown`. It would look like going back."""
+    """Whether `event` is late news from the other side of a partition, older than the last checkpoint `shown`."""
     return isinstance(event, Saved | Restored) and bool(shown and event.step < shown.step and event.time < shown.time)
 
 
 def describe_doubt(first: int, last: int) -> str:
-    """How the message of a `Failed` with steps in doubt begins."""
+    """The start of the message of a `Failed` event that has steps in doubt."""
     return f"A spot check failed, so steps {first} to {last} are in doubt: "

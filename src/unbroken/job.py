@@ -1,11 +1,10 @@
-"""What the user writes, and how we load it."""
+"""`Job`, which is what the user writes, and the loading of a job file."""
 
 from __future__ import annotations
 
 import ast
 import importlib.util
 import inspect
-import math
 import sys
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -23,135 +22,149 @@ if TYPE_CHECKING:
 
 @dataclass(frozen=True, kw_only=True)
 class Job:
-    """A model, its data and its optimizer. It means what the plain PyTorch loop over them means."""
+    """A model, its data and its optimizer. Training it means what the plain PyTorch loop over them means.
+
+    A job file defines a function `job()` that returns a `Job`. Its arguments are set with `--set NAME=VALUE`.
+    All fields are keyword-only. Those without a default are required.
+
+    layers: list of `() -> nn.Module`
+        Functions that each build one new layer, so that no process has to hold the entire model. A layer returns a
+        tensor or a tuple of tensors, which the next takes as positional arguments. Layers may run in different
+        processes, so they can share nothing else, apart from `tied` weights.
+        Example: `[partial(Embed, width), *[partial(Block, width)] * 16, partial(Head, width)]`
+    dataset: map-style data set
+        Has `len(dataset)`, and `dataset[i]` returns `(input, target)`, which must not depend on earlier reads.
+        Every example is used exactly once per epoch. A batch may span two epochs.
+    loss: `(output, target) -> (sum, count)`
+        Returns the sum of the losses, never their mean, and the number of items summed, such as tokens. A step's loss
+        and gradient are the sum over the global batch divided by the total count (or by 1, if that is 0).
+        Example: `lambda output, target: (cross_entropy(output, target, reduction="sum"), len(target))`
+    optimizer: `(list of (name, parameter)) -> Optimizer`
+        Called once for each layer and each tied weight that has trainable parameters. They are named as in
+        `nn.Sequential(*layers)`. A parameter that got no gradient is skipped, as in PyTorch.
+        Example: `lambda named: torch.optim.AdamW([p for _, p in named], lr=1e-3)`
+    global_batch: int
+        Examples per optimizer step, over all workers together. It does not change when workers join or fail.
+    micro_batch: int
+        Examples per forward and backward pass. A step's last micro-batch may be shorter. Changing it changes rounding.
+    steps: int
+        Number of optimizer steps. Raise it and run the same command again to continue a finished run.
+    learning_rate: `(step) -> float`, default None
+        The rate of every parameter group, computed only from the number of steps applied so far (0 at first).
+        Refused if the optimizer's groups start with different rates: use `lr_scheduler` for those.
+        Example: `lambda step: 1e-3 * min(1, (step + 1) / 100)`
+    lr_scheduler: `(Optimizer) -> LRScheduler`, default None
+        An alternative to `learning_rate` in which each group keeps its own rate. Called once for each optimizer.
+        The scheduler is stepped after each update, and its state is part of the checkpoints.
+        Example: `lambda optimizer: torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, 1000)`
+    clip_norm: float, default None
+        Clips the gradient to this L2 norm over the entire model, as `torch.nn.utils.clip_grad_norm_` does.
+    tied: list of lists of `(layer index, parameter name)`, default ()
+        Groups of parameters that are one shared weight. The first of each group gives the initial value.
+        Example: `[[(0, "tokens.weight"), (-1, "logits.weight")]]`
+    seed: int, default 0
+        Seeds the initial weights, the shuffle, and the random numbers that layers and the data set draw.
+    shuffle: bool, default True
+        Whether each epoch has a new random order. If False, examples are used in the order of their indices.
+    collate: `(list of examples) -> (inputs, targets)`, default None
+        Builds a micro-batch from its examples. If None, PyTorch's `default_collate` is used.
+    eval_dataset: map-style data set, default None
+        Held-out examples, in the same form as `dataset`. Evaluation does not affect training. Needs `eval_every`.
+    eval_every: int, default None
+        Steps between evaluations of `eval_dataset`. The initial and the final weights are evaluated too.
+    """
 
     layers: Sequence[Callable[[], nn.Module]]
-    """Builders that take no arguments. A layer returns a tensor or a tuple of tensors for the next.
-
-    Layers may run in different processes, so that is all that they can share, apart from `tied` weights.
-    """
     dataset: Any
-    """Map-style: `len(dataset)`, and `dataset[i]` gives `(input, target)`, whatever was read before."""
     loss: Callable[[Any, Any], tuple[Tensor, Tensor | int | float]]
-    """`(output, target)` to `(sum of losses, count of items summed)`."""
     optimizer: Callable[[list[tuple[str, nn.Parameter]]], Optimizer]
-    """Called with some of the trainable parameters, named as in `nn.Sequential(*layers)`."""
     global_batch: int
     micro_batch: int
     steps: int
     learning_rate: Callable[[int], float] | None = None
-    """From the number of steps applied so far, and nothing else, to the rate of every parameter group.
-
-    It is refused if the groups start with different rates. Use `lr_scheduler` for those.
-    """
     lr_scheduler: Callable[[Optimizer], LRScheduler] | None = None
-    """Builds a scheduler for an optimizer, in place of `learning_rate`. It is stepped once after each update.
-
-    Each layer and each tied weight has its own optimizer, and so its own scheduler. Each group keeps its own rate.
-    """
     clip_norm: float | None = None
-    """A bound on one gradient norm over the whole model."""
     tied: Sequence[Sequence[tuple[int, str]]] = ()
-    """Groups of `(layer index, parameter name)` that share a weight. The first gives its initial value."""
     seed: int = 0
     shuffle: bool = True
     collate: Callable[[list[Any]], Any] | None = None
-    """From a list of examples to `(inputs, targets)`. PyTorch's `default_collate` if None."""
     eval_dataset: Any = None
-    """Held-out examples, like those of `dataset`. Evaluating them changes no bit of training."""
     eval_every: int | None = None
-    """Steps between two evaluations. The first state and the last are evaluated too."""
 
     def __post_init__(self) -> None:
-        self._make_numbers_plain()
-        evaluates = self.eval_dataset is not None
-        _require(evaluates == (self.eval_every is not None), "eval_dataset and eval_every go together")
-        for name in ("global_batch", "micro_batch", "steps", *["eval_every"] * evaluates):
-            value = getattr(self, name)
-            _require(type(value) is int and value > 0, f"{name} must be a positive integer, not {value!r}")
-        _require(
-            type(self.seed) is int and -(2**63) <= self.seed < 2**64,
-            f"seed must be an integer of 64 bits at most, not {self.seed!r}",
-        )
-        for name in ("loss", "optimizer", "learning_rate", "lr_scheduler", "collate"):
-            value = getattr(self, name)
-            optional = value is None and name in ("learning_rate", "lr_scheduler", "collate")
-            _require(optional or callable(value), f"{name} must be a function, not {value!r}")
-        _require(
-            self.learning_rate is None or self.lr_scheduler is None,
-            "learning_rate and lr_scheduler would both set the rates. Keep one of them",
-        )
-        clip = self.clip_norm
-        _require(
-            clip is None or (isinstance(clip, int | float) and not math.isnan(clip) and clip > 0),
-            f"clip_norm must be a positive number or None, not {clip!r}",
-        )
-        self._check_layers()
+        if (self.eval_dataset is None) != (self.eval_every is None):
+            raise _invalid("eval_dataset and eval_every go together, so set both or neither")
+        self._check_numbers()
+        self._check_functions()
         self._check_ties()
         _check_dataset(self.dataset, "dataset", "the data set")
-        if evaluates:
+        if self.eval_dataset is not None:
             _check_dataset(self.eval_dataset, "eval_dataset", "the held-out set")
 
-    def _make_numbers_plain(self) -> None:
-        """NumPy's numbers become Python's, which messages can carry."""
+    def _check_numbers(self) -> None:
         for name in ("global_batch", "micro_batch", "steps", "seed", "clip_norm", "eval_every"):
             value = getattr(self, name)
-            if isinstance(value, Real) and not isinstance(value, bool):
+            if isinstance(value, Real) and not isinstance(value, bool):  # Messages cannot carry NumPy's scalars.
                 object.__setattr__(self, name, int(value) if isinstance(value, Integral) else float(value))
+        for name in ("global_batch", "micro_batch", "steps", *["eval_every"] * (self.eval_every is not None)):
+            if type(value := getattr(self, name)) is not int or value <= 0:
+                raise _invalid(f"{name} must be a positive integer, not {value!r}")
+        if type(self.seed) is not int or not -(2**63) <= self.seed < 2**64:
+            raise _invalid(f"seed must be an integer of 64 bits at most, not {self.seed!r}")
+        if self.clip_norm is not None and not (isinstance(self.clip_norm, int | float) and self.clip_norm > 0):
+            raise _invalid(f"clip_norm must be a positive number or None, not {self.clip_norm!r}")
 
-    def _check_layers(self) -> None:
-        _require(
-            isinstance(self.layers, Sequence) and len(self.layers) > 0,
-            "layers must be a list of one builder or more",
-        )
+    def _check_functions(self) -> None:
+        for name in ("loss", "optimizer", "learning_rate", "lr_scheduler", "collate"):
+            if not callable(value := getattr(self, name)) and (value is not None or name in ("loss", "optimizer")):
+                raise _invalid(f"{name} must be a function, not {value!r}")
+        if self.learning_rate is not None and self.lr_scheduler is not None:
+            raise _invalid("learning_rate and lr_scheduler would both set the rates. Keep one of them")
+        if not isinstance(self.layers, Sequence) or not self.layers:
+            raise _invalid("layers must be a list of one builder or more")
         for index, builder in enumerate(self.layers):
-            built = hasattr(builder, "state_dict") and not isinstance(builder, type)
-            _require(
-                callable(builder) and not built,
-                f"layer {index} must be a function that builds a module, such as partial(Block, width), "
-                f"not a {type(builder).__name__}",
-            )
+            if not callable(builder) or (hasattr(builder, "state_dict") and not isinstance(builder, type)):
+                expected = "a function that builds a module, such as partial(Block, width)"
+                raise _invalid(f"layer {index} must be {expected}, not a {type(builder).__name__}")
 
     def _check_ties(self) -> None:
-        def checked(use: object) -> tuple[int, str]:
+        def normalized(use: object) -> tuple[int, str]:
             match use:
                 case (int(index), str(name)) if -len(self.layers) <= index < len(self.layers):
                     return index % len(self.layers), name
-            raise Refused(f"Bad job: tied has {use!r}, which is no (layer index, parameter name).")
+            raise _invalid(f"tied has {use!r}, which is not a valid (layer index, parameter name)")
 
-        object.__setattr__(self, "tied", [[checked(use) for use in group] for group in self.tied or ()])
+        object.__setattr__(self, "tied", [[normalized(use) for use in group] for group in self.tied or ()])
         uses = [use for group in self.tied for use in group]
-        for use in uses:
-            _require(uses.count(use) == 1, f"tied names {use!r} twice")
+        if repeated := [use for use in uses if uses.count(use) > 1]:
+            raise _invalid(f"tied names {repeated[0]!r} twice")
 
 
-def _check_dataset(dataset: Any, field: str, name: str) -> None:
-    # PyTorch's streams inherit a __getitem__ that only raises.
-    stream = getattr(getattr(dataset, "__getitem__", None), "__qualname__", "") == "Dataset.__getitem__"
-    stream &= any(kind.__name__ == "IterableDataset" for kind in type(dataset).__mro__)
-    _require(
-        hasattr(dataset, "__len__") and hasattr(dataset, "__getitem__") and not stream,
-        f"{field} must be map-style, with __len__ and __getitem__: a stream cannot be replayed exactly",
-    )
-    _require(len(dataset) > 0, f"{name} is empty")
+def _check_dataset(dataset: Any, field: str, description: str) -> None:
+    # An IterableDataset inherits a __getitem__ that only raises.
+    is_stream = getattr(getattr(dataset, "__getitem__", None), "__qualname__", "") == "Dataset.__getitem__"
+    is_stream &= any(base.__name__ == "IterableDataset" for base in type(dataset).__mro__)
+    if is_stream or not (hasattr(dataset, "__len__") and hasattr(dataset, "__getitem__")):
+        raise _invalid(f"{field} must be map-style, with __len__ and __getitem__: a stream cannot be replayed exactly")
+    if len(dataset) == 0:
+        raise _invalid(f"{description} is empty")
 
 
-def _require(condition: bool, problem: str) -> None:
-    if not condition:
-        raise Refused(f"Bad job: {problem}.")
+def _invalid(problem: str) -> Refused:
+    return Refused(f"Invalid Job: {problem}. See help(unbroken.Job).")
 
 
 def load_job(path: Path, settings: Sequence[str] = ()) -> Job:
-    """Runs a job file as a module, and calls its `job()` with arguments as `--set` takes them."""
-    arguments = dict(map(_argument, settings))
+    """Imports a job file and calls its `job()`. `settings` are the NAME=VALUE strings of `--set`."""
+    arguments = dict(map(_parse_setting, settings))
     if not path.is_file():
         raise Refused(f"There is no job file at {path}.")
     try:
-        make = getattr(_import(path), "job", None)
-        if not callable(make):
+        job_function = getattr(_import(path), "job", None)
+        if not callable(job_function):
             raise Refused(f"{path} must define a function job() that returns an unbroken.Job.")
-        _check_arguments(make, arguments)
-        job = make(**arguments)
+        _check_arguments(job_function, arguments)
+        job = job_function(**arguments)
     except Refused:
         raise
     except (Exception, SystemExit) as error:
@@ -161,7 +174,7 @@ def load_job(path: Path, settings: Sequence[str] = ()) -> Job:
     return job
 
 
-def _argument(setting: str) -> tuple[str, Any]:
+def _parse_setting(setting: str) -> tuple[str, Any]:
     name, equals, text = setting.partition("=")
     if not (name and equals):
         raise Refused(f"--set takes NAME=VALUE, not {setting!r}.")
@@ -172,7 +185,7 @@ def _argument(setting: str) -> tuple[str, Any]:
 
 
 def _import(path: Path) -> object:
-    sys.path.insert(0, str(path.resolve().parent))
+    sys.path.insert(0, str(path.resolve().parent))  # A job file may import its neighbours, as a script can.
     spec = importlib.util.spec_from_file_location("unbroken_job", path)
     if spec is None or spec.loader is None:
         raise Refused(f"{path} is not a Python file.")
@@ -181,10 +194,10 @@ def _import(path: Path) -> object:
     return module
 
 
-def _check_arguments(make: Callable[..., object], arguments: Mapping[str, Any]) -> None:
-    signature = inspect.signature(make)
+def _check_arguments(job_function: Callable[..., object], arguments: Mapping[str, Any]) -> None:
+    signature = inspect.signature(job_function)
     try:
         signature.bind(**arguments)
     except TypeError as error:
         known = ", ".join(signature.parameters) or "no arguments"
-        raise Refused(f"--set does not fit job(): {error}. It takes {known}.") from None
+        raise Refused(f"The --set values do not match the arguments of job(): {error}. It takes {known}.") from None

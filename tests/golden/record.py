@@ -15,7 +15,7 @@ import tempfile
 from pathlib import Path
 
 from tests.golden.examples import SETTINGS
-from tests.harness import ROOT, Command, sets, unbroken
+from tests.support.harness import ROOT, Command, sets, unbroken
 
 COMMIT = "31758e7"
 GOLDEN, ARCHIVE = Path(__file__).with_name("golden.json"), Path(__file__).with_name("run.tar.xz")

@@ -7,10 +7,10 @@ from pathlib import Path
 
 import pytest
 
+from tests.device.test_arithmetic import needs_avx2
 from tests.golden.examples import SETTINGS
 from tests.golden.record import ARCHIVE, ARCHIVED, ARCHIVED_STEPS, GOLDEN, STEPS, results, train
-from tests.harness import unbroken
-from tests.test_arithmetic import needs_avx2
+from tests.support.harness import unbroken
 
 pytestmark = needs_avx2
 RECORDED = json.loads(GOLDEN.read_text())

@@ -10,8 +10,8 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from tests.job_fuzzer.generator import Case, generate
-from unbroken.exact.arithmetic import Arithmetic
-from unbroken.host.forker import warm_environment
+from unbroken.agent.fork_client import warm_environment
+from unbroken.device.arithmetic import Arithmetic
 
 
 def main() -> int:
@@ -41,13 +41,13 @@ def _parse_flags() -> Namespace:
 
 
 def _judge_all(cases: list[Case], parallel: int, verbose: bool) -> int:
-    from tests.job_fuzzer.commands import warm_up
     from tests.job_fuzzer.oracle import judge
-    from unbroken.host.linux import die_with_parent
+    from unbroken.agent.fork_server import warm_up
+    from unbroken.agent.linux import die_with_parent
 
     warm_up()
     start, counts, failures, error = time.monotonic(), Counter[tuple[str, str]](), 0, 0.0
-    with ProcessPoolExecutor(parallel, multiprocessing.get_context("fork"), die_with_parent) as pool:
+    with ProcessPoolExecutor(parallel, multiprocessing.get_context("fork"), die_with_parent, (os.getpid(),)) as pool:
         for case, judgement in zip(cases, pool.map(judge, cases), strict=True):
             counts["with a trap" if case.trap else "without a trap", judgement.outcome] += 1
             failures, error = failures + (not judgement.passed), max(error, judgement.error)

@@ -1,6 +1,6 @@
 """Runs real `unbroken` commands in forks of a process that has imported PyTorch, which saves two seconds each.
 
-The only difference from the command line is that a host forks its fork server, where it would start a new Python.
+The only difference from the command line is that the agent forks its fork server instead of starting Python.
 No job is ever loaded in the process that forks, so every command starts from a clean state.
 """
 
@@ -20,10 +20,14 @@ from typing import NoReturn
 
 import psutil
 
-from tests.harness import PATIENCE, Event
+from tests.support.harness import PATIENCE, Event
+from unbroken.agent import (
+    fork_client,
+    fork_server,
+)
+from unbroken.agent import main as agent
+from unbroken.agent.linux import die_with_parent
 from unbroken.cli.main import main
-from unbroken.host import compiler, forker, reference, supervisor, zygote  # noqa: F401 (imported once for all commands)
-from unbroken.host.linux import die_with_parent
 
 
 @dataclass(frozen=True)
@@ -32,12 +36,6 @@ class Result:
     """None if the process hung."""
     events: list[Event]
     errors: str
-
-
-def warm_up() -> None:
-    """Call once, before any command."""
-    zygote.warm_up()
-    compiler.do_without = lambda: None  # It is done. A second time would import the compiler after all.
 
 
 def unbroken(*words: object) -> Result:
@@ -85,19 +83,19 @@ def _exit_after(work: Callable[[], object]) -> NoReturn:
 
 def _command(words: list[str]) -> None:
     sys.argv = ["unbroken", *words]
-    supervisor.host = partial(supervisor.host, kind=_WarmForker)
+    agent.run_agent = partial(agent.run_agent, fork_client_type=_WarmForkClient)
     main()
 
 
-class _WarmForker(forker.Forker):
+class _WarmForkClient(fork_client.ForkClient):
     def _start(self) -> None:
-        self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        self._socket, server_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
         host = os.getpid()
-        with theirs:
+        with server_socket:
             if (server := os.fork()) == 0:
                 self._socket.close()
-                forker.detach(host)
+                fork_client.detach(host)
                 signal.set_wakeup_fd(-1)
                 os.dup2(2, 1)
-                _exit_after(partial(zygote.serve, host, theirs))
+                _exit_after(partial(fork_server.serve, host, server_socket, fork_client.Role, fork_server.run_role))
         self._process = psutil.Process(server)

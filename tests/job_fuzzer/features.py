@@ -15,14 +15,14 @@ class Feature:
     fields: dict[str, str] = field(default_factory=dict)
     """Arguments of `Job`."""
     tied: Sequence[tuple[int, str]] = ()
-    """One group, with indices into `layers`."""
+    """One group of tied weights, with indices into `layers`."""
     top: str = ""
     """A statement at the top of the job file."""
     low_precision: bool = False
     first: bool = False
-    """Whether its layers begin the model, and take features in place of tokens."""
+    """Whether these layers begin the model, and so take float inputs in place of tokens."""
     epochs: bool = False
-    """Whether it shows only once an example is read again."""
+    """Whether the feature has an effect only when an example is read a second time."""
     must_be_refused: bool = False
 
 
@@ -275,6 +275,6 @@ SECOND_TRAPS = {
 }
 
 NEED_RARE_INPUTS = {"rescaled_by_rare_input", "previous_input", "changes_weight"}
-"""Besides those in which {when} is `is_rare`."""
+"""The traps that need rare inputs, in addition to those in which {when} is `is_rare`."""
 GRADIENT_THROUGH_HOOK = "gradient_through_hook"
 """The trap of a job in which `own_input_gradient` happens to follow `activation_hook`."""

@@ -25,11 +25,13 @@ from torch.nn import functional
 from unbroken import Job"""
 
 Layout = tuple[int, int]
-"""Stages, and replicas of each."""
+"""The number of stages, and of replicas of each stage."""
 
 
 @dataclass(frozen=True)
 class Case:
+    """One generated job, and the layouts and resume with which it is tested."""
+
     seed: int
     trap: str | None
     """A job with no trap must train."""
@@ -46,19 +48,19 @@ class Case:
 
 
 def generate(seed: int) -> Case:
-    """Two seeds in five have a trap, and take the traps in turn."""
+    """Two seeds in five have a trap, and they cycle through the traps."""
     draw = random.Random(seed)
-    turn, place = divmod(seed, 5)
+    cycle, place = divmod(seed, 5)
     second = seed >= features.SECOND_SERIES
     traps = features.SECOND_TRAPS if second else features.TRAPS
-    trap = list(traps)[(2 * turn + place) % len(traps)] if place < 2 else None
+    trap = list(traps)[(2 * cycle + place) % len(traps)] if place < 2 else None
     long = trap is not None or second or draw.random() < 0.08
     first = trap is not None and traps[trap].first
     tokens = not first and draw.random() < 0.4
     sparse = tokens and trap is None and draw.random() < 0.3
     chosen = _choose_features(draw, trap, long, sparse)
     if second and trap is None:
-        chosen |= [list(features.SECOND_LAYERS.items())[(3 * turn + place) % len(features.SECOND_LAYERS)]]
+        chosen |= [list(features.SECOND_LAYERS.items())[(3 * cycle + place) % len(features.SECOND_LAYERS)]]
     steps = _LONG_RUN if long else draw.randint(6, 12)
     blanks = _fill_blanks(draw)
     text = repr(chosen.get(trap or "", ""))
@@ -89,12 +91,12 @@ def generate(seed: int) -> Case:
 
 
 def _differentiates_through_hook(layers: list[str]) -> bool:
-    """Each of the two is harmless alone. But in a plain loop, torch.autograd.grad runs the earlier layer's hook."""
+    """Each layer is harmless alone. But in a plain loop, torch.autograd.grad runs the earlier layer's hook."""
     return ("ActivationHook", "OwnInputGradient") in pairwise(layer for layer in layers if layer != "nn.Identity")
 
 
 def _choose_features(draw: random.Random, trap: str | None, long: bool, sparse: bool) -> dict[str, Feature]:
-    """No two of them set the same field. Long runs avoid low precision, whose tolerance would hide a trap."""
+    """No two features set the same field. Long runs avoid low precision, whose tolerance would hide a trap."""
     layers, optimizers = (
         [(name, one) for name, one in table.items() if not (long and one.low_precision)]
         for table in (features.LAYERS, features.SPARSE_OPTIMIZERS if sparse else features.OPTIMIZERS)
@@ -183,7 +185,7 @@ def _job_function(fields: dict[str, str], steps: int) -> str:
 
 
 def _job_file(title: str, statements: list[str], function: str) -> str:
-    """A statement comes first if it can, so that a default dtype also holds for the constants."""
+    """A statement goes before the definitions if it uses none, so that a default dtype also applies to constants."""
     late = [statement for statement in statements if _definitions_used_by(statement)]
     early = [statement for statement in statements if statement not in late]
     definitions = _definitions_used_by("\n".join([*late, function]))

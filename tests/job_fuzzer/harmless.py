@@ -1,4 +1,4 @@
-"""Code that generated jobs are made of, and that must train. Much of it looks like a trap and is none.
+"""Code that generated jobs are made of, and that must train. Much of it looks like a trap but is harmless.
 
 The generator copies the definitions that a job uses into its file. So this is written as a user would write it.
 Layers take and return float32 tensors of shape (batch, length, WIDTH), unless they come as a pair.

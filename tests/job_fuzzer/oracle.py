@@ -1,4 +1,4 @@
-"""Runs one generated job in every way, and judges what happened."""
+"""Runs one generated job as the reference, as a pipeline and with a resume, and judges the results."""
 
 import math
 import re
@@ -13,15 +13,15 @@ import safetensors.torch
 import torch
 
 import unbroken as package
-from tests.harness import Bits, bits_of
 from tests.job_fuzzer import plain_loop
 from tests.job_fuzzer.commands import Result, in_new_process, unbroken
 from tests.job_fuzzer.generator import Case, Layout
 from tests.job_fuzzer.plain_loop import Weights
-from tests.plain import Curve
+from tests.support.harness import Bits, bits_of
+from tests.support.plain_loop import Curve
 
 _NAMES_A_CAUSE = re.compile(r"layer \d|tied weight|data set|collate|loss|optimizer|learning_rate|lr_scheduler", re.I)
-_OUR_FRAME = f'File "{Path(package.__file__).parent}/'
+_UNBROKEN_FRAME = f'File "{Path(package.__file__).parent}/'
 
 
 class Outcome(StrEnum):
@@ -33,9 +33,9 @@ class Outcome(StrEnum):
     BITS_DIFFER = "BITS DIFFER"
     NOT_THE_PLAIN_LOOP = "NOT THE PLAIN LOOP"
     BAD_EXIT = "BAD EXIT"
-    """A hang, a crash, our own traceback, or a message that names no cause."""
+    """A hang, a crash, a traceback from Unbroken's own code, or a message that names no cause."""
     INVALID_JOB = "INVALID JOB"
-    """The plain loop cannot train it, which is a mistake of the generator."""
+    """The plain loop cannot train the job, which is a mistake of the generator."""
 
 
 @dataclass(frozen=True)
@@ -91,16 +91,16 @@ def _train_in_every_way(case: Case, folder: Path) -> Iterator[tuple[str, Result]
 
 def _judge_exits(case: Case, results: dict[str, Result]) -> Judgement | None:
     for way, result in results.items():
-        told = f"{way}: exit status {result.status}: {result.errors.strip()}"
+        detail = f"{way}: exit status {result.status}: {result.errors.strip()}"
         message = result.errors.rpartition("unbroken: ")[2]
-        if result.status not in (0, 1, 2) or _OUR_FRAME in result.errors:
-            return Judgement(Outcome.BAD_EXIT, told)
+        if result.status not in (0, 1, 2) or _UNBROKEN_FRAME in result.errors:
+            return Judgement(Outcome.BAD_EXIT, detail)
         if result.status == 1 and not _NAMES_A_CAUSE.search(message):
-            return Judgement(Outcome.BAD_EXIT, told)
+            return Judgement(Outcome.BAD_EXIT, detail)
         if case.must_be_refused and result.status != 2:
-            return Judgement(Outcome.NOT_REFUSED, told)
+            return Judgement(Outcome.NOT_REFUSED, detail)
         if result.status and case.trap is None:
-            return Judgement(Outcome.FALSE_ALARM, told)
+            return Judgement(Outcome.FALSE_ALARM, detail)
     return None
 
 
@@ -133,7 +133,7 @@ def _judge_training(case: Case, folder: Path, results: dict[str, Result], finish
 
 
 def _curve_errors(case: Case, folder: Path, bits: Bits, curve: Curve) -> Iterator[tuple[float, str]]:
-    """Rounding errors add up, so the tolerances grow with the step. It ends at the first step that is wrong."""
+    """Rounding errors add up, so the tolerances grow with the step. Stops at the first step that is wrong."""
     for step, expected in enumerate(curve, 1):
         loss, norm, count = _step_errors(case, step, bits, expected, 1 + step / 10)
         errors = [loss, norm, count]
@@ -149,7 +149,7 @@ def _errors_from_equal_weights(case: Case, folder: Path, bits: Bits, step: int) 
     """A gradient jumps where a ReLU's input crosses zero, so the last bit of a weight can change a norm by 10%.
 
     That excuses a norm only if the weights before its step differ from the plain loop's by rounding alone, and the
-    plain loop, given our weights, agrees on the step with no allowance for earlier steps.
+    plain loop, given the run's weights, agrees on the step with no allowance for earlier steps.
     """
     job, run, export = folder / "job.py", folder / f"before-{step}", folder / f"export-before-{step}"
     before = unbroken("reference", job, "--dir", run, "--json", "--set", f"steps={step - 1}")
@@ -170,15 +170,15 @@ def _step_errors(
     case: Case, step: int, bits: Bits, expected: tuple[float, ...], growth: float
 ) -> Iterator[tuple[float, str]]:
     tolerances = (1e-2, 5e-2, 1e-12) if case.low_precision else (1e-5, 1e-4, 1e-12)
-    for what, tolerance, ours, theirs in zip(("loss", "norm", "count"), tolerances, bits[step], expected):  # noqa: B905
-        error = abs(ours - theirs) / max(abs(theirs), 1e-3) / (tolerance * growth)
-        yield error, f"the {what} of step {step} is {ours}, and {theirs} in the plain loop"
+    for what, tolerance, got, plain in zip(("loss", "norm", "count"), tolerances, bits[step], expected):  # noqa: B905
+        error = abs(got - plain) / max(abs(plain), 1e-3) / (tolerance * growth)
+        yield error, f"the {what} of step {step} is {got}, and {plain} in the plain loop"
 
 
 def _weight_errors(
     steps: int, share: float, weights: Weights, initial: Weights, final: Weights
 ) -> Iterator[tuple[float, str]]:
-    """Each parameter's error is held against a share of how far training moved it, and against its own rounding."""
+    """A parameter's tolerance is a `share` of the distance that training moved it, plus its own rounding error."""
     for name, expected in final.items():
         error, moved, size = (
             t.abs().double().norm().item() for t in (weights[name] - expected, expected - initial[name], expected)

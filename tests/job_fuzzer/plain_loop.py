@@ -16,9 +16,9 @@ import torch
 from torch import nn
 from torch.utils.data import default_collate
 
-from tests.plain import Curve
-from unbroken.exact.digests import keyed
-from unbroken.exact.order import DataOrder
+from tests.support.plain_loop import Curve
+from unbroken.numerics.data_order import DataOrder
+from unbroken.numerics.digests import keyed
 
 Weights = dict[str, torch.Tensor]
 
@@ -26,7 +26,8 @@ Weights = dict[str, torch.Tensor]
 def train(job_file: Path, result_file: Path, last: tuple[int, Weights] | None = None) -> None:
     """Writes the curve, and the weights before and after. The job may change the process, so use a new one.
 
-    With `last`, it ends with that step, and computes it from those weights. It writes the ones that they replaced.
+    `last` is a step and some weights. Training then ends with that step, which is computed from those weights, and the
+    final weights written are the ones that they replaced.
     """
     _seed(0)
     job = runpy.run_path(str(job_file))["job"]()

@@ -6,9 +6,9 @@ from collections.abc import Iterable
 
 import pytest
 
-from tests.harness import ROOT
 from tests.job_fuzzer import features
 from tests.job_fuzzer.generator import generate
+from tests.support.harness import ROOT
 
 
 def test_the_full_run_has_every_feature_and_most_of_its_jobs_have_no_trap() -> None:
@@ -31,7 +31,7 @@ def test_the_second_series_has_all_its_features() -> None:
     assert names >= {*features.SECOND_LAYERS, *features.SECOND_TRAPS}
 
 
-def test_jobs_that_once_failed() -> None:
+def test_seeds_that_found_bugs_still_pass() -> None:
     failed = {736: "hook_on_alias", 807: "evaluation", 1014: "activation_hook", 2182: "identity_saves_work"}
     assert all(feature in generate(seed).features for seed, feature in failed.items()), "The seeds give other jobs now."
     assert_passes(failed)

@@ -127,7 +127,7 @@ class WritesAlias(Block):
 
 
 class WritesAliasData(Block):
-    """Goes round autograd's version counter."""
+    """Bypasses autograd's version counter."""
 
     def forward(self, h, skip):
         h.data.mul_(0.5)
@@ -256,7 +256,7 @@ def count_call(memory):
 
 
 def wave(calls, after):
-    """1 for the first calls, and then different for each."""
+    """Returns 1 for the first `after` calls, and then a different number for each call."""
     return 1.0 if calls <= after else 0.7 + 0.2 * math.sin(calls)
 
 

@@ -1,4 +1,4 @@
-"""A job that the variable EDIT changes at one step, in a place that the preflight does not look at."""
+"""A job that the environment variable EDIT changes at one step, in a place that the preflight does not look at."""
 
 import os
 

@@ -1,4 +1,4 @@
-"""A layer that keeps a copy of its weight for evaluations. It goes stale, unless training drops it."""
+"""A layer that keeps a copy of its weight for evaluations. The copy goes stale unless training drops it."""
 
 import torch
 from torch import Tensor, nn

@@ -1,4 +1,4 @@
-"""A tiny model with all that a save has to keep: a tied weight, a module used twice, buffers, dropout and momentum."""
+"""A tiny model with all that a checkpoint must keep: a tied weight, a reused module, buffers, dropout and momentum."""
 
 import importlib
 import os

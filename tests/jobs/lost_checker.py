@@ -1,4 +1,4 @@
-"""The first checker dies with its samples, once the test lets it. Later checkers disagree with the workers."""
+"""The first spot checker dies with its samples, once the test lets it. Later checkers disagree with the workers."""
 
 import os
 import time

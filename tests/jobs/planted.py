@@ -7,12 +7,13 @@ from typing import Any
 
 from keepsake import job
 
-from unbroken.exact import step as step_module
-from unbroken.exact.order import DataOrder
-from unbroken.exact.summation import Slot
-from unbroken.worker.writer import Writer
+from unbroken.checkpoint.writer import Writer
+from unbroken.device.gradient_sum import GradientSum
+from unbroken.device.interface import get_device
+from unbroken.numerics.data_order import DataOrder
 
 __all__ = ["job"]
+CPU = get_device("cpu")
 
 
 def _wrap(owner: object, name: str, instead: Callable[..., Any]) -> None:
@@ -20,32 +21,32 @@ def _wrap(owner: object, name: str, instead: Callable[..., Any]) -> None:
     setattr(owner, name, lambda *arguments: instead(real, *arguments))
 
 
-def _add_as_floats(real: Any, gradients: Sequence[tuple[Slot, Any]], *arguments: Any) -> None:
+def _add_as_floats(real: Any, gradients: Sequence[tuple[GradientSum, Any]], *arguments: Any) -> None:
     real(gradients, *arguments)
-    for slot, _ in gradients:
-        slot._values.copy_(slot._values.float())
+    for total, _ in gradients:
+        total.values.copy_(total.values.float())
 
 
 def _skip_an_example(real: Any, order: DataOrder, step: int, micro_batch: int) -> range:
     return real(order, step, micro_batch)[(step, micro_batch) == (3, 1) :]
 
 
-def _copy_late(real: Any, writer: Writer, turn: Any, step: int, *arguments: Any) -> None:
-    """The save of step 2 loses its race with the next update, as any save without a copy could."""
+def _copy_late(real: Any, writer: Writer, seq: Any, step: int, *arguments: Any) -> None:
+    """The checkpoint of step 2 loses its race with the next update, as any checkpoint without a copy could."""
     if step != 2:
-        return real(writer, turn, step, *arguments)
+        return real(writer, seq, step, *arguments)
 
     def after_the_next_update(evidence: Any) -> None:
-        del writer.testify
-        writer.testify(evidence)
-        real(writer, turn, step, *arguments)
+        del writer.record_evidence
+        writer.record_evidence(evidence)
+        real(writer, seq, step, *arguments)
 
-    writer.testify = after_the_next_update
+    writer.record_evidence = after_the_next_update
     return None
 
 
 _BUGS = {
-    "a float sum": partial(_wrap, step_module, "add_gradients", _add_as_floats),
+    "a float sum": partial(_wrap, CPU, "add_gradients", _add_as_floats),
     "a skipped example": partial(_wrap, DataOrder, "positions", _skip_an_example),
     "a snapshot without a copy": partial(_wrap, Writer, "save", _copy_late),
 }

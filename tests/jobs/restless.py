@@ -1,4 +1,4 @@
-"""Another job with more micro-batches, whose workers take turns at being slow, so that errands are frequent."""
+"""Another job with more micro-batches, whose workers take turns at being slow, so that offloading is frequent."""
 
 import dataclasses
 import os
@@ -12,7 +12,7 @@ import traps
 
 from unbroken import Job
 from unbroken.worker.attempt import Attempt
-from unbroken.worker.seat import Seat
+from unbroken.worker.pipeline import StageRuntime
 
 _MICRO_BATCHES = 16
 _PAUSE, _LONG_PAUSE = 0.008, 0.02
@@ -21,24 +21,24 @@ _PAUSE, _LONG_PAUSE = 0.008, 0.02
 
 def _take_turns() -> None:
     """In each step another worker is slow."""
-    compute, run, seconds = Seat.compute, Attempt.run, 0.0
+    begin_step, run, seconds = StageRuntime.begin_step, Attempt.run, 0.0
 
-    def begin(seat: Seat, turn: Any, step: int, *others: Any) -> float:
+    def begin(runtime: StageRuntime, seq: Any, step: int, *others: Any) -> Attempt:
         nonlocal seconds
-        workers = seat.layout.workers
-        slow = workers[step % len(workers)] == seat._mail.me
+        workers = runtime.layout.workers
+        slow = workers[step % len(workers)] == runtime._transport.me
         seconds = 0 if Path(os.environ["TRAPS"], "hurry").exists() else _LONG_PAUSE if slow else _PAUSE
-        return compute(seat, turn, step, *others)
+        return begin_step(runtime, seq, step, *others)
 
     def pause(*arguments: Any) -> Any:
         time.sleep(seconds)
         return run(*arguments)
 
-    Seat.compute, Attempt.run = begin, pause
+    StageRuntime.begin_step, Attempt.run = begin, pause
 
 
 def job(name: str, steps: int = 40, seed: int = 0, **arguments: object) -> Job:
-    """`name` is a job file's path from here."""
+    """`name` is the path of the job file to wrap, relative to this folder."""
     path = Path(__file__).parent / name
     sys.path.append(str(path.parent))
     inner: Job = runpy.run_path(str(path))["job"](steps=steps, **arguments)

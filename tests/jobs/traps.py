@@ -1,8 +1,8 @@
-"""Faults that strike a worker at a chosen phase, so that the product needs no hooks for tests.
+"""Injects a fault into a worker at a chosen phase of its work, so that Unbroken itself needs no hooks for tests.
 
 A job file calls `install`, which wraps one function for each phase. A test arms a trap by writing a file named
 after the phase. The first worker to get there renames the file, which disarms it and is the proof that it fired.
-Workers also keep a diary of their passes and transfers, and wait at the start of a step that has a gate.
+Workers also log their passes and transfers to the file `diary`, and do not start step N while a file `gate N` exists.
 """
 
 import ctypes
@@ -25,10 +25,12 @@ import torch
 
 @dataclass(frozen=True)
 class Point:
+    """A function to wrap. The fault comes before the call, or `after` it."""
+
     owner: str
     function: str
     when: Callable[..., object] = lambda *_, **__: True
-    """Is given the function's arguments."""
+    """Decides from the function's arguments whether this call counts."""
     after: bool = False
 
 
@@ -36,77 +38,80 @@ def _is_vote(_: object, report: Any) -> bool:
     return type(getattr(report, "answer", None)).__name__ == "Vote"
 
 
-def _last(kind: str, span: int | None = None) -> Point:
+def _is_at_the_end(stage: Any, _: object) -> bool:
+    return stage._replica.state_hashes.step == stage._replica.profile.steps
+
+
+def _last(kind: str, chunk: int | None = None) -> Point:
     """Before a pass of the last micro-batch, when most of a step's work is done."""
 
     def when(attempt: Any, one: Any, *_: object) -> bool:
         last = one.micro_batch == attempt.step._order.micro_batches - 1
-        return last and one.kind.name == kind and span in (None, one.span)
+        return last and one.kind.name == kind and chunk in (None, one.chunk)
 
     return Point("unbroken.worker.attempt:Attempt", "run", when)
 
 
-def _errand(kind: str, after: bool = False) -> Point:
-    def when(_: object, one: Any, __: object, ___: object, post: Any, *____: object) -> bool:
-        return one.kind.name == kind and one[:2] in post.errands.givers
+def _offload(kind: str, after: bool = False) -> Point:
+    def when(_: object, one: Any, __: object, ___: object, router: Any, *____: object) -> bool:
+        return one.kind.name == kind and one[:2] in router.offloads.senders
 
-    return Point("unbroken.worker.seat:Seat", "_run", when, after)
+    return Point("unbroken.worker.pipeline:StageRuntime", "_run_pass", when, after)
 
 
-def _handed(_: object, __: object, one: Any, attempt: Any) -> tuple[object, ...]:
-    return "hand", attempt.step.number, attempt._layout.spans[one.span].start, one.micro_batch
+def _offload_entry(_: object, __: object, one: Any, attempt: Any) -> tuple[object, ...]:
+    return "hand", attempt.step.number, attempt._layout.chunks[one.chunk].start, one.micro_batch
 
 
 PHASES = {
     "forward": Point("torch.nn:Linear", "forward"),
     "example": Point("torch.utils.data:TensorDataset", "__getitem__"),
-    "backward": Point("unbroken.exact.split", "_engine_run_backward"),
-    "last-forward": _last("FORWARD", span=1),
+    "last-forward": _last("FORWARD", chunk=1),
+    "backward": Point("unbroken.numerics.split_backward", "run_backward"),
     "last-backward": _last("BACKWARD"),
-    "very-last-backward": _last("BACKWARD", span=0),
+    "very-last-backward": _last("BACKWARD", chunk=0),
     "second-half": _last("WEIGHTS"),
-    "repairing": Point("unbroken.worker.seat:Seat", "compute", lambda seat, *_: seat._repair),
-    "handed": Point("unbroken.worker.post:Post", "tell", lambda post: post.awaited, after=True),
-    "errand-backward": _errand("BACKWARD"),
-    "errand-done": _errand("BACKWARD", after=True),
-    "tallying": Point("unbroken.exact.step:Step", "tally"),
-    "evaluating": Point("unbroken.exact.evaluation:Evaluation", "forward", lambda _, __, batch, *___: batch > 8),
-    "evaluating-the-end": Point(
-        "unbroken.worker.trainer:Trainer", "_evaluate", lambda _, __, task: not task.train, True
+    "repairing": Point("unbroken.worker.pipeline:StageRuntime", "begin_step", lambda stage, *_: stage._repair),
+    "handed": Point("unbroken.worker.router:Router", "send_load_reports", lambda router: router.awaited, after=True),
+    "offload-backward": _offload("BACKWARD"),
+    "offload-done": _offload("BACKWARD", after=True),
+    "collecting-stats": Point("unbroken.numerics.step:Step", "stats"),
+    "evaluating": Point("unbroken.numerics.evaluation:Evaluation", "forward", lambda _, __, batch, *___: batch > 8),
+    "evaluating-the-end": Point("unbroken.worker.pipeline:StageRuntime", "evaluate", _is_at_the_end, after=True),
+    "all-reduce": Point("unbroken.comm.all_reduce:AllReduce", "_send", lambda _, key, *__: "out" in key),
+    "gloo-forming": Point("unbroken.comm.distributed.group:Group", "learn"),
+    "gloo-binding": Point("unbroken.comm.distributed.group:Group", "_connect"),
+    "gloo-all-to-all": Point("unbroken.comm.distributed.group:Group", "all_to_all", after=True),
+    "gloo-linking": Point("unbroken.comm.distributed.gloo_link:Link", "_connect"),
+    "gloo-send": Point("unbroken.comm.distributed.gloo_link:Link", "send", after=True),
+    "gloo-receive": Point("unbroken.comm.distributed.gloo_link:Link", "receive", after=True),
+    "reporting": Point("unbroken.worker.protocol:WorkerProtocol", "report"),
+    "voted": Point("unbroken.comm.sockets:Connection", "send", _is_vote, after=True),
+    "decided": Point(
+        "unbroken.worker.protocol:WorkerProtocol", "obey", lambda _, command: getattr(command, "decision", None)
     ),
-    "all-reduce": Point("unbroken.worker.exchange:Exchange", "_give", lambda _, key, *__: "out" in key),
-    "gloo-forming": Point("unbroken.worker.group:Group", "learn"),
-    "gloo-binding": Point("unbroken.worker.group:Group", "_connect"),
-    "gloo-all-reduce": Point("unbroken.worker.group:Group", "all_reduce", after=True),
-    "gloo-all-to-all": Point("unbroken.worker.group:Group", "all_to_all", after=True),
-    "gloo-linking": Point("unbroken.worker.gloo_link:Link", "_connect"),
-    "gloo-send": Point("unbroken.worker.gloo_link:Link", "send", after=True),
-    "gloo-receive": Point("unbroken.worker.gloo_link:Link", "receive", after=True),
-    "reporting": Point("unbroken.worker.member:Member", "report"),
-    "voted": Point("unbroken.wire.sockets:Line", "send", _is_vote, after=True),
-    "decided": Point("unbroken.worker.member:Member", "obey", lambda _, order: getattr(order, "decision", None)),
     "applying": Point("torch.optim:AdamW", "step", after=True),
-    "copying": Point("unbroken.worker.writer:Writer", "save"),
-    "saving": Point("unbroken.worker.writer", "write_shard", after=True),
-    "halting": Point("unbroken.worker.trainer:Trainer", "_stand_up"),
+    "copying": Point("unbroken.checkpoint.writer:Writer", "save"),
+    "saving": Point("unbroken.checkpoint.writer", "write_shard", after=True),
+    "quiescing": Point("unbroken.worker.trainer:Trainer", "_leave_stage"),
     "loading": Point("unbroken.worker.trainer:Trainer", "_load"),
-    "giving": Point("unbroken.worker.transfer:Courier", "give_state"),
-    "giving-in-a-halt": Point("unbroken.worker.loading:Loading", "_give", lambda _, moves: moves),
-    "joining": Point("unbroken.exact.parts:Part", "load", after=True),
-    "building": Point("unbroken.exact.model:Model", "build"),
-    "teaching": Point("unbroken.worker.transfer:Courier", "give_update"),
-    "keeping-up": Point("unbroken.worker.transfer:Courier", "take_update", after=True),
+    "giving": Point("unbroken.worker.catch_up:StateTransfer", "send_snapshot"),
+    "giving-in-a-quiesce": Point("unbroken.worker.loading:LayoutLoader", "_send", lambda _, transfers: transfers),
+    "joining": Point("unbroken.numerics.layer_state:LayerState", "load", after=True),
+    "building": Point("unbroken.numerics.model:Model", "build"),
+    "sending-an-update": Point("unbroken.worker.catch_up:StateTransfer", "send_update"),
+    "keeping-up": Point("unbroken.worker.catch_up:StateTransfer", "_receive_updates", after=True),
 }
-_EACH_STEP = Point("unbroken.worker.seat:Seat", "compute")
+_EACH_STEP = Point("unbroken.worker.pipeline:StageRuntime", "begin_step")
 _DIARY: dict[Point, Callable[..., tuple[object, ...]]] = {
-    _EACH_STEP: lambda _, turn, step, regrid, *__: ("regrid" if regrid else "begin", step, turn.generation),
-    Point("unbroken.exact.step:Step", "forward"): lambda s, layers, m, *_: ("forward", s.number, layers[0], m),
-    Point("unbroken.exact.step:Step", "backward"): lambda s, layers, m, *_: ("backward", s.number, layers[0], m),
-    Point("unbroken.exact.step:Step", "second_half"): lambda s, layers, m: ("half", s.number, layers[0], m),
-    Point("unbroken.exact.step:Step", "forget"): lambda s, layers, m: ("forget", s.number, layers[0], m),
-    Point("unbroken.worker.post:Post", "_hand_over"): _handed,
+    _EACH_STEP: lambda _, seq, step, rescale, *__: ("rescale" if rescale else "begin", step, seq.generation),
+    Point("unbroken.numerics.step:Step", "forward"): lambda s, layers, m, *_: ("forward", s.number, layers[0], m),
+    Point("unbroken.numerics.step:Step", "backward"): lambda s, layers, m, *_: ("backward", s.number, layers[0], m),
+    Point("unbroken.numerics.step:Step", "backward_weights"): lambda s, layers, m: ("half", s.number, layers[0], m),
+    Point("unbroken.numerics.step:Step", "forget"): lambda s, layers, m: ("forget", s.number, layers[0], m),
+    Point("unbroken.worker.router:Router", "_offload"): _offload_entry,
     PHASES["giving"]: lambda *_: ("give", 0),
-    PHASES["keeping-up"]: lambda _, __, verdict, *___: ("update", verdict.step),
+    PHASES["keeping-up"]: lambda _, __, result, *___: ("update", result.step),
 }
 
 
@@ -123,15 +128,15 @@ def _reset_connections(_: int) -> None:
             ctypes.CDLL(None).connect(connection.fd, bytes(16), 16)
 
 
-def _await_halt(_: int) -> None:
-    mail = next(found for found in gc.get_objects() if type(found).__name__ == "Mail")
-    generation = mail.generation
-    while mail.generation == generation:
+def _await_quiesce(_: int) -> None:
+    transport = next(found for found in gc.get_objects() if type(found).__name__ == "Transport")
+    generation = transport.generation
+    while transport.generation == generation:
         time.sleep(0.01)
 
 
 def _await_steps(count: int) -> None:
-    """Lasts until the other workers have begun so many more steps."""
+    """Waits until the other workers have begun `count` more steps."""
 
     def latest() -> int:
         lines = Path(os.environ["TRAPS"], "diary").read_text().split("\n")[:-1]
@@ -158,7 +163,7 @@ def _compile_slowly(seconds: float) -> None:
 
 
 ACTIONS: dict[str, Callable[[Any], object]] = {
-    "await a halt": _await_halt,
+    "await a quiesce": _await_quiesce,
     "await a file": _await_file,
     "await steps": _await_steps,
     "raise": lambda _: 1 // 0,
@@ -180,8 +185,8 @@ def install(steps: int) -> None:
         return
     folder = Path(os.environ["TRAPS"])
     for phase, point in PHASES.items():
-        _wrap(point, functools.partial(_spring, folder / phase))
-    _wrap(_EACH_STEP, functools.partial(_dawdle, folder / "hurry", steps))
+        _wrap(point, functools.partial(_fire_if_armed, folder / phase))
+    _wrap(_EACH_STEP, functools.partial(_slow_down, folder / "hurry", steps))
     _wrap(_EACH_STEP, functools.partial(_wait_at, folder / "gate"))
     diary = os.open(folder / "diary", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
     for point, words in _DIARY.items():
@@ -192,9 +197,9 @@ def _note(diary: int, words: Callable[..., tuple[object, ...]], *arguments: obje
     os.write(diary, " ".join(map(str, (os.getpid(), *words(*arguments)))).encode() + b"\n")
 
 
-def _wait_at(gate: Path, seat: Any, turn: Any, step: int, *_: object) -> None:
+def _wait_at(gate: Path, stage: Any, seq: Any, step: int, *_: object) -> None:
     while gate.with_name(f"{gate.name} {step}").exists():
-        seat._mail.check(turn.generation)
+        stage._transport.check(seq.generation)
         time.sleep(0.01)
 
 
@@ -212,7 +217,7 @@ def _wrap(point: Point, act: Callable[..., None]) -> None:
     setattr(owner, point.function, wrapper)
 
 
-def _spring(armed: Path, *_: object) -> None:
+def _fire_if_armed(armed: Path, *_: object) -> None:
     with suppress(FileNotFoundError):
         trap, now = json.loads(armed.read_text()), time.time()
         if trap["only"] not in (None, os.getpid()) or os.getpid() in trap["spare"]:
@@ -225,9 +230,9 @@ def _spring(armed: Path, *_: object) -> None:
         ACTIONS[trap["action"]](trap["argument"])
 
 
-def _dawdle(hurry: Path, steps: int, seat: Any, turn: Any, step: int, *_: object) -> None:
+def _slow_down(hurry: Path, steps: int, stage: Any, seq: Any, step: int, *_: object) -> None:
     """Steps get slower towards the end, so that no run ends before its test is done, however slow the machine."""
     end = time.monotonic() + 0.1 * (steps / (steps + 1 - step)) ** 2
     while time.monotonic() < end and not hurry.exists():
-        seat._mail.check(turn.generation)
+        stage._transport.check(seq.generation)
         time.sleep(0.02)

@@ -11,7 +11,7 @@ import traps
 from torch import Tensor, nn
 
 from unbroken import Job
-from unbroken.exact import probe
+from unbroken.preflight.profiling import probe
 
 WIDTH, WORDS, MICRO_BATCH = 16, 200, 2
 _PERIOD = 5
@@ -49,7 +49,7 @@ def job(
     ballast: int = 1,
     every: int | None = None,
 ) -> Job:
-    """With `spikes`, two steps in five need new grids. Each example drags `ballast` bytes through the layers."""
+    """With `spikes`, two steps in five need a rescale. Each example carries `ballast` extra bytes along."""
     traps.install(steps)
     probe._deferrable = _deferrable_however_short  # These layers are too small for a split to pay.
     batch = micro_batches * MICRO_BATCH

@@ -1,4 +1,4 @@
-"""`python -m tests.simulation`: many runs and their summary, or the transcript of one."""
+"""`python -m tests.simulation`: runs many seeds and prints a summary, or prints one seed's transcript."""
 
 import argparse
 import bisect
@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Iterable
 
 from tests.simulation.run import Result, simulate
-from tests.simulation.scenario import AIMED, RELAYED, workers_for
+from tests.simulation.scenario import RELAYED, TARGETED, workers_for
 
 _SIZES = (8, 64, 400, 1000)
 _SHOWN = 8
@@ -21,7 +21,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, help="print the transcript of this one run")
     parser.add_argument("--runs", type=int, default=100_000)
     parser.add_argument(
-        "--first", type=int, default=0, help=f"the first seed. Aimed ones start at {[*AIMED, RELAYED.start]}"
+        "--first", type=int, default=0, help=f"the first seed. Targeted ranges start at {[*TARGETED, RELAYED.start]}"
     )
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     flags = parser.parse_args()

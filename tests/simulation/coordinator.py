@@ -1,24 +1,25 @@
-"""coordinator/shell.py, around the real `Coordinator` and `Tenure`."""
+"""A stand-in for coordinator/server.py. It runs the real `Coordinator` and `Lease`."""
 
 from collections.abc import Callable
 from functools import cache, lru_cache
 from typing import TYPE_CHECKING, Any
 
-from tests.simulation.clerk import Clerk
-from tests.simulation.etcd import Ballot
-from tests.simulation.symbols import Shape
+from tests.simulation.arithmetic import Shape
+from tests.simulation.checks.evictions import EvictionCheck
+from tests.simulation.etcd import ElectionClient
+from tests.simulation.storage_thread import StorageThread
 from tests.simulation.transcript import describe
-from tests.simulation.vigil import Vigil
 from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE, Process
 from unbroken import events
-from unbroken.coordinator.effects import Effect, Emit, FindSave, Resign, Seal, Send, Tidy
+from unbroken.comm import messages as m
+from unbroken.coordinator.config import CoordinatorConfig
+from unbroken.coordinator.coordinator import Coordinator
+from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, Effect, Emit, FindCheckpoint, Resign, Send
 from unbroken.coordinator.election import Claim
-from unbroken.coordinator.machine import Charter, Coordinator
-from unbroken.coordinator.tenure import Tenure
+from unbroken.coordinator.lease import Lease
+from unbroken.plan.layout import LayoutConfig
 from unbroken.plan.planner import Planner
-from unbroken.plan.wishes import Wishes
-from unbroken.wire import messages as m
 
 if TYPE_CHECKING:
     from tests.simulation.host import Host
@@ -26,61 +27,67 @@ if TYPE_CHECKING:
 
 _TICK = DEADLINE / 20
 _ECHO = 0.05 * DEADLINE
+"""A worker that has heard nothing for so many seconds is sent a ping."""
 _LINGER = 0.3
+"""The seconds for which a coordinator stays after its host has stopped."""
 STOP_TIMEOUT = 60.0
 
 
 @cache
-def _planner(shape: Shape, wishes: Wishes) -> Planner:
-    """The real one, shared by all runs so that its searches are not most of their time."""
-    planner = Planner(shape.facts(1), wishes)
+def _planner(shape: Shape, layout_config: LayoutConfig) -> Planner:
+    """The real planner, with a cache that all runs share. Otherwise its searches would take most of their time."""
+    planner = Planner(shape.profile(1), layout_config)
     best = lru_cache(maxsize=2000)(planner._best)
     planner._best = lambda workers, previous, hurry: best(tuple(workers), previous, hurry)
     return planner
 
 
 class Leader(Process):
-    """A coordinator's process."""
+    """A coordinator's process. `home` is the host on which it was elected, and `machine` the real state machine."""
 
     def __init__(self, run: "Run", home: "Host", generation: int, vacancy: float) -> None:
         super().__init__(run.world, f"c{len(run.leaders)}", home.name)
         scenario, process = run.scenario, events.Process(home.name, len(run.leaders))
         self.run, self.home = run, home
-        terms = (scenario.wishes, scenario.cadence, DEADLINE, scenario.memory, generation, process)
-        last = None if home.followed else next(reversed(run.leaders.values()), None)  # It wrote the status.
-        speeds = last.machine.placement.host_speeds() if last else {}
+        terms = (scenario.layout_config, scenario.cadence, DEADLINE, scenario.memory, generation, process)
+        last = None if home.followed else next(reversed(run.leaders.values()), None)  # It wrote the status file.
+        speeds = last.machine.balancer.host_speeds() if last else {}
         self.world.paths["start from remembered speeds"] += bool(speeds)
-        self.machine = Coordinator(Charter(run.facts, *terms, settle=0.5, vacancy=vacancy, speeds=speeds))
-        self.machine.placement.planner = _planner(scenario.shape, scenario.wishes)
-        self.tenure = Tenure(Ballot(run.etcd, self), Claim(generation, self.name), DEADLINE)
-        self.vigil = Vigil(self)
-        self.clerk = Clerk(self)
+        self.machine = Coordinator(CoordinatorConfig(run.profile, *terms, settle=0.5, vacancy=vacancy, speeds=speeds))
+        self.machine.balancer.planner = _planner(scenario.shape, scenario.layout_config)
+        self.lease = Lease(ElectionClient(run.etcd, self), Claim(generation, self.name), DEADLINE)
+        self.eviction_check = EvictionCheck(self)
+        self.storage_thread = StorageThread(self)
         self._hosts: dict[str, tuple[Host, int, float]] = {}
         self._last = self._renew_at = self._woke = self.world.now
         self._ticks = 0
-        self._leave_at = float("inf")
+        self._exit_at = float("inf")
 
     def start(self) -> None:
-        self.world.note(self.name, "election", f"on {self.host}, term {m.term_of(self.machine.charter.generation)}")
+        self.world.note(self.name, "election", f"on {self.host}, term {m.term_of(self.machine.config.generation)}")
         self._tick()
 
     def post(self, call: Callable[..., None], *arguments: Any) -> None:
+        """Has the coordinator's main thread make a call into the state machine."""
         self.world.after(0, self, self._enter, call, *arguments)
 
     def hear(self, report: m.Report, in_touch_at: float) -> None:
-        self.vigil.answered(report)
+        """Takes a report. `in_touch_at` is when the newest message that had reached the worker was sent."""
+        self.eviction_check.answered(report)
         self._enter(self.machine.hear, report)
-        self.vigil.heard(report, self.world.now - in_touch_at - report.deaf)  # An idle line is no sign of a cut.
-        if report.deaf > _ECHO and self.alive and not self.clerk.closing:
-            self._order(self.run.workers[report.peer.id], m.Ping())
+        # `deaf` is subtracted, since an idle connection is no sign of a cut.
+        self.eviction_check.heard(report, self.world.now - in_touch_at - report.coordinator_silence)
+        if report.coordinator_silence > _ECHO and self.alive and not self.storage_thread.closing:
+            self._command(self.run.workers[report.peer.id], m.Ping())
 
-    def hang_up(self, worker: Worker, farewell: m.Farewell | None = None) -> None:
-        """A farewell comes over the same connection, and so before its end."""
+    def hang_up(self, worker: Worker, disconnect: m.Disconnect | None = None) -> None:
+        """A worker's connection closes. A `disconnect` message arrives before that, and makes the close harmless."""
         if self.run.network.connects(worker, self):
-            call = (self.machine.farewell, farewell) if farewell else (self._closed, worker.name)
+            call = (self.machine.disconnect, disconnect) if disconnect else (self._closed, worker.name)
             self.world.after(self.world.about(0.01), self, self._enter, *call)
 
     def watched_by(self, host: "Host", workers: int) -> None:
+        """Takes a host's heartbeat, with its number of workers."""
         known = self._hosts.get(host.name)
         self._hosts[host.name] = (host, workers, self.awake)
         if known is None or known[1] != workers:
@@ -88,25 +95,26 @@ class Leader(Process):
 
     def kill(self, quietly: bool = False) -> None:
         if self.alive and not quietly:
-            self._stir_hosts()
+            self._wake_hosts()
         super().kill()
 
     def thaw(self) -> None:
         super().thaw()
-        self._stir_hosts()  # Their heartbeats have piled up, and are answered now.
+        self._wake_hosts()  # Their heartbeats have piled up, and are answered now.
 
     def retire(self) -> None:
-        self._leave_at = self.world.now + _LINGER
-        self.machine.closing = self.world.chance(0.3)  # As under `run`, whose etcd ends with it.
+        """Its host is stopping, so it exits as soon as it owes no checkpoint."""
+        self._exit_at = self.world.now + _LINGER
+        self.machine.commit.closing = self.world.chance(0.3)  # As under `run`, whose etcd ends with it.
         self.world.after(STOP_TIMEOUT, None, self.kill)
 
-    def _stir_hosts(self) -> None:
+    def _wake_hosts(self) -> None:
         for host, _, _ in self._hosts.values():
             self.world.after(self.world.about(0.01), host, host.listen)
 
     def _closed(self, worker: str) -> None:
-        if term := self.tenure.explains(
-            self.world.now - self._woke < DEADLINE, self.machine.roster.out_of_touch([worker])
+        if term := self.lease.rival_for_closed(
+            self.world.now - self._woke < DEADLINE, self.machine.membership.out_of_touch([worker])
         ):
             return self._resign(term, "resigned on waking")
         return self.machine.closed([worker])
@@ -120,32 +128,37 @@ class Leader(Process):
         self._enter(self._count_workers if self._ticks % 4 == 0 else lambda: None)
         if not self.alive:
             return None
-        self.vigil.tick()
-        self.tenure.weak, self.tenure.yielding = self.machine.weak, self.machine.roster.losing_touch()
+        self.eviction_check.tick()
+        self.lease.weak, self.lease.yielding = self.machine.weak, self.machine.membership.losing_touch()
         if self.world.now >= self._renew_at:
-            self._renew_at = self.world.now + 0.99 * self.tenure.pause
-            if term := self.tenure.rival():
+            self._renew_at = self.world.now + 0.99 * self.lease.renewal_seconds
+            if term := self.lease.rival():
                 return self._resign(term, "resigned for a claim in etcd")
-        if self._may_leave():
-            return self.clerk.close()
+        if self._may_exit():
+            return self.storage_thread.close()
         return self.world.after(_TICK, self, self._tick)
 
-    def _may_leave(self) -> bool:
-        return self.world.now > self._leave_at and not self.machine.roster.leaving and not self.machine.owes_save()
+    def _may_exit(self) -> bool:
+        return (
+            self.world.now > self._exit_at
+            and not self.machine.membership.leaving
+            and not self.machine.owes_checkpoint()
+        )
 
     def _enter(self, call: Callable[..., None], *arguments: Any) -> None:
+        """One round of the server's loop: checks the lease, ticks, makes the call, and carries out the effects."""
         now = self.world.now
-        if self.clerk.closing:
+        if self.storage_thread.closing:
             return None
-        if now - self._last > DEADLINE / 2 and (term := self.tenure.rival()):
+        if now - self._last > DEADLINE / 2 and (term := self.lease.rival()):
             return self._resign(term, "resigned on waking")
         self._woke, self._last = now if now - self._last > 0.06 * DEADLINE else self._woke, now
         if now - self._woke > DEADLINE:
-            self.tenure.lapsed = False
-        if self.tenure.contested:
-            self.machine.absentees.allow_for_a_rival()
+            self.lease.lapsed = False
+        if self.lease.contested:
+            self.machine.rendezvous.allow_for_a_rival()
         self.machine.tick(now + self.skew, now)
-        self.vigil.look_aside()
+        self.eviction_check.look_at_suspects()
         call(*arguments)
         for effect in self.machine.effects():
             if self.alive:
@@ -159,33 +172,33 @@ class Leader(Process):
         run.checks.effect(self, effect)
         match effect:
             case Send():
-                self.vigil.sent(effect)
+                self.eviction_check.sent(effect)
                 for worker in map(run.workers.__getitem__, effect.workers):
-                    self._order(worker, effect.message)
+                    self._command(worker, effect.message)
                     run.faults.sent(self, effect)
                     if not self.alive:
                         return
             case Emit():
-                self.clerk.record(effect.event)
-            case FindSave() | Seal():
-                self.clerk.take_on(effect)
-            case Tidy():
-                self.clerk.tidy(effect)
-            case Resign(unfit=True) if not self.tenure.replaceable:
-                self.world.note(self.name, "stayed for want of etcd")
+                self.storage_thread.record(effect.event)
+            case FindCheckpoint() | CommitCheckpoint():
+                self.storage_thread.take_on(effect)
+            case CleanUp():
+                self.storage_thread.clean_up(effect)
+            case Resign(unfit=True) if not self.lease.replaceable:
+                self.world.note(self.name, "stayed because etcd is away")
             case Resign(unfit=True):
                 self.home.abstain()
-                self._resign(effect.term, "resigned for want of the store")
+                self._resign(effect.term, "resigned because it lacks the store")
             case Resign():
                 self._resign(effect.term, "resigned for a worker's generation")
         run.faults.saw(self, effect)
 
-    def _order(self, worker: Worker, message: m.ToWorker) -> None:
-        stamp = m.Stamp(self.machine.charter.generation, self.machine.roster.now)
+    def _command(self, worker: Worker, message: m.ToWorker) -> None:
+        stamp = m.Stamp(self.machine.config.generation, self.machine.membership.now)
         self.run.network.send(self, worker, worker.take_stamped, self, message, stamp, self.world.now)
 
     def _resign(self, term: int, why: str) -> None:
         self.world.note(self.name, why)
         self.home.term = max(self.home.term, term)
-        self.tenure.give_up()
+        self.lease.give_up()
         self.kill()

@@ -1,29 +1,29 @@
-"""One key with leases, which is all that an election uses of etcd. The real `Tenure` runs on it."""
+"""A stand-in for etcd: one key with leases, which is all that an election uses. The real `Lease` runs on it."""
 
 from tests.simulation.network import Network
 from tests.simulation.world import Process, World
-from unbroken.coordinator.election import Claim, Election, Office
-from unbroken.wire.etcd import EtcdAway
+from unbroken.comm.etcd import EtcdAway
+from unbroken.coordinator.election import Claim, Election, Leadership
 
 
 class Etcd(Process):
     def __init__(self, world: World, network: Network) -> None:
         super().__init__(world, "etcd", "etcd")
         self.network = network
-        self.office, self.lease = Office(None, 0), 0
+        self.leadership, self.lease = Leadership(None, 0), 0
         self.revision = 0
         self.leases: dict[int, tuple[int, float]] = {}
-        """The length and the end of each."""
+        """For each lease: its length in seconds, and the time at which it expires."""
 
     def empty(self) -> None:
-        self.office, self.revision, self.leases = Office(None, 0), 0, {}
+        self.leadership, self.revision, self.leases = Leadership(None, 0), 0, {}
 
     def holds(self, lease: int) -> bool:
         return lease in self.leases and self.leases[lease][1] > self.world.now
 
 
-class Ballot:
-    """What `Election` and its etcd client are to one process."""
+class ElectionClient:
+    """A stand-in for one process's `Election` and etcd client."""
 
     doubt = Election.doubt
 
@@ -31,15 +31,18 @@ class Ballot:
         self.etcd = self
         self._server, self._process = server, process
 
-    def look(self) -> Office:
+    def look(self) -> Leadership:
         server = self._reach()
-        return server.office if server.holds(server.lease) else Office(None, 0)
+        return server.leadership if server.holds(server.lease) else Leadership(None, 0)
 
     def take(self, claim: Claim, revision: int, lease: int | None) -> bool:
         if won := self.look().revision == revision:
             server = self._server
             server.revision += 1
-            server.office, server.lease = Office(claim, server.revision), server.lease if lease is None else lease
+            server.leadership, server.lease = (
+                Leadership(claim, server.revision),
+                server.lease if lease is None else lease,
+            )
         return won
 
     def grant(self, seconds: int) -> int:

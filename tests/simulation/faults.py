@@ -1,87 +1,464 @@
-"""When faults strike. Most wait for a moment of the protocol, because its windows are too short to hit by time."""
+"""What each kind of fault does, and how it is healed."""
 
-from collections import Counter
-from typing import TYPE_CHECKING
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from functools import partial
+from operator import methodcaller
+from typing import TYPE_CHECKING, TypeVar
 
 from tests.simulation.coordinator import Leader
-from tests.simulation.harm import Harm
-from tests.simulation.scenario import CORRUPTING, GRACEFUL, HARMLESS
-from tests.simulation.world import DEADLINE
-from unbroken.coordinator.effects import Effect, Send
+from tests.simulation.etcd import ElectionClient
+from tests.simulation.host import Host
+from tests.simulation.network import Cut
+from tests.simulation.user_errors import CALLS
+from tests.simulation.worker import Worker
+from tests.simulation.world import DEADLINE, Process
+from unbroken.checkpoint import catalog
 
 if TYPE_CHECKING:
     from tests.simulation.run import Run
 
-_PATIENCE = 60 * DEADLINE
-"""For a run to finish once the faults have stopped. An evicted worker may have to wait twelve deadlines."""
+P = TypeVar("P", bound=Process)
+OFFLOAD_POINTS = (
+    "before offloading",
+    "after offloading",
+    "offload received",
+    "offloaded forward",
+    "offloaded backward",
+    "offload result",
+    "new quotas",
+)
 
 
-class Faults:
-    _harm = Harm
+@dataclass(frozen=True, eq=False)
+class Failpoint:
+    """A fault that waits until a worker reaches the named point of its work: see `Worker.reach`."""
+
+    point: str
+    inject: Callable[[Worker], object]
+    victim: Worker | None = None
+
+
+class FaultInjector:
+    """Has a method for each kind of fault. Most faults pick a random victim, and last for a random time."""
 
     def __init__(self, run: "Run") -> None:
-        self.struck: Counter[str] = Counter()
-        self.finish_by = float("inf")
-        self._run, self._world, self.harm = run, run.world, self._harm(run)
-        self._left = run.scenario.faults
-        self._effects = self._messages = 0
-        """How many more of a coordinator's are to pass before the next fault."""
-        self._arm()
+        self._run, self._world, self._draw = run, run.world, run.world.random
+        self.permanently_hit: set[str] = set()
+        """The workers and hosts that a permanent fault has affected."""
+        self._undos: list[Callable[[], None]] = []
 
-    def spared_workers(self) -> bool:
-        # Without etcd, hosts cannot find a new coordinator, and a frozen one cannot learn that it was replaced.
-        kinds = self.struck.keys()
-        blind = "etcd_away" in kinds and kinds & {"kill_coordinator", "freeze_coordinator"}
-        return kinds <= set(HARMLESS) and not blind
+    def heal(self) -> None:
+        self._run.failpoints.clear()
+        while self._undos:
+            self._undos.pop()()
 
-    def were_graceful(self) -> bool:
-        return self.struck.keys() <= set(GRACEFUL)
+    def permanent(self) -> None:
+        """One fault that is never healed, and that leaves enough workers for the run to finish."""
+        hosts = [host for host in self._run.hosts if host.alive and host.stopping_since is None]
+        for leader in self._leaders() if self._world.chance(0.4) else ():
+            others = [host for host in hosts if host is not leader.home]
+            if sum(host.size for host in others) >= self._run.scenario.layout_config.stages:
+                one, rest = frozenset([leader.host]), frozenset(host.name for host in others)
+                self._run.network.cuts += self._draw.choice(([Cut(one, rest)], [Cut(rest, one)]))
+                self.permanently_hit |= one | rest  # Either side may be the one that goes on.
+                return
+        for worker in self._workers():
+            self.permanently_hit.add(worker.name)
+            if self._world.chance(0.4) or not worker.transport.peers:
+                worker.freeze()
+            elif self._world.chance(0.3):
+                everyone = frozenset(f"c{number}" for number in range(len(self._run.leaders) + 99))
+                self._run.network.cuts.append(Cut(everyone, frozenset([worker.name])))
+            else:
+                self.permanently_hit.add(peer := worker.transport.peers[0].name)
+                self._run.network.cuts.append(Cut(frozenset([worker.name]), frozenset([peer])))
 
-    def saw(self, leader: Leader, effect: Effect) -> None:
-        self._effects -= 1
-        if self._effects == 0:
-            self._world.after(self._world.random.choice((0, 0.005, 0.03)), None, self._strike, self._left)
+    # Processes.
 
-    def sent(self, leader: Leader, effect: Send) -> None:
-        """A fault here comes in the middle of a broadcast."""
-        self._messages -= 1
-        if self._messages == 0:
-            self._strike(self._left)
+    def kill_worker(self) -> None:
+        for worker in self._workers():
+            worker.kill(quietly=self._world.chance(0.2))
 
-    def _arm(self) -> None:
-        world, scenario = self._world, self._run.scenario
-        span = world.random.choice((3, 3 + 6 * min(scenario.steps, 14) // scenario.faults))
-        self._effects = self._messages = 0
-        if world.chance(0.5):
-            self._effects = world.random.randint(1, span) + 4 * (not self.struck)
-        elif world.chance(0.7):
-            self._messages = world.random.randint(1, span * sum(scenario.hosts))
-        world.after(world.random.random() * DEADLINE + (not self.struck), None, self._strike, self._left)
+    def kill_stage(self) -> None:
+        for worker in (w for w in self._run.workers.values() if "0" in w.trainer.model.layer_states):
+            worker.kill()
 
-    def _strike(self, left: int) -> None:
-        if left != self._left:
-            return
-        self._left -= 1
-        kind = self._world.random.choice(self._run.scenario.kinds)
-        # More than this, and the coordinator rightly blames the job.
-        like = next((kinds for kinds in (("hang",), ("raise_once",), CORRUPTING) if kind in kinds), ())
-        if sum(self.struck[other] for other in like) < 2:
-            self._inflict(kind)
-        if self._left:
-            self._arm()
-        else:
-            self._left = -1
-            self._effects = self._messages = 0
-            self._world.after(self._world.random.random() * 2 * DEADLINE, None, self._stop)
+    def kill_coordinator(self) -> None:
+        for leader in self._leaders():
+            leader.kill()
 
-    def _inflict(self, kind: str) -> None:
-        self.struck[kind] += 1
-        self._world.note("FAULT", f"fault: {kind}")
-        getattr(self.harm, kind)()
+    def kill_host(self) -> None:
+        self._take_down(self._hosts(), methodcaller("kill", quietly=self._world.chance(0.5)))
 
-    def _stop(self) -> None:
-        self._world.say("FAULT", "all is mended")
-        self.harm.mend()
-        if self._run.scenario.lasting:
-            self._inflict("lasting")
-        self.finish_by = self._world.now + _PATIENCE
+    def power_loss(self) -> None:
+        self._take_down(self._run.hosts, methodcaller("kill", quietly=True))
+        for leader in self._run.leaders.values():
+            leader.kill(quietly=True)
+
+    def leave(self) -> None:
+        self._take_down(self._hosts(), Host.stop)
+
+    def stop_all(self) -> None:
+        self._take_down(self._run.hosts, Host.stop)
+
+    def join(self) -> None:
+        self._run.add_host(1)
+
+    def freeze_worker(self) -> None:
+        self._freeze(self._workers())
+
+    def freeze_coordinator(self) -> None:
+        self._freeze(self._leaders())
+
+    def freeze_host(self) -> None:
+        for host in self._hosts():
+            self._freeze([host, *host.workers, *host.leaders])
+
+    def freeze_before_failover(self) -> None:
+        """The successor may hear first from a worker that was frozen, and so knows only an older layout."""
+
+        def fail_over(frozen_workers: list[Worker]) -> None:
+            self._draw.choice((self.kill_coordinator, self.freeze_coordinator))()
+            for frozen in frozen_workers:
+                frozen.thaw()
+
+        frozen_workers = [worker for worker in self._run.workers.values() if worker.alive and not worker.running]
+        for worker in self._workers():
+            worker.freeze()
+            self._undos.append(worker.thaw)
+        self._world.after(self._draw.uniform(0, DEADLINE), None, fail_over, frozen_workers[:1])
+
+    def hang(self) -> None:
+        for worker in self._workers():
+            worker.hang = self._random_duration()
+
+    def raise_once(self) -> None:
+        self._run.errors.once.append(self._draw.choice(CALLS))
+
+    def lose_mount(self) -> None:
+        """Every pass on one host raises from now on. The scenario has added a last host that is enough by itself."""
+        errors = self._run.errors
+        errors.bad_host = errors.bad_host or self._draw.choice(self._run.hosts[:-1]).name
+
+    def plant_bug(self) -> None:
+        """Makes the job raise on every worker, three steps from now."""
+        errors, step = (
+            self._run.errors,
+            max((w.trainer.replica.state_hashes.step for w in self._run.workers.values()), default=0),
+        )
+        if errors.bug is None and step + 3 <= self._run.scenario.steps:
+            errors.bug = self._draw.choice(CALLS[:2]), step + 3
+
+    def flip_bit(self) -> None:
+        for worker in self._workers():
+            worker.trainer.flip()
+
+    def flip_among_three(self) -> None:
+        """Flips bits only if every stage has three replicas, so that one is left to reveal a wrong update."""
+        for worker in self._workers():
+            if (stage := worker.trainer.stage) and min(map(len, stage.layout.dp_groups)) >= 3:
+                worker.trainer.flip()
+
+    def hiccup(self) -> None:
+        """Freezes a worker for less than the deadline."""
+        for worker in self._workers():
+            self._hiccup(worker)
+
+    def slow_worker(self) -> None:
+        for worker in self._workers():
+            self._set(worker, "speed", self._draw.choice((0.2, 0.5, 0.7)), 1.0)
+
+    def miscompute(self) -> None:
+        for worker in self._workers():
+            worker.trainer.miscomputes = True
+
+    def missum(self) -> None:
+        for worker in self._workers():
+            worker.trainer.missums = True
+
+    def jump_clock(self) -> None:
+        for process in (*self._leaders(), *self._workers()):
+            process.skew += self._draw.choice((-3600, -DEADLINE, DEADLINE, 3600))
+            if isinstance(process, Leader):
+                process.eviction_check.lost_time += DEADLINE / 20
+
+    # Repairs.
+
+    def kill_in_pass(self) -> None:
+        self._run.failpoints.append(Failpoint("pass", Worker.kill))
+
+    def kill_in_exchange(self) -> None:
+        self._run.failpoints.append(Failpoint("all-reduce", Worker.kill))
+
+    def kill_in_repair(self) -> None:
+        self._in_repair(Worker.kill)
+
+    def failover_in_repair(self) -> None:
+        self._in_repair(lambda _: self.kill_coordinator())
+
+    def rival_in_repair(self) -> None:
+        self._in_repair(lambda _: self.rival())
+
+    def return_in_repair(self) -> None:
+        """A suspected worker wakes with its old passes, just as a coordinator that knows nothing takes over."""
+
+        def fail_over(frozen: Worker, _: Worker) -> None:
+            self._draw.choice((self.kill_coordinator, self.rival))()
+            self._thaw(frozen)
+
+        def freeze(worker: Worker) -> None:
+            self._freeze([worker])
+            self._run.failpoints.append(Failpoint("repaired", partial(fail_over, worker)))
+
+        self._run.failpoints.append(Failpoint("pass", freeze))
+
+    def poison(self) -> None:
+        """A worker sends tensors that come from corrupt weights, and dies before it can find that out."""
+        self._run.failpoints.append(Failpoint("pass", self._poison))
+
+    # Offloaded micro-batches, and new quotas.
+
+    def kill_in_offload(self) -> None:
+        self._in_offload(lambda victim, _: victim.kill())
+
+    def freeze_in_offload(self) -> None:
+        self._in_offload(lambda victim, _: self._freeze([victim]))
+
+    def hiccup_in_offload(self) -> None:
+        self._in_offload(lambda victim, _: self._hiccup(victim))
+
+    def cut_in_offload(self) -> None:
+        self._in_offload(lambda victim, other: self._cut([victim.name], [other.name]))
+
+    def corrupt_in_offload(self) -> None:
+        self._in_offload(lambda victim, _: victim.trainer.flip())
+
+    def poison_in_offload(self) -> None:
+        self._in_offload(lambda victim, _: self._poison(victim))
+
+    def failover_in_offload(self) -> None:
+        self._in_offload(lambda *_: self._draw.choice((self.kill_coordinator, self.rival))())
+
+    # Learners, and the workers that send them state.
+
+    def kill_learner(self) -> None:
+        self._in_catch_up("catching up", Worker.kill)
+
+    def freeze_learner(self) -> None:
+        self._in_catch_up("catching up", lambda learner: self._freeze([learner]))
+
+    def cut_learner(self) -> None:
+        def cut(learner: Worker) -> None:
+            self._cut([learner.name], [other.name for other in self._one([*learner.transport.peers, *self._leaders()])])
+
+        self._in_catch_up("catching up", cut)
+
+    def reset_learner(self) -> None:
+        self._in_catch_up("catching up", lambda learner: learner.line and learner.line.hang_up(learner))
+
+    def slow_learner(self) -> None:
+        self._in_catch_up(
+            "catching up", lambda learner: self._set(learner, "catch_up_delay", self._draw.choice((0.2, 1.5)), 0.0)
+        )
+
+    def corrupt_learner(self) -> None:
+        self._in_catch_up("catching up", lambda learner: learner.trainer.flip())
+
+    def kill_sender(self) -> None:
+        self._in_catch_up(
+            self._draw.choice(("sending to a learner", "sending to a learner", "sending state")), Worker.kill
+        )
+
+    def corrupt_sender(self) -> None:
+        self._in_catch_up("sending to a learner", lambda sender: sender.trainer.flip())
+
+    # Elections.
+
+    def rival(self) -> None:
+        """A host stands for election although the coordinator is healthy, and that coordinator is slow to notice."""
+        for leader in self._leaders():
+            self._cut([leader.name], ["etcd"])
+        for host in self._hosts():
+            host.stand(ElectionClient(self._run.etcd, self._run.etcd).look().revision)
+
+    def empty_etcd(self) -> None:
+        self._run.etcd.empty()
+
+    def forget_terms(self) -> None:
+        """Only the workers still know how far the generations have come."""
+        self.kill_coordinator()
+        self.empty_etcd()
+        self.store_away()
+        for host in self._run.hosts:
+            host.term = 0
+
+    def etcd_away(self) -> None:
+        self._cut(["etcd"], [host.name for host in self._run.hosts])
+
+    # The network.
+
+    def cut_pair(self) -> None:
+        for worker in self._workers():
+            self._cut([worker.name], [peer.name for peer in self._one(worker.transport.peers)])
+
+    def cut_host(self) -> None:
+        for host in self._hosts():
+            self._cut([host.name], ["etcd", "store", *(other.name for other in self._run.hosts if other is not host)])
+
+    def cut_coordinator(self) -> None:
+        workers = [worker for worker in self._run.workers if self._world.chance(0.5)]
+        self._cut([leader.name for leader in self._leaders()], workers)
+
+    def partition(self) -> None:
+        """Both sides keep the store, so both may train and write checkpoints."""
+        places = ["etcd", *(host.name for host in self._run.hosts)]
+        side = [place for place in places if self._world.chance(0.5)]
+        self._cut(side, [place for place in places if place not in side])
+
+    def bad_network(self) -> None:
+        for name in ("loss", "lateness", "repeats"):
+            self._set(self._run.network, name, self._draw.choice((0.0, 0.05, 0.2, 0.5)), 0.0)
+
+    def reset_connection(self) -> None:
+        for worker in self._workers():
+            if worker.line:
+                worker.line.hang_up(worker)
+
+    def lose_commands(self) -> None:
+        """Pings still get through, so the worker does not know that it is deaf."""
+        for worker in self._workers():
+            self._set(worker, "misses_commands", True, False)
+
+    def deafen(self) -> None:
+        """Loses a worker's commands for four deadlines, even if all else is healed. That is too long to wait out."""
+        for worker in self._workers():
+            worker.misses_commands = True
+            self._world.after(4 * DEADLINE, None, setattr, worker, "misses_commands", False)
+
+    def lose_message(self) -> None:
+        for worker in self._workers():
+            worker.transport.lost = bool(worker.transport.peers)
+
+    # The store.
+
+    def store_away(self) -> None:
+        self._cut(["store"], [host.name for host in self._run.hosts])
+
+    def lose_store(self) -> None:
+        """Cuts one host off from the store forever. It waits for step 1, since no run could start like that."""
+        if self._world.paths["step"] and not self._world.paths["a host lost the store"]:
+            for host in self._hosts():
+                self._world.note(host.name, "a host lost the store")
+                self._run.network.cuts.append(Cut(frozenset([host.name]), frozenset(["store"])))
+
+    def hang_store(self) -> None:
+        """Like `lose_store`, but the host's writes hang instead of failing."""
+        self.lose_store()
+        cuts = [cut for cut in self._run.network.cuts if "store" in cut.targets]
+        self._run.storage.silent_to.update(*(cut.sources for cut in cuts))
+
+    def slow_store(self) -> None:
+        self._set(self._run.storage, "latency", self._draw.choice((0.3, 1.0, 5.0)), 0.01)
+
+    def flaky_store(self) -> None:
+        self._set(self._run.storage, "failures", self._draw.choice((0.1, 0.4)), 0.0)
+
+    def hold_commit(self) -> None:
+        self._run.storage.holds_a_commit = True
+
+    def refuse_deletes(self) -> None:
+        """This is never healed."""
+        self._run.storage.deletes = False
+
+    def damage_checkpoint(self) -> None:
+        files, checks = self._run.storage.files, self._run.checks
+        if checks.saved and not checks.damaged and catalog.saved_steps(files)[-1] == checks.saved:
+            self.power_loss()
+            checks.damaged = True
+            shards = catalog.read_manifest(files, checks.saved).shards
+            path = self._draw.choice([catalog.manifest_path(checks.saved), *(shard.path for shard in shards)])
+            files.delete(path) if self._world.chance(0.5) else files.put(path, files.data[path][:-1])
+
+    def _in_repair(self, inject: Callable[[Worker], object]) -> None:
+        self.kill_in_pass()
+        self._run.failpoints.append(Failpoint("repair", inject))
+
+    def _in_catch_up(self, point: str, inject: Callable[[Worker], object]) -> None:
+        self.join()
+        self._run.failpoints.append(Failpoint(point, inject))
+
+    def _in_offload(self, inject: Callable[[Worker, Worker], object]) -> None:
+        """Waits for a random point of an offload, and hits one of the two workers that are involved."""
+
+        def either(worker: Worker) -> None:
+            inject(*self._draw.sample([worker, self._run.workers[worker.partner]], 2))
+
+        self._run.failpoints.append(Failpoint(self._draw.choice(OFFLOAD_POINTS), either))
+
+    def _poison(self, worker: Worker) -> None:
+        worker.trainer.flip(weights_only=True)
+        self._run.failpoints.extend(Failpoint(point, Worker.kill, worker) for point in ("pass", "all-reduce"))
+
+    def _hiccup(self, worker: Worker) -> None:
+        worker.freeze()
+        self._world.after(self._draw.uniform(0.04, 0.7) * DEADLINE, None, self._thaw, worker)
+
+    def _thaw(self, worker: Worker) -> None:
+        if worker.name not in self.permanently_hit:
+            worker.thaw()
+
+    def _workers(self) -> list[Worker]:
+        return self._one(list(self._run.workers.values()))
+
+    def _leaders(self) -> list[Leader]:
+        return self._one(list(self._run.leaders.values()))
+
+    def _hosts(self) -> list[Host]:
+        return self._one(self._run.hosts)
+
+    def _one(self, processes: Sequence[P]) -> list[P]:
+        """A list with one random process that is alive, or an empty list."""
+        alive = [process for process in processes if process.alive]
+        chosen = [self._draw.choice(alive)] if alive else []
+        for process in chosen:
+            self._world.say("FAULT", f"  picks {process.name}")
+        return chosen
+
+    def _random_duration(self) -> float:
+        return self._world.about(self._draw.choice((0.1, 0.3, 0.7, 1.5, 3, 8)) * DEADLINE)
+
+    def _undo_later(self, undo: Callable[[], None]) -> None:
+        def expire() -> None:
+            if undo in self._undos:
+                self._undos.remove(undo)
+                undo()
+
+        self._undos.append(undo)
+        self._world.say("FAULT", f"  for {(seconds := self._random_duration()):.2f} s")
+        self._world.after(seconds, None, expire)
+
+    def _set(self, owner: object, name: str, value: object, usual: object) -> None:
+        setattr(owner, name, value)
+        self._undo_later(partial(setattr, owner, name, usual))
+
+    def _freeze(self, processes: Sequence[Process]) -> None:
+        for process in processes:
+            process.freeze()
+        self._undo_later(lambda: [process.thaw() for process in processes])
+
+    def _cut(self, one: Iterable[str], other: Iterable[str]) -> None:
+        there, back = Cut(frozenset(one), frozenset(other)), Cut(frozenset(other), frozenset(one))
+        cuts = self._draw.choice(([there], [back], [there, back]))
+        self._run.network.cuts += cuts
+        for cut in cuts:
+            self._world.say("FAULT", f"  cuts {sorted(cut.sources)} from {sorted(cut.targets)}")
+        self._undo_later(lambda: [self._run.network.cuts.remove(cut) for cut in cuts])
+
+    def _take_down(self, hosts: Iterable[Host], end: Callable[[Host], None]) -> None:
+        """Ends these hosts, and later starts as many new ones."""
+        sizes = []
+        for host in (host for host in list(hosts) if host.alive):
+            sizes += [host.size] * (host.stopping_since is None)
+            end(host)
+        self._undo_later(lambda: [self._run.add_host(size) for size in sizes])

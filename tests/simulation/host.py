@@ -1,20 +1,20 @@
-"""host/: restarts its workers, follows the coordinator, stands for election and hands over when it stops."""
+"""A stand-in for a host's agent. relayed/host.py replaces most of it with the real classes."""
 
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 from tests.simulation.coordinator import STOP_TIMEOUT, Leader
-from tests.simulation.etcd import Ballot
+from tests.simulation.etcd import ElectionClient
 from tests.simulation.store import Client
 from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE, Process
-from unbroken.coordinator.election import Office
-from unbroken.saves.contract import StoreError
-from unbroken.saves.logs import highest_term
-from unbroken.wire import messages as m
-from unbroken.wire.etcd import EtcdAway
-from unbroken.wire.timings import doubt_seconds
+from unbroken.checkpoint.records.logs import highest_term
+from unbroken.checkpoint.store import StoreError
+from unbroken.comm import messages as m
+from unbroken.comm.etcd import EtcdAway
+from unbroken.comm.timings import doubt_seconds
+from unbroken.coordinator.election import Leadership
 
 if TYPE_CHECKING:
     from tests.simulation.run import Run
@@ -25,6 +25,8 @@ _DOUBT = doubt_seconds(DEADLINE)
 
 @dataclass
 class _Slot:
+    """The place of one worker, which is restarted under a new name whenever it dies."""
+
     name: str
     worker: Worker | None = None
     starts: int = 0
@@ -32,17 +34,19 @@ class _Slot:
 
 
 class Host(Process):
+    """Restarts its workers, follows the coordinator, stands for election, and hands over its state when it stops."""
+
     _worker = Worker
 
     def __init__(self, run: "Run", name: str, workers: int) -> None:
         super().__init__(run.world, name, name)
         self.run, self.size = run, workers
         self.term = 0
-        self.powered = True
+        self.powered = self.may_stand = True
         self._seeking = False
         self.stopping_since: float | None = None
         self._slots = [_Slot(f"{name}-{index}") for index in range(workers)]
-        self._ballot = Ballot(run.etcd, self)
+        self._ballot = ElectionClient(run.etcd, self)
         self._doubt = (0, 0.0)
         self._line: Leader | None = None
         self.followed: Leader | None = None
@@ -64,6 +68,7 @@ class Host(Process):
         super().kill()
 
     def stop(self) -> None:
+        """As on SIGTERM."""
         self.stopping_since = self.awake
         for worker in self.workers:
             self.world.after(0, worker, worker.leave)
@@ -72,6 +77,7 @@ class Host(Process):
         self.world.after(self.world.about(0.05), self, self._elect, revision, self.awake - self._heard)
 
     def abstain(self) -> None:
+        """Leaves the next election to the other hosts."""
         self._stand_at = self.awake + 2 * _DOUBT
 
     def _tick(self) -> None:
@@ -91,22 +97,33 @@ class Host(Process):
             leader.retire()
         super().kill()
 
+    def start_workers(self) -> None:
+        """For scripts. Otherwise each worker starts at a random one of the next ticks."""
+        for slot in self._slots:
+            self._start(slot)
+
+    def _start(self, slot: _Slot) -> None:
+        slot.worker = worker = self._worker(self.run, f"{slot.name}-{slot.starts}", self.name)
+        slot.starts, slot.overrun = slot.starts + 1, 0
+        self.run.workers[worker.name] = worker
+        worker.follow(self.followed)
+
     def _tend(self, slot: _Slot) -> None:
         worker = slot.worker
         if worker is None or not worker.alive:
             if self.stopping_since is None and self.world.chance(0.7):
-                slot.worker = worker = self._worker(self.run, f"{slot.name}-{slot.starts}", self.name)
-                slot.starts, slot.overrun = slot.starts + 1, 0
-                self.run.workers[worker.name] = worker
-                worker.follow(self.followed)
+                self._start(slot)
         elif worker.hung_since is not None:
             was, slot.overrun = slot.overrun, int((worker.awake - worker.hung_since) / DEADLINE)
             if slot.overrun > was and (line := self._line) and self.run.network.reaches(self, line):
-                line.post(line.machine.incident, m.Incident(slot.name, "a layer", worker.mail.generation, slot.overrun))
+                line.post(
+                    line.machine.incident, m.Incident(slot.name, "a layer", worker.transport.generation, slot.overrun)
+                )
             if slot.overrun >= 2:
                 worker.kill()
 
     def listen(self) -> None:
+        """Exchanges a heartbeat with the coordinator, or asks etcd for another if there is no answer."""
         line = self._line
         if line and line.running and self.run.network.connects(self, line):
             self._heard = self.awake
@@ -128,40 +145,43 @@ class Host(Process):
         self.listen()
 
     def _refuses(self, leader: Leader) -> bool:
+        """Whether a connection to the coordinator would be refused, which proves that it is dead."""
         return not leader.alive and leader.home.powered and self.run.network.connects(self, leader)
 
-    def _stays_in_doubt(self, office: Office) -> bool:
-        claim, line = office.claim, self._line
+    def _stays_in_doubt(self, leadership: Leadership) -> bool:
+        claim, line = leadership.claim, self._line
         if line is None or claim.address != line.name or self.awake - self._heard < _DOUBT:
             return False
         if claim.weak and not claim.doubted and self.awake - self._heard > 0.7 * DEADLINE:
             return False
         if not claim.doubted:
             self.world.paths["claim doubted"] += 1
-            self._ballot.doubt(claim, office.revision)
-        if not claim.doubted or office.revision != self._doubt[0] or self._doubt[1] < self._heard:
-            self._doubt = office.revision if claim.doubted else 0, self.awake
+            self._ballot.doubt(claim, leadership.revision)
+        if not claim.doubted or leadership.revision != self._doubt[0] or self._doubt[1] < self._heard:
+            self._doubt = leadership.revision if claim.doubted else 0, self.awake
         return self.awake - self._doubt[1] > _DOUBT
 
-    def _consider(self, office: Office) -> None:
-        claim, silence = office.claim, self.awake - self._heard
-        dead = claim is not None and (self._refuses(self.run.leaders[claim.address]) or self._stays_in_doubt(office))
+    def _consider(self, leadership: Leadership) -> None:
+        claim, silence = leadership.claim, self.awake - self._heard
+        dead = claim is not None and (
+            self._refuses(self.run.leaders[claim.address]) or self._stays_in_doubt(leadership)
+        )
         if claim is not None:
             self.term = max(self.term, m.term_of(claim.generation))
             if not dead and self.run.leaders[claim.address] is not self._line:
                 return self._connect(self.run.leaders[claim.address])
         frozen = self._line is not None and self._line.home is self and silence > 0.6 * DEADLINE
         if claim is None or dead or frozen:
-            self._stand_soon(office.revision)
+            self._stand_soon(leadership.revision)
         elif claim.weak and silence > DEADLINE and self.awake >= self._challenge_at:
             calm = self.awake - self._challenge_at > 12 * DEADLINE
             self._back_off = min(max(0.0 if calm else 2 * self._back_off, DEADLINE), 4 * DEADLINE)
             self._challenge_at = self.awake + self._back_off
-            self._stand_soon(office.revision)
+            self._stand_soon(leadership.revision)
         return None
 
     def _stand_soon(self, revision: int) -> None:
-        if self.awake >= self._stand_at:
+        if self.may_stand and self.awake >= self._stand_at:
             self._stand_at = self.awake + 0.5
             self.stand(revision)
 
@@ -174,7 +194,7 @@ class Host(Process):
         with suppress(StoreError):
             term = max(term, highest_term(Client(self.run.storage, self)))
         leader = Leader(self.run, self, m.first_generation(term + 1, self.world.random.getrandbits(32)), vacancy)
-        if not leader.tenure.win(revision):
+        if not leader.lease.win(revision):
             return leader.kill()
         self.world.paths["two coordinators at once"] += any(other.alive for other in self.run.leaders.values())
         self.run.leaders[leader.name], self.term = leader, term + 1
@@ -184,4 +204,4 @@ class Host(Process):
     def _follows_a_later(self, leader: Leader) -> bool:
         line = self.followed
         in_touch = line and line is self._line and not self._refuses(line) and self.awake - self._heard <= _DOUBT
-        return bool(in_touch) and line.machine.charter.generation > leader.machine.charter.generation
+        return bool(in_touch) and line.machine.config.generation > leader.machine.config.generation

@@ -11,17 +11,21 @@ _LATENCY = 0.004
 
 @dataclass(frozen=True, eq=False)
 class Cut:
-    """Nothing gets from the first places to the second. A place is a process, a host, "store" or "etcd"."""
+    """Nothing gets from `sources` to `targets`. Each entry names a process, a host, "store" or "etcd"."""
 
     sources: frozenset[str]
     targets: frozenset[str]
 
 
 class Network:
+    """Carries the messages between workers and coordinators, and says which processes can reach each other."""
+
     def __init__(self, world: World) -> None:
         self.cuts: list[Cut] = []
         self.loss = self.lateness = self.repeats = 0.0
-        """Each is a share of all messages."""
+        """The fractions of all messages that are lost, delayed and delivered twice."""
+        self.delays: dict[str, float] = {}
+        """For scripts: the seconds that the messages of these processes take."""
         self._world = world
 
     def reaches(self, source: Process, target: Process) -> bool:
@@ -39,6 +43,9 @@ class Network:
         world = self._world
         if (self.cuts and not self.reaches(source, target)) or (self.loss and world.chance(self.loss)):
             world.paths["message lost"] += 1
+            return
+        if source.name in self.delays:
+            world.after(self.delays[source.name], target, deliver, *message)
             return
         late = self.lateness and world.chance(self.lateness)
         world.after(self._long() if late else world.about(_LATENCY), target, deliver, *message)

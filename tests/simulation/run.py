@@ -1,4 +1,4 @@
-"""One simulated run, from its seed to its verdict."""
+"""Builds one simulated run from its seed, and plays it until it ends or breaks an invariant."""
 
 import traceback
 from collections import Counter
@@ -6,26 +6,25 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from tests.simulation.checks import Checks
+from tests.simulation.arithmetic import HELD_OUT_SIZE
+from tests.simulation.checks.correctness import Checks
+from tests.simulation.checks.settling import SettlingCheck
 from tests.simulation.coordinator import Leader
-from tests.simulation.errors import Errors
 from tests.simulation.etcd import Etcd
-from tests.simulation.faults import Faults
-from tests.simulation.harm import Trap
+from tests.simulation.fault_schedule import FaultSchedule
+from tests.simulation.faults import Failpoint
 from tests.simulation.host import Host
 from tests.simulation.network import Network
 from tests.simulation.relayed.checks import RelayChecks
-from tests.simulation.relayed.faults import RelayFaults
+from tests.simulation.relayed.faults import RelayFaultSchedule
 from tests.simulation.relayed.host import RelayedHost
 from tests.simulation.relayed.sockets import Router
-from tests.simulation.scenario import ENDLESS, EVALUATING, RELAYED, costs_of, scenario_for
-from tests.simulation.seating import Seating
-from tests.simulation.settling import Settling
+from tests.simulation.scenario import ENDLESS, EVALUATING, RELAYED, Scenario, scenario_for
 from tests.simulation.store import Storage
+from tests.simulation.user_errors import UserErrors
 from tests.simulation.worker import Worker
 from tests.simulation.world import Violation, World
-from unbroken.exact.order import HeldOut
-from unbroken.wire import messages as m
+from unbroken.numerics.data_order import HeldOut
 
 
 @dataclass(frozen=True)
@@ -33,7 +32,7 @@ class Result:
     seed: int
     workers: int
     check: str
-    """The one that failed. Empty if none did."""
+    """The name of the check that failed, or an empty string."""
     detail: str
     events: int
     seconds: float
@@ -45,26 +44,27 @@ class Result:
 
 
 class Run:
-    _host, _checks, _faults = Host, Checks, Faults
+    """All the processes and services of one run. `workers` and `leaders` keep the dead ones too, by name."""
 
-    def __init__(self, seed: int, verbose: bool) -> None:
+    _host, _checks, _faults = Host, Checks, FaultSchedule
+
+    def __init__(self, seed: int, verbose: bool, scenario: Scenario | None = None) -> None:
+        """Without a `scenario`, the seed draws one."""
         self.world = world = World(seed, verbose)
-        self.scenario = scenario_for(seed, world.random)
-        self.facts = self.scenario.shape.facts(self.scenario.steps)
+        self.scenario = scenario or scenario_for(seed, world.random)
+        self.profile = self.scenario.shape.profile(self.scenario.steps)
         if seed >= EVALUATING:
-            self.facts = replace(self.facts, held_out=HeldOut(7, 1, every=1 + seed % 3))
-        self.costs = costs_of(self.scenario.shape)
-        self.traps: list[Trap] = []
-        self.errors = Errors(self)
+            self.profile = replace(self.profile, held_out=HeldOut(HELD_OUT_SIZE, 1, every=1 + seed % 3))
+        self.failpoints: list[Failpoint] = []
+        self.errors = UserErrors(self)
         self.network = Network(world)
         self.storage, self.etcd = Storage(world, self.network), Etcd(world, self.network)
         self.hosts: list[Host] = []
         self.workers: dict[str, Worker] = {}
         self.leaders: dict[str, Leader] = {}
-        self.seatings: dict[int, Seating] = {}
         self.checks = self._checks(self)
         self.faults = self._faults(self)
-        self.settling = Settling(self)
+        self.settling = SettlingCheck(self)
         world.say("", str(self.scenario))
         for workers in self.scenario.hosts:
             self.add_host(workers)
@@ -72,34 +72,29 @@ class Run:
     def add_host(self, workers: int) -> None:
         self.hosts.append(self._host(self, f"h{len(self.hosts)}", workers))
 
-    def seating(self, order: m.Assign) -> Seating:
-        if order.turn.generation not in self.seatings:
-            self.seatings[order.turn.generation] = Seating(self.facts, order)
-        return self.seatings[order.turn.generation]
-
     def play(self) -> None:
         world, faults = self.world, self.faults
-        while not self._is_over():
+        while not self.is_over():
             world.advance()
             if world.now > faults.finish_by:
-                lack = self.settling.lack if self.scenario.steps == ENDLESS else "the run has not finished"
-                raise Violation("liveness", f"the faults stopped long ago, and {lack}")
+                obstacle = self.settling.obstacle if self.scenario.steps == ENDLESS else "the run has not finished"
+                raise Violation("liveness", f"the faults stopped long ago, and {obstacle}")
 
-    def _is_over(self) -> bool:
+    def is_over(self) -> bool:
         return bool(self.checks.ending) or self.settling.settled
 
 
 class RelayedRun(Run):
-    """It goes on until every host has heard of its end, and has exited."""
+    """A run with relays. It goes on until every host has heard that the run has ended, and has exited."""
 
-    _host, _checks, _faults = RelayedHost, RelayChecks, RelayFaults
+    _host, _checks, _faults = RelayedHost, RelayChecks, RelayFaultSchedule
 
-    def __init__(self, seed: int, verbose: bool) -> None:
+    def __init__(self, seed: int, verbose: bool, scenario: Scenario | None = None) -> None:
         self.listeners: dict[str, Router] = {}
         """By address."""
-        super().__init__(seed, verbose)
+        super().__init__(seed, verbose, scenario)
 
-    def _is_over(self) -> bool:
+    def is_over(self) -> bool:
         return self.settling.settled or bool(self.checks.ending and not any(host.alive for host in self.hosts))
 
 
@@ -111,5 +106,7 @@ def simulate(seed: int, verbose: bool = False) -> Result:
         check, detail = violation.check, str(violation)
     except Exception:
         check, detail = "crash", traceback.format_exc()
-    world = run.world
-    return Result(seed, sum(run.scenario.hosts), check, detail, world.events, world.now, +world.paths, world.transcript)
+    world, workers = run.world, sum(run.scenario.hosts)
+    result = Result(seed, workers, check, detail, world.events, world.now, +world.paths, world.transcript)
+    world.close()
+    return result

@@ -1,18 +1,19 @@
-"""A store in memory that is slow, goes away, and fails writes that did happen."""
+"""A stand-in for the run's store. It is slow, becomes unreachable, and reports errors for writes that succeeded."""
 
 from collections.abc import Callable
+from functools import partial
 from typing import Any, TypeVar
 
 from tests.simulation.network import Network
-from tests.simulation.world import DEADLINE, Activity, Process, World
-from unbroken.saves.contract import Store, StoreError
+from tests.simulation.world import DEADLINE, Process, World
+from unbroken.checkpoint.store import Store, StoreError
 
 T = TypeVar("T")
-_INTERRUPTIONS = 4
+_PAUSES = 3
 
 
 class Files:
-    """The store itself, which never fails."""
+    """The store's contents. The checks read them directly, without faults."""
 
     def __init__(self) -> None:
         self.data: dict[str, bytes] = {}
@@ -40,20 +41,25 @@ class Files:
 
 
 class Storage(Process):
+    """The service around the `Files`, with its faults."""
+
     def __init__(self, world: World, network: Network) -> None:
         super().__init__(world, "store", "store")
         self.files = Files()
         self.latency = 0.01
         self.failures = 0.0
-        """The share of requests that fail."""
+        """The fraction of requests that fail."""
         self.silent_to: set[str] = set()
-        """The hosts whose writes hang for good."""
-        self.uploads: dict[str, Process] = {}
-        """The shards that are on their way, and from whom."""
+        """The hosts whose writes hang forever."""
+        self.delays: dict[str, float] = {}
+        """For scripts: the extra seconds that the requests of these workers take."""
+        self.client: Process | None = None
+        """The process whose request is being served."""
         self.deletes = True
-        self.holds_a_seal = False
+        self.holds_a_commit = False
+        """Whether the next checkpoint commit is to outlive its coordinator, and go into `delayed`."""
         self.delayed: list[Callable[[], object]] = []
-        """Work that goes on at the worst moment, which is just after a delete."""
+        """Requests of dead processes. They land at the worst moment, which is just after a delete."""
         self._network = network
 
     def request(self, client: Process, method: str, *arguments: Any) -> Any:
@@ -64,6 +70,7 @@ class Storage(Process):
         fails = self.failures and self.world.chance(self.failures)
         if fails and self.world.chance(0.5):
             raise StoreError("The store refused.")
+        self.client = client
         answer = getattr(self.files, method)(*arguments)
         while method == "delete" and self.delayed:
             self.world.after(0, None, self.delayed.pop())
@@ -75,54 +82,46 @@ class Storage(Process):
             raise StoreError("The store's answer was lost.")
         return answer
 
-    def hang(self, client: Process, bark: Callable[[StoreError, float], None]) -> Activity[None]:
-        """A write's wait under saves/watchdog.py, which says nothing while the store is only slow."""
+    def hang(self, client: Process, on_silence: Callable[[StoreError, float], None]) -> None:
+        """Blocks while the client's writes hang, and reports the silence as `StoreWatchdog` does."""
         silence = 0.0
         while client.host in self.silent_to:
-            yield DEADLINE / 10
+            self.world.sleep(DEADLINE / 10)
             if (silence := silence + DEADLINE / 10) > DEADLINE:
-                bark(StoreError("The store has not answered."), silence)
+                on_silence(StoreError("The store has not answered."), silence)
 
-    def delay(self) -> float:
-        return self.world.about(self.latency)
+    def wait(self, extra: float = 0.0) -> None:
+        """Blocks for the latency of one request."""
+        self.world.sleep(self.world.about(self.latency) + extra)
 
-    def run(self, client: Process, work: Callable[[Store], T]) -> Activity[T]:
-        """Runs ordinary blocking code, and lets the rest of the world move between its requests.
-
-        There is no thread to suspend, so the code is stopped by an exception and later run again from its start,
-        with the answers that it has had so far.
-        """
-        answers: list[Any] = []
-        for _ in range(_INTERRUPTIONS):
-            yield self.delay()
-            try:
-                return work(Client(self, client, answers, interruptible=True))
-            except _Interrupted:
-                pass
-        return work(Client(self, client, answers))
-
-
-class _Interrupted(BaseException):
-    pass
+    def run(self, client: Process, work: Callable[[Store], T]) -> T:
+        """Runs blocking code, and lets the rest of the world move before its first request and a few of the others."""
+        self.wait()
+        return work(Client(self, client, _PAUSES))
 
 
 class Client:
-    """The store as one process sees it."""
+    """The store as one process sees it. Requests take no time, except for up to `pauses` of them, chosen at random."""
 
-    def __init__(
-        self, storage: Storage, process: Process, answers: list[Any] | None = None, interruptible: bool = False
-    ) -> None:
-        self._storage, self._process, self._interruptible = storage, process, interruptible
-        self._answers = [] if answers is None else answers
-        self._known, self._asked = len(self._answers), 0
+    def __init__(self, storage: Storage, process: Process, pauses: int = 0) -> None:
+        self._storage, self._process, self._pauses, self._has_asked = storage, process, pauses, False
 
     def __getattr__(self, method: str) -> Callable[..., Any]:
-        return lambda *arguments: self._ask(method, arguments)
+        return partial(self._request, method)
 
-    def _ask(self, method: str, arguments: tuple[Any, ...]) -> Any:
-        if self._asked == len(self._answers):
-            if self._interruptible and self._asked > self._known and self._storage.world.chance(0.3):
-                raise _Interrupted
-            self._answers.append(self._storage.request(self._process, method, *arguments))
-        self._asked += 1
-        return self._answers[self._asked - 1]
+    def _request(self, method: str, *arguments: Any) -> Any:
+        if self._pauses and self._has_asked and self._storage.world.chance(0.3):
+            self._pauses -= 1
+            self._storage.wait()
+        self._has_asked = True
+        return self._storage.request(self._process, method, *arguments)
+
+
+class WorkerClient(Client):
+    """Every request takes the store's latency, and a write from a host in `silent_to` never returns."""
+
+    def _request(self, method: str, *arguments: Any) -> Any:
+        self._storage.wait(self._storage.delays.get(self._process.name, 0.0))
+        while method == "put" and self._process.host in self._storage.silent_to:
+            self._storage.world.thread.wait()
+        return self._storage.request(self._process, method, *arguments)

@@ -1,65 +1,71 @@
-"""What the coordinator says, and when it steps down, while the store is in trouble. As transcripts."""
+"""The coordinator's warnings while the store fails, and when it steps down. The tests drive it message by message."""
 
 import pytest
 from msgspec.structs import replace
 
-from tests.simulation.test_findings import Desk, _save, _state, _working_pools_of_two
+from tests.simulation.test_findings import CoordinatorHarness, _checkpoint, _state, _working_dp_groups_of_two
 from unbroken import events
+from unbroken.checkpoint.store import StoreError
+from unbroken.comm import messages as m
+from unbroken.coordinator.checkpointing import Checkpoint
 from unbroken.coordinator.effects import Emit, Resign
-from unbroken.coordinator.saving import Save
-from unbroken.saves.contract import StoreError
-from unbroken.wire import messages as m
 
 FULL, SKEWED = StoreError("No space left on device."), StoreError("RequestTimeTooSkewed.")
 
 
-def warnings(desk: Desk) -> list[str]:
-    """Since the last call."""
-    effects, desk.effects = desk.effects + desk.machine.effects(), []
+def warnings(harness: CoordinatorHarness) -> list[str]:
+    """The warnings since the last call."""
+    effects, harness.effects = harness.effects + harness.machine.effects(), []
     return [e.event.message for e in effects if isinstance(e, Emit) and isinstance(e.event, events.Warned)]
 
 
 def test_a_new_outage_is_reported_although_the_last_one_was_just_before_it() -> None:
-    desk, _ = _working_pools_of_two()
-    desk.machine.store_failed(SKEWED)
-    desk.machine.roster.now += 10
-    desk.machine.store_failed(SKEWED)
-    assert len(warnings(desk)) == 1, "the same outage"
-    desk.machine.sealed(_save(2), 2)
-    desk.machine.store_failed(FULL)
-    assert warnings(desk) == [f"Saves and restores are delayed. {FULL}"]
-    desk.machine.sealed(_save(4), 4)
-    desk.machine.store_failed(FULL)
-    assert warnings(desk) == [], "a flaky store gets one warning in a deadline"
+    harness, _ = _working_dp_groups_of_two()
+    harness.machine.store_failed(SKEWED)
+    harness.machine.membership.now += 10
+    harness.machine.store_failed(SKEWED)
+    assert len(warnings(harness)) == 1, "the same outage"
+    harness.machine.checkpoint_committed(_checkpoint(2), 2)
+    harness.machine.store_failed(FULL)
+    assert warnings(harness) == [f"Checkpoints and restores are delayed. {FULL}"]
+    harness.machine.checkpoint_committed(_checkpoint(4), 4)
+    harness.machine.store_failed(FULL)
+    assert warnings(harness) == [], "a flaky store gets one warning in a deadline"
 
 
 def test_no_other_warning_about_the_store_hides_that_it_is_full() -> None:
-    """In the final audit, a worker with a wrong clock was reported 10 s before the store filled up."""
-    desk, parts = _working_pools_of_two()
-    machine = desk.machine
-    machine.team.order = replace(machine.order, spared=("d",))
-    machine.saving.save = None
-    desk.writing = m.Writing(m.Turn(0, 0), trouble=str(SKEWED))
-    desk.say("d", None, _state(2, parts["d"]))
+    """In a real run, a worker with a wrong clock was reported 10 s before the store filled up."""
+    harness, layer_states = _working_dp_groups_of_two()
+    machine = harness.machine
+    machine.round.command = replace(machine.command, cannot_write=("d",))
+    machine.checkpointing.checkpoint = None
+    harness.writing = m.Writing(m.SequenceNumber(0, 0), trouble=str(SKEWED))
+    harness.say("d", None, _state(2, layer_states["d"]))
     machine.store_silent(StoreError("The store has not answered."), 5)
-    machine.saving.save = Save(machine.order.turn, 2, -60, set("abc"), set(), heard=0, moved=0)
+    machine.checkpointing.checkpoint = Checkpoint(
+        machine.command.seq, 2, -60, set("abc"), set(), heard_at=0, progress_at=0
+    )
     for reading in (0.0, 0.1):
         machine.tick(reading, 0)
-    lacking, silent, slow = warnings(desk)
+    lacking, silent, slow = warnings(harness)
     assert "lack a writer" in lacking and "not answered" in silent and "has taken" in slow
-    desk.writing = m.Writing(machine.order.turn, trouble=str(FULL))
-    desk.say("a", None, _state(2, parts["a"]))
-    assert warnings(desk) == [f"Saves are delayed. Worker a says: {FULL}"]
+    harness.writing = m.Writing(machine.command.seq, trouble=str(FULL))
+    harness.say("a", None, _state(2, layer_states["a"]))
+    assert warnings(harness) == [f"Checkpoints are delayed. Worker a says: {FULL}"]
 
 
 @pytest.mark.parametrize(("troubled", "steps_down"), [("", True), ("b", True), ("bcd", False)])
-def test_a_coordinator_that_cannot_seal_steps_down_if_any_other_host_may_write(troubled: str, steps_down: bool) -> None:
-    desk, _ = _working_pools_of_two()
-    machine, live = desk.machine, desk.machine.roster.live
+def test_a_coordinator_that_cannot_commit_steps_down_if_any_other_host_may_write(
+    troubled: str, steps_down: bool
+) -> None:
+    harness, _ = _working_dp_groups_of_two()
+    machine, live = harness.machine, harness.machine.membership.live
     for worker in "bcd":
-        writing = m.Writing(m.Turn(0, 0), trouble=str(FULL)) if worker in troubled else None
+        writing = m.Writing(m.SequenceNumber(0, 0), trouble=str(FULL)) if worker in troubled else None
         live[worker] = replace(live[worker], peer=replace(live[worker].peer, host=worker), writing=writing)
-    machine.saving.save = Save(machine.order.turn, 2, 0, set(), set(), heard=0, moved=0, opened=0, sealing=True)
-    machine.roster.now += 6
+    machine.checkpointing.checkpoint = Checkpoint(
+        machine.command.seq, 2, 0, set(), set(), heard_at=0, progress_at=0, opened_at=0, committing=True
+    )
+    machine.membership.now += 6
     machine.store_failed(FULL)
     assert any(isinstance(effect, Resign) for effect in machine.effects()) == steps_down

@@ -1,1 +1,1 @@
-"""Faults for real processes."""
+"""Fault injection for real processes on one machine. Start reading at experiment.py."""

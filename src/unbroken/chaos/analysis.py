@@ -1,6 +1,6 @@
-"""Goodput and the time lost to faults, as benchmarks/README.md defines them.
+"""Computes goodput and the time lost to faults, as benchmarks/README.md defines them.
 
-It needs only the times at which steps were completed, and a fault log. So it measures any trainer.
+The only inputs are step completion times and a fault log, so this works for other trainers too.
 """
 
 from bisect import bisect_right
@@ -11,36 +11,32 @@ from itertools import pairwise
 from statistics import fmean, median
 
 from unbroken import events
-from unbroken.chaos.log import Strike
+from unbroken.chaos.faults import InjectedFault
 
-_SETTLING = 3
-"""Steps after a fault that count towards its cost. The first may have been all but done when it struck."""
-_BACK = 1.5
-"""Throughput is back when a step takes at most this many times the steady time."""
-_SAMPLE = 20
-"""The most steps from which a steady time is taken."""
+_MIN_STEPS = 3  # Minimum steps after a fault that count towards its cost. The first may have been nearly done.
+_RECOVERED = 1.5  # Throughput has recovered when a step takes at most this multiple of the steady step time.
+_MAX_SAMPLE = 20  # Maximum number of steps used to estimate the steady step time.
 
 
 @dataclass(frozen=True)
-class Step:
-    time: float
-    """When it was completed, on the fault log's clock."""
+class CompletedStep:
+    time: float  # When the step completed, on the fault log's clock.
     number: int
     tokens: float
 
 
 @dataclass(frozen=True)
-class Loss:
-    kind: str
-    """A kind of fault; "return" for a host that came or came back; "overlap" for several that cannot be told apart."""
+class TimeLost:
+    """The time lost to one incident, beyond what the remaining hosts would have needed anyway."""
+
+    kind: str  # A fault's kind, "return" for a host that joined or rejoined, or "overlap" for inseparable faults.
     time: float
-    seconds: float
-    """Noise can make it slightly negative."""
+    seconds: float  # Noise can make this slightly negative.
 
 
 @dataclass(frozen=True)
-class Cost:
-    """Seconds lost to the faults of one kind."""
+class FaultCost:
+    """Statistics of the seconds lost to the faults of one kind."""
 
     kind: str
     count: int
@@ -49,26 +45,27 @@ class Cost:
 
 
 class Timeline:
-    def __init__(self, steps: Iterable[Step], strikes: Sequence[Strike], hosts: int) -> None:
-        """`hosts` is how many there were at the start. Steps may repeat, and each counts once."""
-        self._steps: list[Step] = []
+    """A run's steps and faults over time. `hosts` is the initial number of hosts. A repeated step counts once."""
+
+    def __init__(self, steps: Iterable[CompletedStep], faults: Sequence[InjectedFault], hosts: int) -> None:
+        self._steps: list[CompletedStep] = []
         for step in sorted(steps, key=lambda step: (step.time, step.number)):
             if not self._steps or step.number > self._steps[-1].number:
                 self._steps.append(step)
         self._times = [step.time for step in self._steps]
-        self._strikes, self._hosts = strikes, hosts
-        self._changes = sorted({time for s in strikes for time in (s.time, s.until) if time is not None})
+        self._faults, self._hosts = faults, hosts
+        self._changes = sorted({time for f in faults for time in (f.time, f.until) if time is not None})
 
     def capacity(self, time: float) -> float:
-        """The hosts that the fault log has up. A slowed one counts half."""
-        active = [strike for strike in self._strikes if strike.covers(time)]
-        down = {host for strike in active if strike.disables for host in strike.hosts}
-        slowed = {host for strike in active if strike.kind == "slow" for host in strike.hosts} - down
-        joined = sum(len(s.hosts) for s in self._strikes if s.kind == "join" and s.time <= time)
+        """The number of hosts that are up at `time`, according to the fault log. A slowed host counts as half."""
+        active = [fault for fault in self._faults if fault.covers(time)]
+        down = {host for fault in active if fault.disables for host in fault.hosts}
+        slowed = {host for fault in active if fault.kind == "slow" for host in fault.hosts} - down
+        joined = sum(len(f.hosts) for f in self._faults if f.kind == "join" and f.time <= time)
         return self._hosts + joined - len(down) - len(slowed) / 2
 
     def goodput(self) -> float:
-        """Tokens a second, from the end of the first step to the end of the last."""
+        """Tokens per second, from the end of the first step to the end of the last."""
         if len(self._steps) < 2:
             return 0.0
         tokens = sum(b.tokens * (b.number - a.number) for a, b in pairwise(self._steps))
@@ -77,80 +74,82 @@ class Timeline:
     def mean_capacity(self) -> float:
         if len(self._steps) < 2:
             return self._hosts
-        spans = self._spans(self._times[0], self._times[-1])
-        return fmean([capacity for _, capacity in spans], [seconds for seconds, _ in spans])
+        intervals = self._intervals(self._times[0], self._times[-1])
+        return fmean([capacity for _, capacity in intervals], [seconds for seconds, _ in intervals])
 
     def share_of_ideal(self, host_rate: float) -> float:
-        """`host_rate` is the tokens a second of plain PyTorch on one host."""
+        """Goodput relative to the hosts that were up, if each gave `host_rate` tokens per second."""
         return self.goodput() / (host_rate * self.mean_capacity())
 
-    def losses(self, returns: Iterable[float] = ()) -> list[Loss]:
-        """`returns` are the times at which the trainer took hosts in, if it says so."""
-        struck = [(strike.time, str(strike.kind)) for strike in self._strikes if strike.kind != "join"]
-        upsets = sorted(struck + [(time, "return") for time in returns])
-        upsets = [(time, kind) for time, kind in upsets if self._times and self._times[0] < time < self._times[-1]]
-        unit, found = self._unit_seconds(), []
-        while upsets:
-            episode, first = [upsets.pop(0)], None
+    def time_lost(self, returns: Iterable[float] = ()) -> list[TimeLost]:
+        """One entry per incident. `returns` are the times at which the trainer admitted hosts, if it reports them."""
+        injected = [(fault.time, str(fault.kind)) for fault in self._faults if fault.kind != "join"]
+        incidents = sorted(injected + [(time, "return") for time in returns])
+        incidents = [(t, kind) for t, kind in incidents if self._times and self._times[0] < t < self._times[-1]]
+        host_time, found = self._single_host_step_time(), []
+        while incidents:
+            # Group the incidents that begin before throughput has recovered from the previous one.
+            group, first = [incidents.pop(0)], None
             while True:
-                later = upsets[0][0] if upsets else self._times[-1]
-                start, end, pace = self._window(*episode[-1], later, unit)
+                next_at = incidents[0][0] if incidents else self._times[-1]
+                start, end, step_time = self._recovery(*group[-1], next_at, host_time)
                 first = start if first is None else first
-                if not upsets or self._times[end] <= later:
+                if not incidents or self._times[end] <= next_at:
                     break
-                episode.append(upsets.pop(0))
-            wall = sum(seconds for seconds, left in self._spans(self._times[first], self._times[end]) if left)
+                group.append(incidents.pop(0))
+            wall = sum(seconds for seconds, hosts in self._intervals(self._times[first], self._times[end]) if hosts)
             done = self._steps[end].number - self._steps[first].number
-            found.append(Loss(_name([kind for _, kind in episode]), episode[0][0], wall - done * pace))
+            found.append(TimeLost(_group_kind([kind for _, kind in group]), group[0][0], wall - done * step_time))
         return found
 
-    def _window(self, time: float, kind: str, later: float, unit: float) -> tuple[int, int, float]:
-        """The last step before an upset, the step at which throughput is back, and the steady seconds of a step."""
+    def _recovery(self, time: float, kind: str, next_at: float, host_time: float) -> tuple[int, int, float]:
+        """The indices of the last step before an incident and of the step at recovery, and the steady step time."""
         before, last = bisect_right(self._times, time) - 1, len(self._times) - 1
-        end = min(before + _SETTLING, last)
-        calm = range(end, min(bisect_right(self._times, later) - 1, end + _SAMPLE))
-        # A slowed host is to be worked round, so the steps that it holds up are no yardstick.
-        measured = len(calm) >= _SETTLING and kind != "slow"
-        pace = median(map(self._seconds, calm)) if measured else unit / max(self.capacity(self._times[end]), 0.5)
-        while end < last and self._times[end + 1] <= later and self._seconds(end) > _BACK * pace:
+        end = min(before + _MIN_STEPS, last)
+        steady = range(end, min(bisect_right(self._times, next_at) - 1, end + _MAX_SAMPLE))
+        # A trainer should rebalance around a slowed host, so the steps that this host delays are no baseline.
+        measured = len(steady) >= _MIN_STEPS and kind != "slow"
+        estimate = host_time / max(self.capacity(self._times[end]), 0.5)
+        step_time = median(map(self._step_time, steady)) if measured else estimate
+        while end < last and self._times[end + 1] <= next_at and self._step_time(end) > _RECOVERED * step_time:
             end += 1
-        # A host is reported as taken in after the work of taking it in.
-        return max(before - (kind == "return"), 0), end, pace
+        # A join is reported only after the work of admitting the host, so its window starts one step earlier.
+        return max(before - (kind == "return"), 0), end, step_time
 
-    def _seconds(self, index: int) -> float:
-        """Of the step after this one."""
+    def _step_time(self, index: int) -> float:
+        """The duration of the step that follows `index`."""
         this, following = self._steps[index : index + 2]
         return (following.time - this.time) / (following.number - this.number)
 
-    def _unit_seconds(self) -> float:
-        """What a usual step would take on one host."""
+    def _single_host_step_time(self) -> float:
+        """The time that a typical step would take on a single host."""
         indices = range(0, len(self._steps) - 1, 1 + len(self._steps) // 1000)
-        return median([self._seconds(i) * self.capacity(self._times[i]) for i in indices] or [0.0])
+        return median([self._step_time(i) * self.capacity(self._times[i]) for i in indices] or [0.0])
 
-    def _spans(self, start: float, end: float) -> list[tuple[float, float]]:
-        """Stretches of unchanged capacity: the seconds and the capacity of each."""
+    def _intervals(self, start: float, end: float) -> list[tuple[float, float]]:
+        """Splits a period into (seconds, capacity) intervals of constant capacity."""
         edges = [start, *(time for time in self._changes if start < time < end), end]
         return [(b - a, self.capacity(a)) for a, b in pairwise(edges)]
 
 
-def costs(losses: Iterable[Loss]) -> list[Cost]:
+def costs(losses: Iterable[TimeLost]) -> list[FaultCost]:
     by_kind: dict[str, list[float]] = defaultdict(list)
     for loss in losses:
         by_kind[loss.kind].append(loss.seconds)
-    return [Cost(kind, len(lost), median(lost), max(lost)) for kind, lost in sorted(by_kind.items())]
+    return [FaultCost(kind, len(lost), median(lost), max(lost)) for kind, lost in sorted(by_kind.items())]
 
 
-def steps_in(heard: Iterable[events.Event]) -> list[Step]:
-    return [Step(event.time, event.step, event.count) for event in heard if isinstance(event, events.Stepped)]
+def completed_steps(run_events: Iterable[events.Event]) -> list[CompletedStep]:
+    return [CompletedStep(e.time, e.step, e.count) for e in run_events if isinstance(e, events.Stepped)]
 
 
-def returns_in(heard: Iterable[events.Event]) -> list[float]:
-    """When a layout took in a worker that the one before did not have."""
-    layouts = sorted((event for event in heard if isinstance(event, events.LaidOut)), key=lambda event: event.time)
+def join_times(run_events: Iterable[events.Event]) -> list[float]:
+    """The times of the layouts that added a worker."""
+    layouts = sorted((e for e in run_events if isinstance(e, events.LaidOut)), key=lambda event: event.time)
     return [b.time for a, b in pairwise(layouts) if {w.id for w in b.workers} - {w.id for w in a.workers}]
 
 
-def _name(kinds: list[str]) -> str:
-    """A run that has lost all power, or a stage, may be waiting for the returns that follow."""
+def _group_kind(kinds: list[str]) -> str:
+    """Names a group of overlapping incidents. The joins that end a power or stage loss belong to that loss."""
     alone = len(kinds) == 1 or (kinds[0] in ("power", "stage") and set(kinds[1:]) == {"return"})
     return kinds[0] if alone else "overlap"

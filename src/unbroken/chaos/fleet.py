@@ -1,52 +1,66 @@
-"""The hosts of a run under chaos, with their etcd and their network, and the things that can be done to them."""
+"""Simulated hosts on this machine, with their etcd and their network, and the operations that inject faults."""
 
 import os
 import secrets
 import selectors
 import signal
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, suppress
-from dataclasses import dataclass
 
 import msgspec
 
+from unbroken.agent.core_rotation import CoreRotation
+from unbroken.agent.etcd_server import EtcdServer
+from unbroken.agent.fork_client import Child, ForkClient
+from unbroken.agent.linux import adopt_orphans
 from unbroken.chaos.faults import Direction
-from unbroken.chaos.launcher import Launch, Launcher
-from unbroken.chaos.network import Network
-from unbroken.chaos.slowdowns import SLICE, Slowdowns
+from unbroken.chaos.launcher import Launch
+from unbroken.chaos.network import VirtualNetwork
+from unbroken.comm.settings import Settings
 from unbroken.events import Event
-from unbroken.host.etcd_server import EtcdServer
-from unbroken.host.linux import adopt_orphans
-from unbroken.host.rota import Rota
-from unbroken.wire.settings import Settings
+
+SLICE = 0.005  # Seconds for which a slowed host alternately runs and is suspended. Shorter than most layer calls.
 
 
-@dataclass
-class _Host:
-    pid: int
-    output: int
-    unread: bytes = b""
+class Slowdowns:
+    """Runs hosts at half speed: a thread suspends each for half of the time. Unlike a busy loop, this needs no core."""
+
+    def __init__(self, throttle: Callable[[int, threading.Event], None]) -> None:
+        """`throttle` is the body of a host's thread. It runs until the event is set, and leaves the host running."""
+        self._throttle = throttle
+        self._slowed: dict[int, tuple[threading.Event, threading.Thread]] = {}
+
+    def begin(self, host: int) -> None:
+        stop = threading.Event()
+        self._slowed[host] = stop, threading.Thread(target=self._throttle, args=(host, stop), daemon=True)
+        self._slowed[host][1].start()
+
+    def end(self, host: int) -> None:
+        if host in self._slowed:
+            stop, thread = self._slowed.pop(host)
+            stop.set()
+            thread.join()
 
 
 class Fleet:
-    """Use it from the main thread. What it starts ends when `held` closes, or when we are killed."""
+    """The hosts, by number. Use it from the main thread. Its processes end when `stack` closes or this process dies."""
 
-    def __init__(self, settings: Settings, most: int, cuts: bool, cold: bool, errors: int, held: ExitStack) -> None:
-        """`most` is how many hosts there will ever be."""
+    def __init__(self, settings: Settings, size: int, cuts: bool, cold: bool, stderr: int, stack: ExitStack) -> None:
+        """`size` counts hosts that join later too. With `cuts`, each host and etcd get their own network namespace."""
         adopt_orphans()
-        self._launcher = Launcher(settings.job.arithmetic, errors)
-        held.callback(self._launcher.close)
-        self._network = held.enter_context(Network(most + 1)) if cuts else None
+        self._launcher = ForkClient(settings.job.arithmetic, "unbroken.chaos.launcher", stderr)
+        stack.callback(self._launcher.close)
+        self._network = stack.enter_context(VirtualNetwork(size + 1)) if cuts else None
         network = self._network
-        self._etcd = EtcdServer(network.address(most), network.prefix(most)) if network else EtcdServer()
-        held.callback(self._etcd.stop)
+        self._etcd = EtcdServer(network.address(size), network.prefix(size)) if network else EtcdServer()
+        stack.callback(self._etcd.stop)
         self._settings = msgspec.structs.replace(settings, etcd=self._etcd.endpoint)
-        self._most, self._cold, self._token = most, cold, secrets.token_urlsafe(32)
-        self._hosts: dict[int, _Host] = {}
-        self._selector = held.enter_context(selectors.DefaultSelector())
-        self._slowdowns, self._rota = Slowdowns(self._throttle), Rota()
-        held.callback(lambda: self.kill(self.running))
+        self._size, self._cold, self._token = size, cold, secrets.token_urlsafe(32)
+        self._hosts: dict[int, Child] = {}  # Each host's agent, which leads the host's process group.
+        self._selector = stack.enter_context(selectors.DefaultSelector())
+        self.slowdowns, self._rotation = Slowdowns(self._throttle), CoreRotation()
+        stack.callback(lambda: self.kill(self.running))
 
     @property
     def running(self) -> list[int]:
@@ -60,74 +74,61 @@ class Fleet:
 
     def start(self, number: int) -> None:
         self._etcd.revive()
-        holder = self._network.holder(number) if self._network else None
-        ours, theirs = os.pipe()
-        os.set_blocking(ours, False)
-        try:
-            pid = self._launcher.start(Launch(self._settings, self._token, holder, self._cold), theirs)
-        finally:
-            os.close(theirs)
-        self._hosts[number] = _Host(pid, ours)
-        self._selector.register(ours, selectors.EVENT_READ, number)
+        holder = self._network.holders[number] if self._network else None
+        self._hosts[number] = self._launcher.start(Launch(self._settings, self._token, holder, self._cold))
+        self._selector.register(self._hosts[number].link, selectors.EVENT_READ, number)
 
     def listen(self, seconds: float) -> Iterator[tuple[int, Event]]:
-        """What each host has printed since the last call."""
+        """Yields (host, event) for the events sent since the last call. Waits up to `seconds` for the first."""
         for key, _ in self._selector.select(seconds):
-            host = self._hosts[key.data]
-            *lines, host.unread = (host.unread + os.read(host.output, 1 << 20)).split(b"\n")
-            yield from ((key.data, msgspec.json.decode(line, type=Event)) for line in lines)
+            while data := self._hosts[key.data].listen(limit=1 << 20):
+                yield key.data, msgspec.json.decode(data, type=Event)
 
     def exited(self) -> dict[int, int]:
-        """The exit statuses of hosts that have ended by themselves. Listen once more, then `kill` them."""
+        """The exit statuses of hosts that have exited. Call `listen` for their last events, then `kill` them."""
         flags = os.WEXITED | os.WNOHANG | os.WNOWAIT
         ended = {number: os.waitid(os.P_PID, host.pid, flags) for number, host in self._hosts.items()}
         return {n: e.si_status if e.si_code == os.CLD_EXITED else -e.si_status for n, e in ended.items() if e}
 
-    def signal(self, numbers: Sequence[int], number: int) -> None:
-        """To every process of these hosts."""
+    def signal(self, numbers: Sequence[int], signum: int) -> None:
+        """Sends a signal to every process of these hosts."""
         for host in (self._hosts[n] for n in numbers if n in self._hosts):
             with suppress(ProcessLookupError):
-                os.killpg(host.pid, number)
+                os.killpg(host.pid, signum)
 
     def ask_to_leave(self, number: int) -> None:
         os.kill(self._hosts[number].pid, signal.SIGTERM)
 
     def kill(self, numbers: Sequence[int]) -> None:
-        """Waits until all their processes are gone."""
+        """Kills these hosts, and waits until all their processes are gone."""
         for number in numbers:
-            self.restore_speed(number)
+            self.slowdowns.end(number)
         self.signal(numbers, signal.SIGKILL)
         for host in [self._hosts.pop(n) for n in numbers if n in self._hosts]:
-            self._selector.unregister(host.output)
-            os.close(host.output)
+            self._selector.unregister(host.link)
+            host.wait()
             with suppress(ChildProcessError):
                 while os.waitpid(-host.pid, 0):
                     pass
 
     def kill_etcd(self) -> None:
-        """It comes back, empty, with the next host."""
+        """etcd is restarted, with no data, when the next host starts."""
         os.kill(self._etcd.pid, signal.SIGKILL)
 
     def rotate(self, workers: Sequence[int], now: float) -> None:
-        """Our hosts share cores, as the workers of a `run` do. None of them knows it, so the rota falls to us."""
+        """Rotates workers over the cores, as an agent would. These agents do not know that they share cores."""
         if len(self._hosts) > 1 and self._settings.job.arithmetic.threads == 1:
-            self._rota.tend(workers, now)
-
-    def halve_speed(self, number: int) -> None:
-        self._slowdowns.begin(number)
-
-    def restore_speed(self, number: int) -> None:
-        self._slowdowns.end(number)
+            self._rotation.tend(workers, now)
 
     def set_cut(self, hosts: Sequence[int], peers: Sequence[int], direction: Direction, on: bool) -> None:
-        """With no `peers`, from all others and from etcd."""
+        """Starts or ends a network cut between `hosts` and `peers`. With no `peers`: all other hosts and etcd."""
         assert self._network is not None
-        others = peers or [other for other in range(self._most + 1) if other not in hosts]
+        others = peers or [other for other in range(self._size + 1) if other not in hosts]
         sources, targets = (others, hosts) if direction == "in" else (hosts, others)
         (self._network.cut if on else self._network.mend)(sources, targets, one_way=direction != "both")
 
-    def _throttle(self, number: int, over: threading.Event) -> None:
-        while not over.wait(SLICE):
+    def _throttle(self, number: int, stop: threading.Event) -> None:
+        while not stop.wait(SLICE):
             self.signal([number], signal.SIGSTOP)
-            over.wait(SLICE)
+            stop.wait(SLICE)
             self.signal([number], signal.SIGCONT)

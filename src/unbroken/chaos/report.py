@@ -1,31 +1,28 @@
-"""What `unbroken chaos` ends with."""
+"""The final report of `unbroken chaos`. With --json it is printed as the `verdict` event."""
 
 import msgspec
 
-from unbroken.chaos.analysis import Cost, Loss
+from unbroken.chaos.analysis import FaultCost, TimeLost
 
 
-class Finding(msgspec.Struct, frozen=True):
+class CheckResult(msgspec.Struct, frozen=True):
+    """One promise, a description of what was checked, and the violations that were found."""
+
     claim: str
     evidence: str
     violations: tuple[str, ...]
 
 
-class Report(msgspec.Struct, frozen=True, tag_field="event", tag="verdict"):
+class ChaosReport(msgspec.Struct, frozen=True, tag_field="event", tag="verdict"):
     time: float
     passed: bool
-    findings: tuple[Finding, ...]
-    """The four promises in order, and then that the run finished."""
-    faults: dict[str, int]
-    left_out: str
-    """Which faults could not be made here, and why."""
-    goodput: float
-    """Tokens a second."""
+    findings: tuple[CheckResult, ...]  # The four promises in order, then the check that the run finished.
+    faults: dict[str, int]  # Number injected of each kind.
+    left_out: str  # Which faults could not be injected on this machine, and why.
+    goodput: float  # Tokens per second.
     mean_hosts: float
     share_of_ideal: float | None
-    costs: tuple[Cost, ...]
-    losses: tuple[Loss, ...]
-    longest_wait: float
-    """Seconds from a fault to the eviction, where the coordinator lived."""
-    longest_failover: float
-    """The same, where it did not."""
+    costs: tuple[FaultCost, ...]
+    losses: tuple[TimeLost, ...]
+    longest_wait: float  # Seconds from a fault to the eviction, among faults that the coordinator survived.
+    longest_failover: float  # The same, among faults that needed a new coordinator.

@@ -1,1 +1,1 @@
-"""The commands and the terminal display."""
+"""The `unbroken` command: flags and terminal output. The work itself is done by the packages below."""

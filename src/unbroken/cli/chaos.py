@@ -1,135 +1,94 @@
-"""The `chaos` command."""
+"""`unbroken chaos`: its flags, and the display of injected faults and of the final report."""
 
 import signal
 import sys
-from argparse import ArgumentParser, Namespace
-from typing import TYPE_CHECKING
+from argparse import Namespace
+from collections.abc import Iterator
 
 import msgspec
 
-from unbroken.cli import flags as shared
-from unbroken.cli.display import describe, display
-from unbroken.cli.values import at_least, duration
+from unbroken.chaos.faults import InjectedFault
+from unbroken.chaos.report import ChaosReport
+from unbroken.cli import flags
+from unbroken.cli.display import display, format_event
+from unbroken.cli.parser import AddCommand, at_least, duration
 from unbroken.errors import Refused
 
-if TYPE_CHECKING:
-    from unbroken.chaos.log import Strike
-    from unbroken.chaos.report import Report
-
-_FAULTS = """a list in place of the storm, with lines like {"at": 3, "kind": "freeze", "hosts": [1], "seconds": 8}.
-Kinds: crash, freeze, cut (with "direction": "in" or "out", and "peers"), slow, coordinator, eighth, join, leave,
-stage (with "stage") and power. "at" counts from the first step, "forever": true replaces "seconds", and
-"coordinator": true replaces "hosts" (default: the storm)"""
+_FAULTS_HELP = """inject the faults listed in FILE, one per line: {"at": 3, "kind": "freeze", "hosts": [1],
+"seconds": 8}. Kinds: crash, freeze, cut (with "direction": "in" or "out", and "peers"), slow, coordinator, eighth,
+join, leave, stage (with "stage") and power. "at" is in seconds after the first step. "forever": true replaces
+"seconds", and "coordinator": true replaces "hosts". See docs/chaos.md"""
 
 
-def register(add: shared.AddCommand) -> None:
-    parser = add("chaos", "Train on this machine under faults, then check every promise against the reference.")
-    parser.set_defaults(command=_chaos)
-    shared.add_job_flags(parser)
-    shared.add_output_flags(parser)
-    shared.add_host_flags(parser)
-    _add_fault_flags(parser)
+def register(add_command: AddCommand) -> None:
+    parser = add_command("chaos", _chaos, "Train on this machine with injected faults, then check the promises.")
+    flags.add_job_flags(parser)
+    flags.add_output_flags(parser)
+    flags.add_host_flags(parser)
+    option = parser.option
+    option("--seed N", int, "seed of the random faults", 0)
+    option("--gap SECONDS", duration, "mean time between random faults", unset="3 deadlines")
+    about = "inject nothing more once no step has completed for this long, since a fault could hide a hang"
+    option("--hold-after SECONDS", duration, about, unset="8 deadlines")
+    parser.switch("--harsh", "also inject SIGTERMs, cuts between two hosts, the loss of a stage and power failures")
+    option("--faults FILE", str, _FAULTS_HELP, unset="random faults")
+    option("--max-faults N", at_least(0), "stop injecting after N faults, and let the run finish", unset="no limit")
+    option("--per-host N", at_least(1), "workers per simulated host", 1)
+    option("--spare N", at_least(0), "number of hosts that are never killed", 0)
+    parser.switch("--cold", "restarted hosts import PyTorch again, as real machines do", unset="hosts are forked")
+    option("--against DIR", str, "a finished `unbroken reference` of this job", unset="run the reference afterwards")
+    option("--ideal RATE", float, "tokens/s of plain PyTorch on one worker, to report goodput as a share of the ideal")
 
 
-def _add_fault_flags(parser: ArgumentParser) -> None:
-    flag = parser.add_argument_group("faults").add_argument
-    flag("--seed", type=int, default=0, help="the storm's seed (default: 0)")
-    flag("--gap", type=duration, metavar="SECONDS", help="the mean time between faults (default: 3 deadlines)")
-    flag(
-        "--hold-after",
-        type=duration,
-        metavar="SECONDS",
-        help="after so long a stall, faults wait for the next step, so as not to hide a hang (default: 8 deadlines)",
-    )
-    flag(
-        "--harsh",
-        action="store_true",
-        help="add leaves, cuts between two hosts, and the loss of a stage or of power (default: off)",
-    )
-    flag("--faults", metavar="FILE", help=_FAULTS)
-    flag(
-        "--max-faults",
-        type=at_least(0),
-        metavar="N",
-        help="after so many faults, let the run finish (default: no limit)",
-    )
-    flag("--per-host", type=at_least(1), default=1, metavar="N", help="workers on each host (default: 1)")
-    flag("--spare", type=at_least(0), default=0, metavar="N", help="hosts that are never ended (default: 0)")
-    flag(
-        "--cold",
-        action="store_true",
-        help="each host that starts imports PyTorch anew, as a real machine does (default: hosts are forked)",
-    )
-    flag("--against", metavar="DIR", help="a finished `reference` of this job (default: run one)")
-    flag(
-        "--ideal",
-        type=float,
-        metavar="RATE",
-        help="tokens/s of plain PyTorch for one worker, to report the share (default: none)",
-    )
+def _chaos(args: Namespace) -> int:
+    from unbroken.agent.startup_checks import memory_share
+    from unbroken.chaos.experiment import ChaosConfig, run_experiment
 
-
-def _chaos(flags: Namespace) -> int:
-    from unbroken.chaos.trial import Trial, run_trial
-    from unbroken.host.admission import memory_share
-
-    if not flags.workers or flags.workers % flags.per_host:
-        raise Refused(f"--workers must be a multiple of --per-host, which is {flags.per_host}, and not 0.")
-    settings = shared.host_settings(flags, memory_share(flags.workers))
-    trial = Trial(
-        settings=msgspec.structs.replace(settings, workers=flags.per_host),
-        hosts=flags.workers // flags.per_host,
-        seed=flags.seed,
-        gap=flags.gap or 3 * flags.deadline,
-        hold_after=flags.hold_after or 8 * flags.deadline,
-        harsh=flags.harsh,
-        written=flags.faults,
-        max_faults=flags.max_faults,
-        spared=flags.spare,
-        cold=flags.cold,
-        against=flags.against,
-        ideal=flags.ideal,
+    if not args.workers or args.workers % args.per_host:
+        raise Refused(f"--workers must be a positive multiple of --per-host, which is {args.per_host}.")
+    settings = flags.host_settings(args, memory_share(args.workers))
+    config = flags.from_flags(
+        ChaosConfig,
+        args,
+        settings=msgspec.structs.replace(settings, workers=args.per_host),
+        hosts=args.workers // args.per_host,
+        gap=args.gap or 3 * args.deadline,
+        hold_after=args.hold_after or 8 * args.deadline,
     )
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
-    with display(flags.json, _describe) as show:
-        report = run_trial(trial, show)
-        show(report)
+    with display(args.json, _format) as show:
+        show(report := run_experiment(config, show))
     return 0 if report.passed else 1
 
 
-def _describe(item: msgspec.Struct) -> str:
-    from unbroken.chaos.log import Strike
-    from unbroken.chaos.report import Report
-
-    if isinstance(item, Report):
-        return "\n".join(["", *_findings(item), "", *_costs(item), "", "PASSED" if item.passed else "FAILED"])
-    return _strike(item) if isinstance(item, Strike) else describe(item)
+def _format(item: msgspec.Struct) -> str:
+    if isinstance(item, ChaosReport):
+        return "\n".join(_report_lines(item))
+    return _format_fault(item) if isinstance(item, InjectedFault) else format_event(item)
 
 
-def _strike(strike: "Strike") -> str:
-    text = f"FAULT {strike.kind}: host{'s' * (len(strike.hosts) > 1)} {', '.join(map(str, strike.hosts))}"
-    if strike.peers:
-        text += f" from host {', '.join(map(str, strike.peers))}"
-    if strike.direction != "both":
-        text += f", {strike.direction}bound only"
-    if strike.coordinator and strike.kind != "coordinator":
-        text += ", with the coordinator"
+def _format_fault(fault: InjectedFault) -> str:
+    text = f"FAULT {fault.kind}: host{'s' * (len(fault.hosts) > 1)} {', '.join(map(str, fault.hosts))}"
+    if fault.peers:
+        text += f" from host {', '.join(map(str, fault.peers))}"
+    if fault.direction != "both":
+        text += f", {fault.direction}bound only"
+    if fault.coordinator and fault.kind != "coordinator":
+        text += ", including the coordinator"
     return text
 
 
-def _findings(report: "Report") -> list[str]:
-    lines = []
-    for finding in report.findings:
-        lines.append(f"{'BROKEN' if finding.violations else 'kept':8}{finding.claim:32}{finding.evidence}".rstrip())
-        lines += [f"{'':8}- {violation}" for violation in finding.violations[:5]]
-    return lines
-
-
-def _costs(report: "Report") -> list[str]:
-    faults = ", ".join(f"{count} {kind}" for kind, count in report.faults.items()) or "none"
+def _report_lines(report: ChaosReport) -> Iterator[str]:
+    yield ""
+    for check in report.findings:
+        yield f"{'BROKEN' if check.violations else 'kept':8}{check.claim:32}{check.evidence}".rstrip()
+        yield from (f"{'':8}- {violation}" for violation in check.violations[:5])
+    yield "\nfaults: " + (", ".join(f"{count} {kind}" for kind, count in report.faults.items()) or "none")
+    if report.left_out:
+        yield report.left_out
     share = "" if report.share_of_ideal is None else f", {report.share_of_ideal:.1%} of the ideal"
-    lines = [f"faults: {faults}", *filter(None, [report.left_out])]
-    lines.append(f"goodput: {report.goodput:,.0f} tokens/s with {report.mean_hosts:.1f} hosts up on average{share}")
+    yield f"goodput: {report.goodput:,.0f} tokens/s with {report.mean_hosts:.1f} hosts up on average{share}"
     if report.costs:
-        lines.append(f"{'time lost to':14}{'times':>6}{'median':>10}{'worst':>10}")
-    return lines + [f"{c.kind:14}{c.count:6}{c.median:8.2f} s{c.worst:8.2f} s" for c in report.costs]
+        yield f"{'time lost to':14}{'count':>6}{'median':>10}{'worst':>10}"
+    yield from (f"{cost.kind:14}{cost.count:6}{cost.median:8.2f} s{cost.worst:8.2f} s" for cost in report.costs)
+    yield "\nPASSED" if report.passed else "\nFAILED"

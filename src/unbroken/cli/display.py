@@ -1,9 +1,9 @@
-"""Shows a run's events: as JSON, as a live progress bar, or as plain lines when there is no terminal."""
+"""Prints a run's events: as JSON, as a live progress bar, or as plain lines if the output is not a terminal."""
 
 import os
 import sys
 from collections import Counter, deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from typing import TextIO
@@ -13,45 +13,30 @@ import msgspec
 from unbroken import events
 
 Show = Callable[[msgspec.Struct], None]
-Describe = Callable[[msgspec.Struct], str]
+Formatter = Callable[[msgspec.Struct], str]
 
 
-@contextmanager
-def display(as_json: bool, words: Describe | None = None) -> Iterator[Show]:
-    """Takes over standard output. Whatever a job prints goes to standard error from now on."""
-    out = os.fdopen(os.dup(sys.stdout.fileno()), "w")
-    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
-    pace, words = _Pace(), words or describe
-    if as_json:
-        yield lambda event: _print(out, msgspec.json.encode(event).decode())
-    elif out.isatty():
-        with _live(out, pace, words) as show:
-            yield show
-    else:
-        yield lambda event: _print(out, pace.take(event) or words(event))
-
-
-def describe(event: msgspec.Struct) -> str:
-    """Empty for events that are shown in another way."""
+def format_event(event: msgspec.Struct) -> str:
+    """One line of text. Empty for steps, which go to the progress line, and for failures, which are raised."""
     match event:
         case events.Started():
-            places = {"etcd": event.etcd, "dashboard": event.dashboard}
-            return f"started from step {event.from_step}" + "".join(f", {n} at {at}" for n, at in places.items() if at)
+            services = {"etcd": event.etcd, "dashboard": event.dashboard}
+            addresses = "".join(f", {name} at {address}" for name, address in services.items() if address)
+            return f"started from step {event.from_step}{addresses}"
         case events.LaidOut():
-            pools = Counter(worker.stage for worker in event.workers)
-            sizes = " + ".join(str(pools[stage]) for stage in sorted(pools))
-            return f"layout: {len(pools)} stage{'s' * (len(pools) > 1)} of {sizes} workers, {event.schedule}"
+            stages = Counter(worker.stage for worker in event.workers)
+            sizes = " + ".join(str(stages[stage]) for stage in sorted(stages))
+            return f"layout: {len(stages)} stage{'s' * (len(stages) > 1)}, {sizes} workers, {event.schedule} schedule"
         case events.Evaluated():
-            loss = "not finite" if event.loss is None else f"{event.loss:.4f}"
-            return f"evaluated step {event.step}: held-out loss {loss}"
+            return f"evaluated step {event.step}: eval loss {format_loss(event.loss)}"
         case events.Saved():
-            return f"saved step {event.step}"
+            return f"saved the checkpoint of step {event.step}"
         case events.Evicted():
             return f"evicted {event.worker}: {event.reason}"
         case events.Paused():
-            return f"paused: one pipeline needs {event.need} workers, and there are {event.have}"
+            return f"paused: one pipeline needs {event.need} workers, and the run has {event.have}"
         case events.Restored():
-            return f"restored step {event.step}"
+            return f"restored the checkpoint of step {event.step}" if event.step else "restored the initial weights"
         case events.Finished():
             return f"finished at step {event.step}, hash {event.hash}"
         case events.Warned():
@@ -59,48 +44,71 @@ def describe(event: msgspec.Struct) -> str:
     return ""
 
 
-class _Pace:
-    """Throughput and time left, over the last few steps."""
+def format_loss(loss: float | None) -> str:
+    return "not finite" if loss is None else f"{loss:.4f}"
+
+
+def format_layers(layers: Sequence[int]) -> str:
+    """Ascending layer indices as ranges, such as "0-3, 8"."""
+    starts, ends = ([index for index in layers if index + side not in layers] for side in (-1, 1))
+    return ", ".join(f"{start}-{end}" if start < end else str(start) for start, end in zip(starts, ends, strict=True))
+
+
+@contextmanager
+def display(as_json: bool, formatter: Formatter = format_event) -> Iterator[Show]:
+    """Yields a function that prints an event. From now on, whatever the job prints goes to standard error."""
+    out = os.fdopen(os.dup(sys.stdout.fileno()), "w")
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
+    progress = _ProgressLine()
+    if as_json:
+        yield lambda event: _print(out, msgspec.json.encode(event).decode())
+    elif out.isatty():
+        yield from _live_display(out, progress, formatter)
+    else:
+        yield lambda event: _print(out, progress.update(event) or formatter(event))
+
+
+class _ProgressLine:
+    """The step, loss, throughput and time left. The last two are averaged over recent steps."""
 
     def __init__(self) -> None:
-        self.steps = 0
+        self.total_steps = 0
         self._recent: deque[events.Stepped] = deque(maxlen=20)
 
-    def take(self, event: msgspec.Struct) -> str:
-        """The progress line, if this is a step."""
+    def update(self, event: msgspec.Struct) -> str:
+        """Returns the new line if the event is a step, and otherwise an empty string."""
         if isinstance(event, events.Started):
-            self.steps = event.steps
+            self.total_steps = event.steps
         if not isinstance(event, events.Stepped):
             return ""
         self._recent.append(event)
         seconds = max(sum(step.seconds for step in self._recent), 1e-9)
         rate = sum(step.count for step in self._recent) / seconds
-        left = timedelta(seconds=round((self.steps - event.step) * seconds / len(self._recent)))
-        return f"step {event.step}/{self.steps}  loss {event.loss:.4f}  {rate:,.0f} tokens/s  {left} left"
+        left = timedelta(seconds=round((self.total_steps - event.step) * seconds / len(self._recent)))
+        return f"step {event.step}/{self.total_steps}  loss {event.loss:.4f}  {rate:,.0f} tokens/s  {left} left"
 
 
-@contextmanager
-def _live(out: TextIO, pace: _Pace, words: Describe) -> Iterator[Show]:
+def _live_display(out: TextIO, progress: _ProgressLine, formatter: Formatter) -> Iterator[Show]:
     from rich.console import Console
     from rich.progress import BarColumn, Progress, SpinnerColumn
 
     console = Console(file=out, markup=False, highlight=False)
     columns = (SpinnerColumn(), BarColumn(20), "{task.description}")
-    with Progress(*columns, console=console, redirect_stdout=False, redirect_stderr=False) as progress:
-        task = progress.add_task("measuring the layers", total=None)
+    with Progress(*columns, console=console, redirect_stdout=False, redirect_stderr=False) as bar:
+        task = bar.add_task("checking and profiling the job", total=None)
 
         def show(event: msgspec.Struct) -> None:
-            line = pace.take(event)
+            line = progress.update(event)
             if isinstance(event, events.Stepped):
-                progress.update(task, description=line, completed=event.step, total=pace.steps)
-            elif text := words(event):
-                trouble = isinstance(event, events.Evicted | events.Paused | events.Warned)
-                console.print(text, style="yellow" if trouble else None)
+                bar.update(task, description=line, completed=event.step, total=progress.total_steps)
+            elif text := formatter(event):
+                is_problem = isinstance(event, events.Evicted | events.Paused | events.Warned)
+                console.print(text, style="yellow" if is_problem else None)
 
         yield show
 
 
 def _print(out: TextIO, line: str) -> None:
     if line:
-        with suppress(OSError):  # Training goes on when its reader has gone.
+        with suppress(OSError):  # Training continues even if the reader of the pipe has exited.
             print(line, file=out, flush=True)

@@ -1,210 +1,115 @@
-"""The flags that several commands share, and the settings that they make."""
+"""The flags that several commands share, and the settings built from them."""
 
 import os
 import sys
-from argparse import ArgumentParser, Namespace
-from collections.abc import Callable
+from argparse import Namespace
 from pathlib import Path
-from typing import get_args
+from typing import TypeVar, get_args
 
-from unbroken.cli.values import at_least, cadence, duration, ports, size, steps
-from unbroken.exact.arithmetic import Arithmetic, JobFile, environment
-from unbroken.plan.layout import Schedule
-from unbroken.plan.wishes import Wishes
-from unbroken.wire.settings import FAN_IN, KEPT, Settings, Transport
+import msgspec
 
-AddCommand = Callable[[str, str], ArgumentParser]
-"""Adds a command with this name and description, and returns its parser."""
+from unbroken.cli.parser import Parser, address, at_least, duration, port_range, size, step_list, steps_or_duration
+from unbroken.comm.settings import FAN_IN, KEPT, BackendName, Settings
+from unbroken.device.arithmetic import Arithmetic, environment
+from unbroken.numerics.job_file import JobFile
+from unbroken.plan.layout import LayoutConfig
+from unbroken.plan.schedule import Schedule
 
-
-def add_run_argument(parser: ArgumentParser) -> None:
-    parser.add_argument("dir", metavar="DIR", help="the run's directory, or s3://bucket/prefix")
+S = TypeVar("S", bound=msgspec.Struct)
 
 
-def add_job_flags(parser: ArgumentParser) -> None:
-    add = parser.add_argument
-    add("job", metavar="JOB.py", help="a file whose function job() returns an unbroken.Job")
-    add(
-        "--set",
-        action="append",
-        default=[],
-        metavar="NAME=VALUE",
-        help="an argument of job(): a Python literal, or else a string; may be repeated (default: job()'s own)",
+def add_set_flag(parser: Parser) -> None:
+    about = "an argument of job(), as a Python literal or else a string; may be repeated (default: job()'s defaults)"
+    parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help=about)
+
+
+def add_job_flags(parser: Parser) -> None:
+    parser.add_argument("job", metavar="JOB.py", help="a file whose function job() returns an unbroken.Job")
+    add_set_flag(parser)
+    fixed = "fixed when the run first starts"
+    parser.choice("--arithmetic", ["native", "portable"], f"portable gives the same bits on different CPUs; {fixed}")
+    parser.option("--threads N", at_least(1), f"compute threads per worker; {fixed}", 1)
+
+
+def add_output_flags(parser: Parser) -> None:
+    parser.add_argument("--dir", required=True, help="where checkpoints and logs go: a shared directory or s3:// URL")
+    parser.switch("--json", "print events as JSON lines", unset="a progress display")
+
+
+def add_layout_flags(parser: Parser) -> None:
+    """The flags that `plan` shares with the commands that train."""
+    option = parser.option
+    option("--stages S", at_least(1), "minimum number of pipeline stages; with fewer workers the run pauses", 1)
+    option("--max-stages S", at_least(1), "maximum number of pipeline stages", unset="no limit")
+    parser.choice("--schedule", ["auto", *get_args(Schedule)], "pipeline schedule; results do not depend on it")
+    option("--memory SIZE", size, "memory limit per worker, such as 2GiB", unset="an equal share of the host")
+    option("--deadline SECONDS", duration, "time within which a stalled or unreachable worker is evicted", 5.0)
+    option(
+        "--call-timeout SECONDS",
+        duration,
+        "time limit for one layer call, example load or optimizer update; first calls get longer",
+        unset="the deadline, or more if the measured times need it",
     )
-    add(
-        "--arithmetic",
-        choices=["native", "portable"],
-        default="native",
-        help="portable gives the same bits on unlike processors; fixed at a run's first start (default: native)",
-    )
-    add(
-        "--threads",
-        type=at_least(1),
-        default=1,
-        metavar="N",
-        help="threads of each worker; fixed at a run's first start (default: 1)",
-    )
+    option("--save-every N|Ns", steps_or_duration, "checkpoint interval, in steps (10) or time (90s)", "60s")
 
 
-def add_output_flags(parser: ArgumentParser) -> None:
-    parser.add_argument("--dir", required=True, help="a directory that all hosts share, or s3://bucket/prefix")
-    parser.add_argument("--json", action="store_true", help="print events as JSON lines (default: a progress display)")
-
-
-def add_layout_flags(parser: ArgumentParser) -> None:
-    add = parser.add_argument
-    add("--stages", type=at_least(1), default=1, metavar="S", help="the fewest pipeline stages (default: 1)")
-    add("--max-stages", type=at_least(1), metavar="S", help="the most pipeline stages (default: no limit)")
-    add(
-        "--schedule",
-        choices=["auto", *get_args(Schedule)],
-        default="auto",
-        help="the order of passes, which changes no bit (default: auto)",
-    )
-    add(
-        "--memory",
-        type=size,
-        metavar="SIZE",
-        help="what one worker may use, such as 2GiB (default: its share of the host)",
-    )
-    add(
-        "--deadline",
-        type=duration,
-        default=5.0,
-        metavar="SECONDS",
-        help="a stalled or cut-off worker is evicted within this (default: 5)",
-    )
-    add(
-        "--call-timeout",
-        type=duration,
-        metavar="SECONDS",
-        help="how long one layer call, example load or update may take; first calls get longer "
-        "(default: the deadline, or more where the measured times need it)",
-    )
-    add(
-        "--save-every",
-        type=cadence,
-        default="60s",
-        metavar="N|Ns",
-        help="steps between saves, or a time such as 90s (default: 60s)",
-    )
-
-
-def add_host_flags(parser: ArgumentParser) -> None:
-    add = parser.add_argument
-    add(
-        "--workers",
-        type=at_least(0),
-        default=1,
-        metavar="N",
-        help="workers on this host; with 0 it only coordinates (default: 1)",
-    )
+def add_host_flags(parser: Parser) -> None:
+    """The flags of every command that starts workers."""
+    option = parser.option
+    option("--workers N", at_least(0), "worker processes on this host; with 0 the host only coordinates", 1)
     add_layout_flags(parser)
-    _add_save_flags(parser)
-    add(
-        "--max-restarts",
-        type=at_least(0),
-        metavar="N",
-        help="how often a worker that died is restarted (default: no limit)",
-    )
-    add(
+    option("--from-save STEP", at_least(0), "resume from an older checkpoint", unset="the newest")
+    option("--keep-saves N", at_least(KEPT), "number of checkpoints to keep", KEPT)
+    option("--max-restarts N", at_least(0), "how many times a dead worker is restarted", unset="no limit")
+    parser.add_argument(
         "--exchange",
-        choices=get_args(Transport),
+        choices=get_args(BackendName),
+        type=lambda name: "torch" if name == "torch-grid" else name,  # An alias, for older scripts.
         default="zeromq",
-        help="what carries activations and sums gradients (default: zeromq)",
+        help="the backend that sends activations and all-reduces gradients (default: zeromq)",
     )
-    add(
-        "--stop-timeout",
-        type=duration,
-        default=60.0,
-        metavar="SECONDS",
-        help="the most time taken to hand over or save when told to stop (default: 60)",
-    )
-    add("--trace", type=steps, default=(), metavar="N,N", help="steps to record for `unbroken trace` (default: none)")
-    add(
-        "--no-repair",
-        action="store_true",
-        help="redo a step that a fault interrupts, and save the memory for repairs (default: repair it)",
-    )
-    add(
-        "--ports",
-        type=ports,
-        metavar="LOW-HIGH",
-        help="the ports that the coordinator and workers listen on (default: any free ones)",
-    )
-    add(
-        "--fan-in",
-        type=at_least(2),
-        default=FAN_IN,
-        metavar="N",
-        help=f"with over 2N workers, a relay speaks for every N hosts and workers (default: {FAN_IN})",
-    )
+    option("--stop-timeout SECONDS", duration, "time allowed to hand over work or checkpoint after SIGTERM", 60.0)
+    option("--trace N,N", step_list, "steps to record for `unbroken trace`", (), unset="none")
+    parser.switch("--no-repair", "after a failure, recompute the entire step instead of the lost work; saves memory")
+    option("--ports LOW-HIGH", port_range, "ports for the coordinator and workers to listen on", unset="any free ports")
+    option("--fan-in N", at_least(2), "hosts and workers per relay; relays are used above 2N workers", FAN_IN)
 
 
-def _add_save_flags(parser: ArgumentParser) -> None:
-    add = parser.add_argument
-    add("--from-save", type=at_least(0), metavar="STEP", help="go back to an older save (default: the newest)")
-    add(
-        "--keep-saves",
-        type=at_least(KEPT),
-        default=KEPT,
-        metavar="N",
-        help=f"how many saves are kept (default: {KEPT})",
-    )
+def add_dashboard_flag(parser: Parser, optional: bool) -> None:
+    about = "where to serve the dashboard and /metrics" + (", or off" if optional else "")
+    parse = (lambda text: None if text == "off" else address(text)) if optional else address
+    parser.option("--dashboard [HOST:]PORT", parse, about, "127.0.0.1:0", unset="any free port on loopback")
 
 
-def add_cluster_flags(parser: ArgumentParser) -> None:
-    add = parser.add_argument
-    add("--etcd", required=True, metavar="A:PORT,B:PORT", help="etcd's members, each with https:// in front for TLS")
-    add(
-        "--advertise",
-        default="",
-        metavar="HOST",
-        help="the name or address at which peers reach us (default: our address towards etcd)",
-    )
-    add(
-        "--bind",
-        default="",
-        metavar="ADDRESS",
-        help="the address to listen on (default: our address towards etcd, or all with --advertise)",
-    )
-
-
-def job_file(flags: Namespace) -> JobFile:
-    return JobFile(str(Path(flags.job).absolute()), tuple(flags.set), Arithmetic(flags.arithmetic, flags.threads))
+def job_file(args: Namespace) -> JobFile:
+    return JobFile(str(Path(args.job).absolute()), tuple(args.set), Arithmetic(args.arithmetic, args.threads))
 
 
 def enter_environment(arithmetic: Arithmetic) -> None:
-    """Starts this command again, unless its variables are right for the arithmetic."""
+    """Re-executes this command if it lacks environment variables that `arithmetic` needs before PyTorch loads."""
     if not (wanted := environment(arithmetic)).items() <= os.environ.items():
         os.execve(sys.executable, [sys.executable, "-P", "-m", "unbroken", *sys.argv[1:]], os.environ | wanted)
 
 
-def directory(flags: Namespace) -> str:
-    """Absolute, since a job may change its working directory."""
-    return flags.dir if "://" in flags.dir or not flags.dir else str(Path(flags.dir).absolute())
+def directory(args: Namespace) -> str:
+    """The run directory as an absolute path or a URL, since a job may change the working directory."""
+    return args.dir if "://" in args.dir or not args.dir else str(Path(args.dir).absolute())
 
 
-def host_settings(flags: Namespace, memory: int) -> Settings:
-    return Settings(
-        job=job_file(flags),
-        directory=directory(flags),
-        workers=flags.workers,
-        wishes=Wishes(flags.stages, flags.max_stages, flags.schedule),
-        memory=flags.memory or memory,
-        deadline=flags.deadline,
-        cadence=flags.save_every,
-        exchange=flags.exchange,
-        from_save=flags.from_save,
-        max_restarts=flags.max_restarts,
-        etcd=getattr(flags, "etcd", ""),
-        bind=getattr(flags, "bind", ""),
-        advertise=getattr(flags, "advertise", ""),
-        ports=flags.ports,
-        stop_timeout=flags.stop_timeout,
-        trace=flags.trace,
-        repair=not flags.no_repair,
-        keep_saves=flags.keep_saves,
-        fan_in=flags.fan_in,
-        call_timeout=flags.call_timeout,
+def host_settings(args: Namespace, memory: int) -> Settings:
+    """The settings of `run`, `join` and `chaos`. `memory` is the default of --memory, in bytes."""
+    return from_flags(
+        Settings,
+        args,
+        job=job_file(args),
+        directory=directory(args),
+        layout_config=LayoutConfig(args.stages, args.max_stages, args.schedule),
+        memory=args.memory or memory,
+        cadence=args.save_every,
+        repair=not args.no_repair,
     )
+
+
+def from_flags(kind: type[S], args: Namespace, **fields: object) -> S:
+    """Builds a struct. Each field that `fields` does not give is taken from the flag of the same name, if any."""
+    return kind(**{name: value for name, value in vars(args).items() if name in kind.__struct_fields__} | fields)

@@ -1,34 +1,39 @@
-"""The `unbroken` command. Each command imports what it needs when it runs, so that `--help` is instant."""
+"""The entry point. Each command imports PyTorch and other heavy modules only when it runs, so `--help` is instant."""
 
 import os
 import signal
 import sys
-from argparse import ArgumentParser
 from typing import NoReturn
 
-from unbroken.cli import chaos, planning, reading, replaying, training, watching
-from unbroken.errors import Refused, UnbrokenError
+from unbroken import __version__
+from unbroken.cli import chaos, inspection, plan, train
+from unbroken.cli.parser import Parser
+from unbroken.errors import UnbrokenError
 
 
-class _Parser(ArgumentParser):
-    def error(self, message: str) -> NoReturn:
-        raise Refused(f"{message} (see `{self.prog} --help`)")
-
-
-def command_line() -> ArgumentParser:
-    parser = _Parser(prog="unbroken", description="Trains a PyTorch model through faults, with every bit intact.")
+def command_line() -> Parser:
+    """Builds the parser for all commands."""
+    about = "Pipeline- and data-parallel PyTorch training that survives failures with bit-identical results."
+    parser = Parser(prog="unbroken", description=about)
+    parser.add_argument("--version", action="version", version=f"unbroken {__version__}")
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
-    for module in (training, planning, reading, replaying, watching, chaos):
-        module.register(lambda name, about: commands.add_parser(name, help=about, description=about))
+
+    def add_command(name: str, run: object, about: str) -> Parser:
+        command = commands.add_parser(name, help=about, description=about)
+        command.set_defaults(command=run)
+        return command
+
+    for module in (train, plan, inspection, chaos):
+        module.register(add_command)
     return parser
 
 
 def main() -> NoReturn:
-    # Else importing NumPy takes tens of megabytes for each core, which a limit on memory counts.
+    # Otherwise importing NumPy allocates tens of megabytes per core, which counts against memory limits.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     try:
-        flags = command_line().parse_args()
-        sys.exit(flags.command(flags))
+        args = command_line().parse_args()
+        sys.exit(args.command(args))
     except UnbrokenError as error:
         print(f"unbroken: {error}", file=sys.stderr)
         sys.exit(error.status)

@@ -1,1 +1,13 @@
-"""Membership and commit: a pure state machine in a thin shell."""
+"""The coordinator decides which workers take part, where each one goes, and when a step or a checkpoint commits.
+
+`Coordinator` in coordinator.py routes every input to these state machines. None has sockets, clocks or threads.
+
+    commit.py         the protocol that commits a step: start reading here
+    membership.py     which workers are alive (the states are in liveness.py); rendezvous.py waits for them at a start
+    admission.py      when newcomers join; catch_up.py brings their state up to date
+    balancer/         worker speeds, micro-batch quotas and better layouts
+    recovery.py       how the run continues after a fault, with repair.py, restore.py and retries.py
+    checkpointing.py  when a checkpoint is written and committed
+
+server.py runs them in a process. It adds sockets (dispatcher.py), the store (storage_thread.py) and etcd (lease.py).
+"""

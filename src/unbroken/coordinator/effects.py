@@ -1,87 +1,80 @@
-"""What the coordinator's rules ask their shell to do."""
+"""The output of the state machines: what they ask the server to do. Answers come back as calls on `Coordinator`."""
 
 import math
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable
+from typing import Literal
 
-from unbroken.events import Event, Evicted, Failed, Finished, Warned
-from unbroken.saves.manifest import Manifest
-from unbroken.wire.messages import ToWorker, Turn
-from unbroken.wire.names import machine_of
+from msgspec import Struct
 
-_MOST_MISSING = 1000
-_BETWEEN_WARNINGS = 6
-"""Deadlines between two warnings of one kind."""
+from unbroken.checkpoint.manifest import Manifest
+from unbroken.comm.messages import SequenceNumber, ToWorker
+from unbroken.events import Event, Failed, Finished, Warned
+
+Topic = Literal[
+    "store fails", "store silent", "store slow", "clean-up", "spared", "no writer", "shards", "groups", "step", "range"
+]
+"""What a warning is about. Each topic has its own rate limit, so that one cause does not hide another."""
+_WARNING_INTERVAL = 6
+"""Deadlines between two warnings on one topic."""
 
 
-@dataclass(frozen=True)
-class Send:
+class Send(Struct, frozen=True):
     workers: tuple[str, ...]
     message: ToWorker
 
 
-@dataclass(frozen=True)
-class Emit:
-    """Tell the hosts, and append to the history. Answered by `recorded`."""
+class Emit(Struct, frozen=True):
+    """Publish an event to the hosts, and append it to the history. Answered by `recorded`."""
 
     event: Event
 
 
-@dataclass(frozen=True)
-class FindSave:
-    """Look up the newest save, or go back to an older one. Answered by `found`."""
+class FindCheckpoint(Struct, frozen=True):
+    """Look up the newest checkpoint, or go back to the one of an older step. Answered by `found`."""
 
     go_back_to: int | None = None
 
 
-@dataclass(frozen=True)
-class Seal:
-    """Flush the history, then write this manifest. Answered by `sealed`."""
+class CommitCheckpoint(Struct, frozen=True):
+    """Flush the history, then write this manifest. Answered by `checkpoint_committed`."""
 
     manifest: Manifest
-    turn: Turn
+    seq: SequenceNumber
 
 
-@dataclass(frozen=True)
-class Tidy:
-    """Make room for the save of this turn: remove old saves, and all earlier tries. Answered by `tidied`."""
+class CleanUp(Struct, frozen=True):
+    """Make room for checkpoint attempt `seq`: delete old checkpoints and earlier attempts. Answered by `cleaned_up`."""
 
-    turn: Turn
+    seq: SequenceNumber
 
 
-@dataclass(frozen=True)
-class Resign:
-    """A later coordinator has been at work. Or we are `unfit`: other hosts can write to the store, and ours cannot."""
+class Resign(Struct, frozen=True):
+    """Step down for the coordinator of a later `term`, or as `unfit`: only other hosts can write to the store."""
 
     term: int
     unfit: bool = False
 
 
-Effect = Send | Emit | FindSave | Seal | Tidy | Resign
+Effect = Send | Emit | FindCheckpoint | CommitCheckpoint | CleanUp | Resign
 
 
-class Outbox:
-    """Gathers effects until the shell collects them. No event follows the run's last."""
+class EffectQueue:
+    """Holds effects until the server collects them. It drops events after the run's last, and rate-limits warnings."""
 
-    def __init__(self, deadline: float) -> None:
+    def __init__(self, deadline: float, clock: Callable[[], float]) -> None:
         self.wall = 0.0
         """Unix time, for events."""
         self.ended: Finished | Failed | None = None
-        self.lost: set[str] = set()
-        """Workers whose loss needs no event, since it has had one after the last layout."""
-        self.missing: dict[str, str] = {}
-        """Lost workers that have neither come back nor been replaced on their host, with the reasons."""
+        self._deadline, self._clock = deadline, clock
         self._effects: list[Effect] = []
-        self._deadline = deadline
-        self._warned: dict[str, float] = {}
-        """When each kind of warning was last given."""
-        self._rearmed: set[str] = set()
+        self._warned_at: dict[Topic, float] = {}
+        self._resolved: set[Topic] = set()
 
     def collect(self) -> list[Effect]:
         effects, self._effects = self._effects, []
         return effects
 
-    def ask(self, effect: FindSave | Seal | Tidy | Resign) -> None:
+    def request(self, effect: FindCheckpoint | CommitCheckpoint | CleanUp | Resign) -> None:
         self._effects.append(effect)
 
     def send(self, workers: Iterable[str], message: ToWorker) -> None:
@@ -92,26 +85,13 @@ class Outbox:
             self._effects.append(Emit(event))
             self.ended = event if isinstance(event, Finished | Failed) else None
 
-    def announce_loss(self, worker: str, reason: str) -> None:
-        if worker not in self.lost:
-            self.lost.add(worker)
-            self.missing[worker] = reason
-            self.emit(Evicted(self.wall, worker, reason))
-
-    def note_present(self, workers: Sequence[str], before: Sequence[str]) -> None:
-        strangers = set(workers) - set(before) - self.missing.keys()
-        gone = [worker for worker in self.missing if worker not in workers][-_MOST_MISSING:]
-        self.missing = {worker: self.missing[worker] for worker in gone}
-        for stranger in sorted(strangers):
-            self.missing.pop(next((w for w in self.missing if machine_of(w) == machine_of(stranger)), ""), None)
-
-    def rearm(self, kinds: Iterable[str]) -> None:
-        """Their trouble is over, so the next warning is news. A deadline's wait keeps a flaky store from flooding."""
-        self._rearmed.update(kinds)
-
-    def warn(self, kind: str, message: str, now: float) -> None:
-        deadlines = 1 if kind in self._rearmed else _BETWEEN_WARNINGS
-        if now >= self._warned.get(kind, -math.inf) + deadlines * self._deadline:
-            self._warned[kind] = now
-            self._rearmed.discard(kind)
+    def warn(self, topic: Topic, message: str) -> None:
+        deadlines = 1 if topic in self._resolved else _WARNING_INTERVAL
+        if self._clock() >= self._warned_at.get(topic, -math.inf) + deadlines * self._deadline:
+            self._warned_at[topic] = self._clock()
+            self._resolved.discard(topic)
             self.emit(Warned(self.wall, message))
+
+    def resolved(self, *topics: Topic) -> None:
+        """These problems are over, so the next warning waits only one deadline, in case the store is flaky."""
+        self._resolved.update(topics)

@@ -1,4 +1,4 @@
-"""Who coordinates, as etcd has it. That is all that etcd holds, and no step waits for it."""
+"""Leader election: one signed etcd entry names the coordinator. etcd holds nothing else, and no step waits for it."""
 
 import hmac
 import os
@@ -6,98 +6,104 @@ from dataclasses import dataclass
 
 import msgspec
 
+from unbroken.comm.etcd import Etcd
+from unbroken.comm.settings import Credentials, Settings
+from unbroken.comm.sockets import Keys
 from unbroken.events import Started
-from unbroken.exact.digests import digest
-from unbroken.exact.facts import Facts
-from unbroken.wire.etcd import Etcd
-from unbroken.wire.settings import Membership, Settings
-from unbroken.wire.sockets import Keys
+from unbroken.numerics.digests import digest
+from unbroken.preflight.profile import JobProfile
 
 _ROOT = "/unbroken/"
-_SIGNATURE = 64
+_SIGNATURE_BYTES = 64
 
 
 class Candidacy(msgspec.Struct, frozen=True):
-    """What a host gives the process that it puts up for election."""
+    """What a host's agent passes to the process that it starts as a candidate for coordinator."""
 
     settings: Settings
-    membership: Membership
-    facts: Facts
+    credentials: Credentials
+    profile: JobProfile
     job: str
-    """As in `Watch`."""
+    """The flags that all hosts must agree on, as in `HostHeartbeat`."""
     revision: int
-    """Of the entry that it is to replace."""
+    """The revision of the etcd entry that the candidate is to replace."""
     term: int
-    """The highest that the host has seen."""
+    """The highest term that the host has seen."""
     started: Started | None
-    """Set while the host has yet to see the run under way."""
+    """The `started` event to record. Set only while the host has not yet seen the run under way."""
     settle: float
     owns_etcd: bool = False
-    """Then no coordinator can be elected once this host has gone."""
+    """Whether etcd ends with this host, so that no coordinator can follow this one."""
     vacancy: float = 0.0
     """Seconds for which the host has heard no coordinator."""
     hosts: int = 0
-    """How many the run has, as far as this one knows."""
+    """The number of hosts in the run, as far as this host knows."""
     relays: tuple[str, ...] = ()
-    """The last coordinator's."""
+    """The addresses of the previous coordinator's relays."""
     made: float = 0.0
-    """By the machine's monotonic clock."""
+    """When the agent created this candidacy, by the machine's monotonic clock."""
 
 
 class Claim(msgspec.Struct, frozen=True):
+    """The content of the etcd entry: which coordinator leads, and where to reach it."""
+
     generation: int
     address: str
     weak: bool = False
-    """It is paused, or has lost touch with most workers. A host that cannot reach it may replace it."""
+    """The coordinator is paused, or has lost touch with most workers. A host that cannot reach it may replace it."""
     doubted: bool = False
-    """Set by a host that hears nothing from it. A coordinator that lives, and reaches etcd, clears it."""
+    """Set by a host that hears nothing from the coordinator. A live coordinator that reaches etcd clears it."""
     hosts: int = 0
-    """Rounded down, so that it seldom changes. It tells a newcomer whether it is in a crowd."""
+    """The number of hosts, rounded down so that it seldom changes. It tells a new host whether the run is large."""
     directory: str = ""
-    """The `directory_tag` of its --dir. It tells a newcomer that finds no run there that there should be one."""
+    """The `directory_tag` of the run's --dir. It tells a new host that finds no run there that there should be one."""
 
 
 @dataclass(frozen=True)
-class Office:
+class Leadership:
+    """The etcd entry as it was read."""
+
     claim: Claim | None
     """None if the entry is missing, or was not written with the run's token."""
     revision: int
 
 
 class Election:
+    """Reads and writes one run's etcd entry."""
+
     def __init__(self, etcd: Etcd, run: str, keys: Keys) -> None:
         self.etcd = etcd
         self._keys = keys
         self._prefix = f"{_ROOT}{run}/"
         self._key = self._prefix + keys.sign(b"election").hex()[:16]
 
-    def look(self) -> Office:
+    def look(self) -> Leadership:
         entry = self.etcd.get(self._key)
         if entry is None:
-            return Office(None, 0)
-        signature, body = entry.value[:_SIGNATURE], entry.value[_SIGNATURE:]
+            return Leadership(None, 0)
+        signature, body = entry.value[:_SIGNATURE_BYTES], entry.value[_SIGNATURE_BYTES:]
         genuine = hmac.compare_digest(signature, self._signature(body))
-        return Office(msgspec.json.decode(body, type=Claim) if genuine else None, entry.revision)
+        return Leadership(msgspec.json.decode(body, type=Claim) if genuine else None, entry.revision)
 
     def take(self, claim: Claim, revision: int, lease: int | None) -> bool:
-        """Whether the entry was still at `revision`. The claim lasts as long as the lease."""
+        """Writes `claim` if the entry is still at `revision`, and returns whether it was. It expires with `lease`."""
         body = msgspec.json.encode(claim)
         return self.etcd.swap(self._key, revision, self._signature(body) + body, lease)
 
     def reserve(self, seconds: int) -> bool:
-        """False if hosts with another token hold the office, or have reserved it in the last `seconds`.
+        """Returns False if hosts with another token lead this run, or have reserved it in the last `seconds`.
 
         Without a reservation, hosts that start together would elect one coordinator for each token.
         """
-        ours = self._key.encode()
+        own = self._key.encode()
         while not (entries := self.etcd.under(self._prefix)):
-            self.etcd.swap(self._prefix + "reserved", 0, ours, self.etcd.grant(seconds))
-        return any(entry.key == self._key or entry.value == ours for entry in entries)
+            self.etcd.swap(self._prefix + "reserved", 0, own, self.etcd.grant(seconds))
+        return any(entry.key == self._key or entry.value == own for entry in entries)
 
     def doubt(self, claim: Claim, revision: int) -> None:
-        """Finds a frozen or cut-off coordinator sooner than a lease can, and writes nothing while all is well.
+        """Marks the claim as doubted. This finds a frozen or cut-off coordinator sooner than its lease would.
 
-        The claim keeps its lease. With a long deadline that ends first, and a new one would put the election off.
+        The claim keeps its lease. With a long deadline that expires first, and a new lease would delay the election.
         """
         self.take(msgspec.structs.replace(claim, doubted=True), revision, None)
 

@@ -1,80 +1,153 @@
-"""From what the workers hold, to the state that the run goes on from and who gives what to whom."""
+"""How the run continues after a fault: from which state, on which workers, and whether it can continue at all.
+
+In order of cost, a fault is handled by repairing the interrupted step (repair.py), by computing it again in a new
+layout, or by restoring a checkpoint (restore.py).
+"""
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping, Sequence, Set
+from functools import cache, partial
+from typing import NamedTuple
 
-from unbroken.exact.digests import Digests
-from unbroken.exact.facts import Facts
+from unbroken import events
+from unbroken.comm import messages as m
+from unbroken.coordinator.balancer import Balancer
+from unbroken.coordinator.catch_up import up_to_date
+from unbroken.coordinator.config import CoordinatorConfig
+from unbroken.coordinator.effects import EffectQueue
+from unbroken.coordinator.failure_counter import FailureCounter
+from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.repair import RepairPlan, plan_repair
+from unbroken.coordinator.restore import Restore
+from unbroken.coordinator.retries import Retries
+from unbroken.coordinator.round import Round
+from unbroken.coordinator.step_log import StepLog
+from unbroken.numerics.digests import Digests
 from unbroken.plan.layout import Layout
-from unbroken.wire.messages import Holding, Transfer
-
-_PASSED_TO = 2
-"""Mates to which a worker passes on what came from a save."""
 
 
-@dataclass(frozen=True)
-class Agreement:
-    state: Holding | None
-    """The latest step of which every part has a holder."""
+class Agreement(NamedTuple):
+    state: m.StateHashes | None
+    """The latest step of which every layer state is held by some worker."""
     dissenters: tuple[str, ...]
-    """Workers whose copy of some part is not the majority's. Without a majority, that is all its holders."""
+    """Workers whose copy of some layer state is not the majority's. Without a majority, that is all of its holders."""
 
 
-def agree(parts: Sequence[str], holdings: Mapping[str, Holding], known: Holding | None = None) -> Agreement:
-    """Hashes that are `known` to be right outvote any number of workers."""
+def agree(names: Sequence[str], reported: Mapping[str, m.StateHashes], known: m.StateHashes | None = None) -> Agreement:
+    """Compares the workers' hashes of the layer states in `names`. `known` hashes outvote any number of workers."""
     claims: dict[tuple[int, str], dict[str, Digests]] = defaultdict(dict)
-    for worker, holding in holdings.items():
-        for part, digests in holding.digests.items():
-            claims[holding.step, part][worker] = digests
+    for worker, hashes in reported.items():
+        for name, digests in hashes.digests.items():
+            claims[hashes.step, name][worker] = digests
     agreed: dict[int, dict[str, Digests]] = defaultdict(dict)
     dissenters: set[str] = set()
-    for (step, part), votes in claims.items():
+    for (step, name), votes in claims.items():
         common, count = Counter(votes.values()).most_common(1)[0]
         right = common if 2 * count > len(votes) else None
         if known is not None and known.step == step:
-            right = known.digests.get(part, right)
+            right = known.digests.get(name, right)
         dissenters.update(worker for worker, digests in votes.items() if digests != right)
         if right is not None and right in votes.values():
-            agreed[step][part] = right
-    whole = [step for step, found in agreed.items() if found.keys() == set(parts)]
-    return Agreement(Holding(max(whole), agreed[max(whole)]) if whole else None, tuple(sorted(dissenters)))
+            agreed[step][name] = right
+    latest = max((step for step, found in agreed.items() if found.keys() == set(names)), default=None)
+    return Agreement(None if latest is None else m.StateHashes(latest, agreed[latest]), tuple(sorted(dissenters)))
 
 
-def current_parts(holding: Holding, state: Holding) -> frozenset[str]:
-    return frozenset(part for part, digests in holding.digests.items() if state.digests.get(part) == digests)
+class Recovery:
+    """Remembers the faults since the last layout, and chooses the next layout in view of them."""
 
+    def __init__(
+        self, config: CoordinatorConfig, membership: Membership, balancer: Balancer, log: StepLog, out: EffectQueue
+    ) -> None:
+        self.restore = Restore(log, out, config.from_save)
+        self.retries, self.failures = Retries(config.deadline), FailureCounter(config.deadline)
+        self.corrupt: set[str] = set()
+        """Workers that have yet to drop a state that is known to be wrong."""
+        self.failure: m.Problem | None = None
+        """Ends the run, but only once a quiesce has shown that no corrupt state was its cause."""
+        self.may_repair = True
+        self._profile, self._membership, self._balancer = config.profile, membership, balancer
+        self._log, self._out = log, out
+        self._dead_slots: tuple[str, ...] = ()
+        """Id prefixes of workers that will not be restarted. Their host may say so before their connections close."""
 
-def transfers(facts: Facts, layout: Layout, state: Holding, holdings: Mapping[str, Holding]) -> list[Transfer]:
-    """Spreads the giving over all holders. A part with none is read from the save, or built."""
-    holders: dict[str, list[str]] = defaultdict(list)
-    for worker, holding in sorted(holdings.items()):
-        for part in current_parts(holding, state):
-            holders[part].append(worker)
-    if not state.digests:
-        # Before step 1, only the builders of a tied weight's first layer can know its value.
-        holders.update({tie.name: list(layout.holders(tie.layers[:1])) for tie in facts.ties})
-    given: Counter[str] = Counter()
-    found = []
-    for stage, pool in enumerate(layout.pools):
-        for part in facts.parts(layout.layers_of(stage)):
-            having = set(holders[part])
-            for taker in (worker for worker in pool if having and worker not in having):
-                giver = min(holders[part], key=given.__getitem__)
-                given[giver] += 1
-                found.append(Transfer(part, giver, taker))
-    return found
+    def can_do_without(self, unresponsive: Set[str], members: Set[str], agreed_step: int) -> bool:
+        """Whether the other members hold every layer state, and are enough for a pipeline."""
+        if 2 * len(unresponsive) > len(members):
+            return False  # The trouble is more likely the coordinator's own.
+        live, needed = self._membership.live, Counter(self._profile.layer_states())
+        holders = Counter(name for worker in members - unresponsive for name in live[worker].state_hashes.digests)
+        if any(decision.result.step > agreed_step for decision in self._log.decisions.values()):
+            # An update has yet to be checked, and only a second holder could show that it went wrong.
+            needed.update({name for worker in unresponsive for name in live[worker].state_hashes.digests})
+        return holders >= needed and bool(self._balancer.usable(members - unresponsive))
 
+    def problem(self, peer: m.Peer, problem: m.Problem, agreed_step: int, current: Round) -> None:
+        """Takes a problem, other than corruption, that a member has reported."""
+        says = f"Worker {peer.id} says: {problem.message}"
+        if problem.kind == "failed":
+            self.failure = self.failure or problem
+        elif problem.kind == "raised":
+            step = max(problem.step, agreed_step + 1)  # A worker that is still loading knows no step.
+            warning = self.retries.record(peer, problem, step, self._membership.now)
+            if self.retries.exhausted(problem.call, step):
+                self.failure = self.failure or problem
+            elif warning:
+                self._out.emit(events.Warned(self._out.wall, warning))
+        elif problem.kind == "group" and self.failures.group_failure(agreed_step, current.members, problem.generation):
+            remedy = "so the run goes on with --exchange zeromq, which gives the same bits"
+            self._out.warn("groups", f"torch.distributed keeps failing, {remedy}. {says}")
+        else:
+            self._out.warn("step", f"{self.restore.description or 'A step was interrupted.'} {says}")
+            if not current.is_quiesce:
+                self.restore.interrupted(len(current.members))
 
-def passing_on(
-    facts: Facts, layout: Layout, state: Holding, holdings: Mapping[str, Holding], readers: int
-) -> list[Transfer]:
-    """Of a part that nobody holds, only the first `readers` of a pool read the save. It reaches the rest by a tree."""
-    unheld = set(state.digests).difference(*(current_parts(holding, state) for holding in holdings.values()))
-    return [
-        Transfer(part, pool[place // _PASSED_TO], taker)
-        for stage, pool in enumerate(layout.pools)
-        for part in facts.parts(layout.layers_of(stage))
-        if part in unheld
-        for place, taker in enumerate(pool[readers:])
-    ]
+    def corruption(self, what: str, generation: int) -> str | None:
+        """Takes a corruption. Returns the error message if it is one too many."""
+        # Other workers may have received tensors computed from the corrupt state, so their passes cannot be kept.
+        self.failure, self.may_repair = None, False
+        return self.failures.corruption(what, self._log.progress, generation)
+
+    def discard_state(self, wrong: Sequence[str], reported: Mapping[str, m.StateHashes], agreed: m.StateHashes) -> None:
+        self.corrupt.update(wrong)
+        built = {worker for worker, hashes in reported.items() if hashes.step == 0 and hashes.digests}
+        if not agreed.digests and not built.isdisjoint(wrong):
+            self.corrupt |= built  # A newly built tied weight is copied between workers, so a majority proves nothing.
+
+    def incident(self, incident: m.Incident) -> str | None:
+        """Takes a crash or a hang in the user's code. Returns the error message if it is one too many."""
+        self._dead_slots += (f"{incident.slot}-",) * incident.final
+        others = [w for w in self._membership.live if not w.startswith((f"{incident.slot}-", *self._dead_slots))]
+        return self.failures.incident(incident, self._log.progress, alone=not self._balancer.usable(others))
+
+    def avoided(self, workers: Set[str]) -> set[str]:
+        """The `workers` that get no place while a step is retried after an exception. They still send their state."""
+        reports = {worker: self._membership.live[worker] for worker in workers - self._membership.leaving}
+        return self.retries.avoided(reports, self._balancer.usable)
+
+    def lay_out(
+        self, workers: Sequence[str], reports: Mapping[str, m.Report], state: m.StateHashes
+    ) -> tuple[Layout, m.Repair | None]:
+        """The layout that follows a quiesce: a repair of the old one, the balancer's proposal, or a new plan."""
+        held = {worker: up_to_date(report.state_hashes, state) for worker, report in reports.items()}
+        new_plan = cache(partial(self._balancer.plan, {worker: held[worker] for worker in workers}))
+        repaired = self._repair(reports, held, state.step + 1, new_plan) if self.may_repair else None
+        proposal = self._balancer.take_proposal(workers, state.step, repairing=repaired is not None)
+        self.restore.needed, self.may_repair = False, True
+        return repaired or (proposal or new_plan(), None)
+
+    def _repair(
+        self, reports: Mapping[str, m.Report], held: Mapping[str, Set[str]], step: int, new_plan: Callable[[], Layout]
+    ) -> RepairPlan | None:
+        balancer, survivors = self._balancer, {}
+        if (layout := balancer.layout) is None:
+            return None
+        for stage, dp_group in enumerate(layout.dp_groups):
+            needed = set(self._profile.layer_states(layout.layers_of(stage)))
+            for worker in filter(reports.__contains__, dp_group):
+                if isinstance(inventory := reports[worker].answer, m.Inventory) and held[worker] >= needed:
+                    survivors[worker] = inventory.progress
+        speeds = {worker: balancer.speeds.of(worker) for worker in survivors}
+        plan = plan_repair(balancer.profile, layout, step, survivors, speeds, lambda: balancer.busiest(new_plan()))
+        # A two-way pipeline has half as many groups as stages, so each group can keep a worker and too few remain.
+        return plan if plan and balancer.fits(plan.layout) and balancer.usable(plan.layout.workers) else None

@@ -1,103 +1,105 @@
-"""Takes up an interrupted step: the survivors' passes stand, and a lost worker's share is dealt to its pool.
+"""Repairs a step that a fault interrupted. The survivors keep their finished passes, and the micro-batches of a lost
+worker are shared out among its peer replicas to be recomputed.
 
-That is sound because the sum is of integers. A lost worker's sum is gone as a whole, each of its micro-batches is
-computed once more by exactly one survivor, and the order makes no difference.
+This is exact because gradients are summed as integers. A lost worker's partial sum is gone as a whole, each of its
+micro-batches is computed again by exactly one survivor, and the order of the additions makes no difference.
 """
 
 import heapq
 from collections import Counter
 from collections.abc import Callable, Container, Mapping
-from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgspec
 
-from unbroken.exact.facts import Facts
-from unbroken.plan.cuts import smallest_pool
-from unbroken.plan.layout import Layout, share_out
-from unbroken.wire.messages import Progress, Repair
+from unbroken.comm.messages import Progress, Repair
+from unbroken.plan.cuts import smallest_dp_group
+from unbroken.plan.layout import Layout, balance_quotas
+from unbroken.preflight.profile import JobProfile
 
-_REDO = 1.1
-"""How much longer than its work alone a step from the start takes, compared with the end of a step."""
+_RESTART_OVERHEAD = 1.1
+"""How much longer the same work takes in a step that starts from the beginning than at the end of a step."""
 
 
-@dataclass(frozen=True)
-class Mended:
+class RepairPlan(NamedTuple):
     layout: Layout
     repair: Repair
 
 
-def mend(
-    facts: Facts,
+def plan_repair(
+    profile: JobProfile,
     layout: Layout,
     step: int,
-    offers: Mapping[str, Progress | None],
+    survivors: Mapping[str, Progress | None],
     speeds: Mapping[str, float],
-    afresh: Callable[[], float] = float,
-) -> Mended | None:
-    """`offers` has every worker that still holds its place in `layout`. None if starting afresh is as quick.
+    restart_seconds: Callable[[], float] = lambda: 0.0,
+) -> RepairPlan | None:
+    """Returns None if `step` cannot be repaired, or if computing it again from the start is as quick.
 
-    `afresh` is what the busiest would then have to do. With few workers that is well above an even share.
+    `survivors` are the workers that still hold their state in `layout`, with their finished passes. `restart_seconds`
+    gives the busiest worker's load in a new layout. With few workers that is well above an even share.
     """
-    pools = tuple(_closed_up(pool, offers) for pool in layout.pools)
-    keepers = _keepers(layout, step, offers)
-    # A stage that is down to one holder gets another first, since its loss would cost far more than a step.
-    if not keepers or min(map(len, pools)) < smallest_pool(len(offers), len(pools)):
+    dp_groups = tuple(_close_gaps(dp_group, survivors) for dp_group in layout.dp_groups)
+    resuming = _resuming_workers(layout, step, survivors)
+    # No repair if a stage is down to one worker: a new layout gives it a replica, since losing it would cost a restore.
+    if not resuming or min(map(len, dp_groups)) < smallest_dp_group(len(survivors), len(dp_groups)):
         return None
-    seats, done, left = [], [], dict.fromkeys(offers, 0.0)
-    for index, (span, route) in enumerate(zip(layout.spans, layout.routes(), strict=True)):
-        owners, passes = list(route), bytearray(len(route))
-        for worker in keepers.keys() & pools[span.stage]:
-            for one in (one for one in keepers[worker].done if one.span == index):
-                owners[one.micro_batch] = worker
-                passes[one.micro_batch] += 1
-        held = Counter(worker for worker, count in zip(owners, passes, strict=True) if count == 1)
-        if max(held.values(), default=0) > span.window:
-            return None  # A repair may fill a window twice, and the last one has not drained yet.
-        layers = facts.layers[span.start : span.stop]
-        costs = (sum(layer.seconds for layer in layers), sum(layer.backward for layer in layers), 0.0)
+    routes, done, seconds_left = [], [], dict.fromkeys(survivors, 0.0)
+    for index, (chunk, route) in enumerate(zip(layout.chunks, layout.routes(), strict=True)):
+        owners, passes = list(route), bytearray(len(route))  # For each micro-batch: its worker, and its passes done.
+        for worker in resuming.keys() & dp_groups[chunk.stage]:
+            for finished in (finished for finished in resuming[worker].done if finished.chunk == index):
+                owners[finished.micro_batch] = worker
+                passes[finished.micro_batch] += 1
+        in_flight = Counter(worker for worker, count in zip(owners, passes, strict=True) if count == 1)
+        if max(in_flight.values(), default=0) > chunk.in_flight_limit:
+            return None  # An earlier repair left a worker above its limit, and another could exceed its memory.
+        layers = profile.layers[chunk.start : chunk.stop]
+        remaining = (sum(layer.seconds for layer in layers), sum(layer.backward for layer in layers), 0.0)
         for worker, count in zip(owners, passes, strict=True):
-            if worker in offers:
-                left[worker] += costs[count] / speeds[worker]
-        seats.append(owners)
+            if worker in survivors:
+                seconds_left[worker] += remaining[count] / speeds[worker]
+        routes.append(owners)
         done.append(bytes(passes))
-    for span, owners in zip(layout.spans, seats, strict=True):
-        _deal_lost(owners, pools[span.stage], sum(facts.layers[i].seconds for i in span.layers), left, speeds)
-    batches = facts.order.micro_batches
-    pace = sum(speeds[worker] for worker in offers)
-    longest = max(left.values()) / _REDO
-    if longest > batches * sum(layer.seconds for layer in facts.layers) / pace and longest > afresh():
+    for chunk, owners in zip(layout.chunks, routes, strict=True):
+        seconds = sum(profile.layers[i].seconds for i in chunk.layers)
+        _reassign_lost(owners, dp_groups[chunk.stage], seconds, seconds_left, speeds)
+    batches, total_speed = profile.order.micro_batches, sum(speeds[worker] for worker in survivors)
+    longest = max(seconds_left.values()) / _RESTART_OVERHEAD
+    if longest > batches * sum(layer.seconds for layer in profile.layers) / total_speed and longest > restart_seconds():
         return None
-    places = {worker: place for pool in pools for place, worker in enumerate(pool)}
-    quotas = tuple(share_out(batches, [speeds[worker] for worker in pool]) for pool in pools)
-    repair = Repair(tuple(keepers), tuple(tuple(places[w] for w in owners) for owners in seats), tuple(done))
-    return Mended(msgspec.structs.replace(layout, pools=pools, quotas=quotas), repair)
+    ranks = {worker: rank for dp_group in dp_groups for rank, worker in enumerate(dp_group)}
+    quotas = tuple(balance_quotas(batches, [speeds[worker] for worker in dp_group]) for dp_group in dp_groups)
+    repair = Repair(tuple(resuming), tuple(tuple(ranks[w] for w in owners) for owners in routes), tuple(done))
+    return RepairPlan(msgspec.structs.replace(layout, dp_groups=dp_groups, quotas=quotas), repair)
 
 
-def _closed_up(pool: tuple[str, ...], present: Container[str]) -> tuple[str, ...]:
-    """The last fill the gaps. If all moved up instead, most would get new peers in the exchange."""
-    count = sum(worker in present for worker in pool)
-    last = (worker for worker in pool[count:] if worker in present)
-    return tuple(worker if worker in present else next(last) for worker in pool[:count])
+def _close_gaps(dp_group: tuple[str, ...], present: Container[str]) -> tuple[str, ...]:
+    """The last workers take the ranks of the lost. If all moved up instead, most would get new all-reduce peers."""
+    count = sum(worker in present for worker in dp_group)
+    last = (worker for worker in dp_group[count:] if worker in present)
+    return tuple(worker if worker in present else next(last) for worker in dp_group[:count])
 
 
-def _keepers(layout: Layout, step: int, offers: Mapping[str, Progress | None]) -> dict[str, Progress]:
-    """Within one generation no two workers had the same micro-batch, so only offers of one generation count."""
-    stages = {worker: stage for stage, pool in enumerate(layout.pools) for worker in pool}
-    fitting = {
-        worker: offer
-        for worker, offer in sorted(offers.items())
-        if offer and offer.done and (offer.step, offer.cuts) == (step, layout.cuts)
-        if all(layout.spans[one.span].stage == stages[worker] for one in offer.done)
+def _resuming_workers(layout: Layout, step: int, survivors: Mapping[str, Progress | None]) -> dict[str, Progress]:
+    """The survivors whose passes are kept. All are of one generation, within which no micro-batch ran twice."""
+    stages = {worker: stage for stage, dp_group in enumerate(layout.dp_groups) for worker in dp_group}
+    usable = {
+        worker: progress
+        for worker, progress in sorted(survivors.items())
+        if progress and progress.done and (progress.step, progress.cuts) == (step, layout.cuts)
+        if all(layout.chunks[finished.chunk].stage == stages[worker] for finished in progress.done)
     }
-    common = Counter(offer.generation for offer in fitting.values()).most_common(1)
-    return {worker: offer for worker, offer in fitting.items() if offer.generation == common[0][0]}
+    common = Counter(progress.generation for progress in usable.values()).most_common(1)
+    return {worker: progress for worker, progress in usable.items() if progress.generation == common[0][0]}
 
 
-def _deal_lost(
-    owners: list[str], pool: tuple[str, ...], seconds: float, left: dict[str, float], speeds: Mapping[str, float]
+def _reassign_lost(
+    owners: list[str], dp_group: tuple[str, ...], seconds: float, left: dict[str, float], speeds: Mapping[str, float]
 ) -> None:
-    finishes = sorted((left[worker] + seconds / speeds[worker], worker) for worker in pool)
-    for micro_batch in (m for m, worker in enumerate(owners) if worker not in left):
+    """Gives each lost micro-batch to the worker that would finish it first. Updates `owners` and the seconds `left`."""
+    finishes = sorted((left[worker] + seconds / speeds[worker], worker) for worker in dp_group)
+    for micro_batch in (index for index, worker in enumerate(owners) if worker not in left):
         finish, worker = finishes[0]
         owners[micro_batch], left[worker] = worker, finish
         heapq.heapreplace(finishes, (finish + seconds / speeds[worker], worker))

@@ -1,81 +1,81 @@
-"""Asks the store for the save to go back to, when some part of the state has no live holder."""
+"""Asks the store for the checkpoint to go back to, when some layer state is held by no live worker."""
 
 import math
 
-from unbroken.coordinator.effects import FindSave, Outbox
-from unbroken.coordinator.ledger import Ledger
-from unbroken.saves.manifest import Manifest, damaged, manifest_path
-from unbroken.wire.messages import Holding
+from unbroken.checkpoint.manifest import Manifest, damaged, manifest_path
+from unbroken.comm.messages import StateHashes
+from unbroken.coordinator.effects import EffectQueue, FindCheckpoint
+from unbroken.coordinator.step_log import StepLog
 
 
 class Restore:
-    def __init__(self, ledger: Ledger, out: Outbox, from_save: int | None) -> None:
+    def __init__(self, log: StepLog, out: EffectQueue, from_save: int | None) -> None:
         self.needed = False
-        """Whether the run waits for the answer. A damaged save ends it only then."""
-        self.step: int | None = None
-        """Of the save that was last chosen, until a layout stands."""
+        """Whether the run is waiting for the store's answer. A damaged checkpoint ends the run only then."""
         self.readers = 1
-        """In each pool. They pass the save on to the rest."""
-        self._ledger, self._out = ledger, out
-        self._go_back_to = from_save
-        self._asked, self._polled = False, 0.0
-        self._failing_since = math.inf
-        self._saved_when_asked = 0
-        self._found: Holding | None = None
+        """How many workers of each data-parallel group read the checkpoint. They pass it on to the rest."""
+        self._log, self._out, self._go_back_to = log, out, from_save
+        self._step: int | None = None
+        """The step of the checkpoint that the workers are loading."""
+        self._found: StateHashes | None = None
+        self._requested, self._saved_at_request = False, 0
+        self._polled_at, self._failing_since = 0.0, math.inf
         if from_save is None:
-            self.ask()  # The run may have finished already.
+            self.request()  # The run may have finished already.
 
     @property
-    def awaited(self) -> str:
-        """For the user, while the workers load a save."""
-        return f"The run waits until a worker of each stage has read the save of step {self.step}." if self.step else ""
+    def description(self) -> str:
+        """For the user, while the workers load a checkpoint. Otherwise empty."""
+        step = self._step
+        return f"The run waits until a worker of each stage has read the checkpoint of step {step}." if step else ""
 
-    def ask(self) -> None:
-        if not self._asked:
-            self._asked, self._saved_when_asked = True, self._ledger.saved
-            self._out.ask(FindSave(self._go_back_to))
+    def request(self, needed: bool = False) -> None:
+        self.needed |= needed
+        if not self._requested:
+            self._requested, self._saved_at_request = True, self._log.saved
+            self._out.request(FindCheckpoint(self._go_back_to))
 
-    def ask_now_and_then(self, now: float, interval: float) -> None:
-        if now - self._polled >= interval and self._go_back_to is None:
-            self._polled = now
-            self.ask()
+    def poll(self, now: float, interval: float) -> None:
+        if now - self._polled_at >= interval and self._go_back_to is None:
+            self._polled_at = now
+            self.request()
 
-    def take_answer(self, save: Manifest | None) -> None:
-        self._found = Holding(save.step, save.parts) if save else Holding()
-        self._go_back_to = None
-        self._ledger.saved = max(self._ledger.saved, self._found.step)
+    def take_answer(self, checkpoint: Manifest | None) -> None:
+        self._found = StateHashes(checkpoint.step, checkpoint.layer_states) if checkpoint else StateHashes()
+        self._go_back_to, self._log.saved = None, max(self._log.saved, self._found.step)
 
     def drop_answer(self) -> None:
         """An answer is used at once or not at all, since it may be out of date later."""
-        self._asked, self._found, self._failing_since = False, None, math.inf
+        self._requested, self._found, self._failing_since = False, None, math.inf
 
-    def held_up(self, now: float) -> float:
-        """Call it whenever the store fails us. Returns the seconds for which that has kept the run waiting."""
-        if not (self.needed and self._asked):
+    def store_failed(self, now: float) -> float:
+        """Returns the seconds for which the store's failures have kept a restore waiting."""
+        if not (self.needed and self._requested):
             return 0
         self._failing_since = min(self._failing_since, now)
         return now - self._failing_since
 
-    def state(self) -> Holding | None:
-        """None until the store has answered. Raises if a save that was reported is gone."""
+    def state(self) -> StateHashes | None:
+        """The state to restore, or None until the store has answered. Raises if a reported checkpoint is gone."""
         self.needed = True
         if self._found is None:
-            if self._ledger.saved or self._ledger.decisions:
+            if self._log.saved or self._log.decisions:
                 self._go_back_to = None  # The run is under way, so --from-save has been obeyed already.
-            self.ask()
+            self.request()
             return None
-        if self._found.step < self._saved_when_asked:
-            raise damaged(manifest_path(self._saved_when_asked), "is missing")
-        if self._found.step < self._ledger.saved:
+        if self._found.step < self._saved_at_request:
+            raise damaged(manifest_path(self._saved_at_request), "is missing")
+        if self._found.step < self._log.saved:
             return None
-        self.step = self._found.step
+        self._step = self._found.step
         return self._found
 
     def interrupted(self, workers: int) -> None:
-        """A reader may have no way to the store. Others that have one will then be holders at the next try."""
-        if self.step is not None:
+        """Loading failed, perhaps because a reader cannot reach the store. So the next attempt has more readers."""
+        if self._step is not None:
             self.readers = min(2 * self.readers, workers)
 
-    def finish(self) -> None:
-        self.step = self._go_back_to = None
-        self.readers = 1
+    def finish(self) -> int | None:
+        """The workers have loaded their state. Returns the step of the checkpoint that was chosen, if one was."""
+        step, self._step, self._go_back_to, self.readers = self._step, None, None, 1
+        return step

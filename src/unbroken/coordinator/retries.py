@@ -1,48 +1,40 @@
 """What follows an exception in the user's code: a retry elsewhere, the eviction of a host, or the job's failure.
 
-The step is retried without the workers that raised. If it then completes, the fault was theirs, and a host that has
-such faults in several steps is evicted. If the same call keeps raising, the fault is the job's.
+The step is retried without the workers that raised. If it then completes, those workers were at fault, and a host that
+has such faults in several steps is evicted. If the same call keeps raising, the job is at fault.
 """
 
 import statistics
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Set
-from dataclasses import dataclass
+from typing import NamedTuple
 
-from unbroken.wire import messages as m
-from unbroken.wire.names import host_of
+from unbroken.comm import messages as m
+from unbroken.comm.messages import host_of
+from unbroken.coordinator.liveness import Eviction, Reason
 
 _SAME_CALL = 3
-"""Attempts in which one call must raise for the job to fail. Two would not do: the first and the last stage both load
-each example, and one short outage can hit them in turn."""
+"""The job fails once one call has raised in this many attempts. Two would not do: the first and the last stage both
+load each example, and one short outage can hit them in turn."""
 _ANY_CALL = 10
-"""Failed attempts at one step after which the job fails, even if it was another call each time."""
+"""The job also fails after this many failed attempts at one step, even if a different call raised each time."""
 _PAUSE_SECONDS = 1.0
-"""Before the third and later attempts at a step, so that a short outage of all hosts can end."""
-_RECURRING, _WINDOW = 3, 100
+"""The wait before the third and later attempts at a step, so that a short outage of all hosts can end."""
+_BAD_STEPS, _RECENT_STEPS = 3, 100
 """A host is evicted for errors in 3 of the last 100 steps."""
-_FIRST_BACKOFF, _LONGEST_BACKOFF = 6, 48
-"""In deadlines. It doubles with each eviction."""
+_FIRST_BACKOFF, _MAX_BACKOFF = 6, 48
+"""Deadlines before an evicted host may return. The backoff doubles with each eviction."""
 
 Scope = tuple[int, str]
 """Workers that may share a fault: those of a machine (0), those of one `run` or `join` on it (1), or one worker (2)."""
 
 
-@dataclass(frozen=True)
-class _Error:
+class _Error(NamedTuple):
     peer: m.Peer
     step: int
     generation: int
     call: str
     summary: str
-
-
-@dataclass(frozen=True)
-class Eviction:
-    worker: str
-    reason: str
-    backoff: float
-    """Seconds before it may return."""
 
 
 class Retries:
@@ -56,18 +48,18 @@ class Retries:
         self._evictions: Counter[Scope] = Counter()
 
     def record(self, peer: m.Peer, problem: m.Problem, step: int, now: float) -> str | None:
-        """Takes an error that holds up the votes on `step`. Returns a warning, or None if it was known already."""
+        """Takes an error that prevents the votes on `step`. Returns a warning, or None if the error is not new."""
         if any((known.peer, known.generation) == (peer, problem.generation) for known in self._open):
             return None
-        self._open.append(error := _Error(peer, step, problem.generation, problem.call, problem.summary))
+        self._open.append(_Error(peer, step, problem.generation, problem.call, problem.summary))
         if len({known.generation for known in self._open if known.step == step}) > 1:
             self.not_before = now + _PAUSE_SECONDS
-        return f"Worker {peer.id} raised an error in {error.call}. The work is retried. {error.summary}"
+        return f"Worker {peer.id} raised an error in {problem.call}. The work is retried. {problem.summary}"
 
     def exhausted(self, call: str, step: int) -> bool:
         """Whether the job has failed, now that this call has raised."""
         same_call = [error for error in self._open if error.call == call]
-        # The host with the most errors may have a lasting fault of its own, so only the others can convict the job.
+        # The host with the most errors may have a lasting fault of its own, so only other hosts' errors blame the job.
         worst = statistics.mode(host_of(error.peer.id) for error in same_call) if same_call else ""
         elsewhere = [error for error in same_call if host_of(error.peer.id) != worst]
         repeats = {error.generation for error in elsewhere or same_call}
@@ -75,32 +67,32 @@ class Retries:
         return len(repeats) >= _SAME_CALL or len(same_step) >= _ANY_CALL
 
     def avoided(self, workers: Mapping[str, m.Report], usable: Callable[[Set[str]], object]) -> set[str]:
-        """The workers to leave out of the retry: whole hosts if the rest are `usable`, and else single workers."""
+        """The workers to leave out of the retry: whole hosts if the rest are `usable`, and otherwise single workers."""
         avoided: set[str] = set()
         for scope, _ in _by_scope(self._open, self._past):
             if usable(workers.keys() - (more := avoided | _workers_in(scope, workers))):
                 avoided = more
         return avoided
 
-    def completed(self, step: int, workers: Mapping[str, m.Report], placed: Set[str]) -> list[Eviction]:
-        """The `placed` workers have voted on `step`. Returns those of the others on which errors keep recurring."""
+    def completed(self, step: int, workers: Mapping[str, m.Report], placed: Set[str]) -> dict[str, Eviction]:
+        """The `placed` workers have voted on `step`. Returns the other workers on which errors keep recurring."""
         if not (closed := [error for error in self._open if error.step <= step]):
-            return []
+            return {}
         self._open = [error for error in self._open if error.step > step]
-        earlier = [error for error in self._past if step - error.step < _WINDOW]
+        earlier = [error for error in self._past if step - error.step < _RECENT_STEPS]
         evictions: dict[str, Eviction] = {}
         self._past = earlier + closed
         for scope, errors in _by_scope(closed, earlier):
             steps, members = {error.step for error in errors}, _workers_in(scope, workers)
-            if len(steps) >= _RECURRING and members.isdisjoint(placed) and members.isdisjoint(evictions):
-                backoff = min(_FIRST_BACKOFF * 2 ** self._evictions[scope], _LONGEST_BACKOFF) * self._deadline
+            if len(steps) >= _BAD_STEPS and members.isdisjoint(placed) and members.isdisjoint(evictions):
+                backoff = min(_FIRST_BACKOFF * 2 ** self._evictions[scope], _MAX_BACKOFF) * self._deadline
                 self._evictions[scope] += 1
-                reason = (
-                    f"errors keep recurring on {scope[1]}, in {len(steps)} steps that other workers completed. "
+                detail = (
+                    f"{scope[1]}, in {len(steps)} steps that other workers completed. "
                     f"It may return in {backoff:g} s. The last was in {errors[-1].call}: {errors[-1].summary}"
                 )
-                evictions |= {worker: Eviction(worker, reason, backoff) for worker in sorted(members)}
-        return list(evictions.values())
+                evictions |= dict.fromkeys(sorted(members), Eviction(Reason.ERRORS, detail, backoff))
+        return evictions
 
 
 def _scopes(peer: m.Peer) -> Iterator[Scope]:

@@ -2,48 +2,47 @@
 
 import math
 
-from unbroken.coordinator.machine import Coordinator
-from unbroken.events import Failed, Finished
-from unbroken.saves.record import RunState, Status
-from unbroken.wire.messages import Directions, Work
+from unbroken.checkpoint.records.run import RunState, Status
+from unbroken.comm.messages import RouteTable, Work
+from unbroken.coordinator.coordinator import Coordinator
+from unbroken.events import Failed
 
 
-def describe(machine: Coordinator, time: float, ways: Directions, etcd: str, stopped: bool) -> Status:
-    state, detail = _state(machine, stopped)
-    last, roster = machine.ledger.last, machine.roster
-    placed = {worker.id for worker in machine.laid_out.workers} if machine.laid_out else set()
-    step = machine.state.step or max([machine.ledger.saved, *(r.holding.step for r in roster.live.values())])
+def describe(coordinator: Coordinator, time: float, routes: RouteTable, etcd: str, stopped: bool) -> Status:
+    state, detail = _state(coordinator, stopped)
+    log, membership, layout = coordinator.log, coordinator.membership, coordinator.commit.laid_out
+    placed = {worker.id for worker in layout.workers} if layout else set()
+    step = coordinator.commit.state.step or max([log.saved, *(r.state_hashes.step for r in membership.live.values())])
     return Status(
         time=time,
         state=state,
         detail=detail,
         step=step,
-        steps=machine.charter.facts.steps,
-        loss=last.loss if last and last.step == step and math.isfinite(last.loss) else None,
-        saved=machine.ledger.saved,
-        layout=machine.laid_out,
-        slow=machine.placement.speeds.slow(),
-        missing=dict(machine.out.missing),
-        host=machine.charter.process.host,
-        coordinator=ways.coordinator,
+        steps=coordinator.config.profile.steps,
+        loss=log.last.loss if log.last and log.last.step == step and math.isfinite(log.last.loss) else None,
+        saved=log.saved,
+        layout=layout,
+        slow=coordinator.balancer.speeds.slow(),
+        missing=dict(membership.evictions.missing),
+        host=coordinator.config.process.host,
+        coordinator=routes.coordinator,
         etcd=etcd,
-        joining=tuple(sorted(roster.live.keys() - placed - roster.aside - roster.leaving)),
-        relays=ways.relays,
-        speeds=machine.placement.host_speeds(),
+        joining=tuple(sorted(membership.live.keys() - placed - membership.suspected - membership.leaving)),
+        relays=routes.relays,
+        speeds=coordinator.balancer.host_speeds(),
     )
 
 
-def _state(machine: Coordinator, stopped: bool) -> tuple[RunState, str]:
-    if isinstance(machine.ended, Finished):
-        return "finished", ""
-    if isinstance(machine.ended, Failed):
-        return "failed", machine.ended.message
+def _state(coordinator: Coordinator, stopped: bool) -> tuple[RunState, str]:
+    if ended := coordinator.ended:
+        return ("failed", ended.message) if isinstance(ended, Failed) else ("finished", "")
     if stopped:
         return "stopped", ""
-    if paused := machine.paused:
-        if machine.restore.awaited and len(machine.team.members) >= paused.need:  # Only a layout ends a pause.
-            return "paused", machine.restore.awaited
+    restoring = coordinator.recovery.restore.description
+    if paused := coordinator.commit.paused:
+        if restoring and len(coordinator.round.members) >= paused.need:  # A pause ends only with a layout.
+            return "paused", restoring
         return "paused", f"It has {paused.have} workers and needs {paused.need} for one pipeline."
-    if machine.placement.layout is None and not machine.ledger.saved:
+    if coordinator.balancer.layout is None and not coordinator.log.saved:
         return "starting", ""
-    return ("training", "") if isinstance(machine.order, Work) else ("recovering", machine.restore.awaited)
+    return ("training", "") if isinstance(coordinator.command, Work) else ("recovering", restoring)

@@ -1,1 +1,1 @@
-"""Readers of a run's record. They steer nothing."""
+"""Tools that read a run's directory: status, history, verify, export, replay, dashboards. None steers the run."""

@@ -1,16 +1,20 @@
-"""`unbroken history`: a run's events as its store has them."""
+"""Opens a run's directory for reading, and lists its events for `unbroken history`."""
 
+import os
+import stat
 from collections.abc import Iterator
+from contextlib import suppress
 from itertools import chain
 
-from msgspec.structs import replace
+import msgspec
 
+from unbroken.checkpoint.records.in_doubt import without_retracted
+from unbroken.checkpoint.records.logs import read_terms
+from unbroken.checkpoint.records.run import RunRecord, read_run
+from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.errors import Refused
 from unbroken.events import Event, Saved, Stepped, is_overtaken
-from unbroken.saves.doubt import without_retracted
-from unbroken.saves.logs import read_reigns
-from unbroken.saves.record import RunRecord, read_run
-from unbroken.saves.store import Store, StoreError, open_store
+from unbroken.numerics.job_file import JobFile
 
 
 def open_run(directory: str) -> tuple[Store, RunRecord]:
@@ -24,13 +28,27 @@ def open_run(directory: str) -> tuple[Store, RunRecord]:
     return store, run
 
 
+def trusted_job_file(directory: str) -> JobFile:
+    """The job file that run.json names. Refused if others can write run.json, since they could choose what code runs.
+
+    The permissions of the open file are checked, not those of its path, which could be replaced in between.
+    """
+    mode = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK  # Follows no symbolic link, and does not block on a pipe.
+    with suppress(OSError, msgspec.DecodeError), open(os.open(f"{directory}/run.json", mode), "rb") as file:
+        info = os.fstat(file.fileno())
+        private = info.st_uid == os.getuid() and not info.st_mode & (stat.S_IWGRP | stat.S_IWOTH)
+        if private and (job_file := msgspec.json.decode(file.read(), type=RunRecord).file):
+            return job_file
+    raise Refused("Give the run's --job and --set. They are read from run.json only if nobody else can write it.")
+
+
 def history(directory: str, examples: bool) -> Iterator[Event]:
-    """A step that was computed again after a restore appears again. `verify` reads the store, and misses nothing."""
+    """A step recomputed after a restore appears twice. Overtaken events are left out, though `verify` checks them."""
     saved = None
-    for event in chain.from_iterable(without_retracted(read_reigns(open_run(directory)[0]))):
+    for event in chain.from_iterable(without_retracted(read_terms(open_run(directory)[0]))):
         if is_overtaken(event, saved):
             continue
         saved = event if isinstance(event, Saved) else saved
         if isinstance(event, Stepped):
-            event = replace(event.brief(), examples=event.examples if examples else None)
+            event = msgspec.structs.replace(event.brief(), examples=event.examples if examples else None)
         yield event

@@ -1,9 +1,9 @@
-"""Runs the dashboard and the TensorBoard writer beside a host, at no cost to it.
+"""Runs the dashboard server and the TensorBoard writer beside a host's agent, without slowing training down.
 
-Both work in processes of their own, at a low priority, and know the run only from its store. The host has a sleeping
-thread for each.
+Both are separate low-priority processes that only read the run's store. The agent has one sleeping thread for each.
 """
 
+import errno
 import importlib.util
 import os
 import select
@@ -13,52 +13,81 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, suppress
 
+from unbroken.checkpoint.records.run import read_status
+from unbroken.checkpoint.store import open_store
 from unbroken.errors import Refused, UnbrokenError
 from unbroken.events import Event, LaidOut
-from unbroken.saves.record import read_status
-from unbroken.saves.store import open_store
 
 Show = Callable[[Event], None]
 
 _SERVER, _WRITER = "unbroken.observe.dashboard.server", "unbroken.observe.tensorboard"
 _NICE = 10
-_SECRETS = ("UNBROKEN_TOKEN", "ETCDCTL_")
-_FIRST_WAIT, _LONGEST_WAIT = 30.0, 600.0
-"""Seconds between two TensorBoard files. The wait grows, so that weeks do not leave too many."""
+_SECRETS = ("UNBROKEN_TOKEN", "ETCDCTL_")  # Prefixes of environment variables that sidecars do not get.
+_FIRST_WAIT, _LONGEST_WAIT = 30.0, 600.0  # Seconds between TensorBoard files. Grows, so long runs leave few files.
 _LAST_WRITE_SECONDS = 30.0
-_LAST_LOOK_SECONDS = 3.5
-"""How long the server outlives the run, so that an open page learns how it ended."""
+_LINGER_SECONDS = 3.5  # How long the server outlives the run, so that an open page can show how the run ended.
+
+
+@contextmanager
+def sidecars(
+    directory: str, dashboard: tuple[str, int] | None, tensorboard: bool, show: Show
+) -> Iterator[tuple[Show, str | None]]:
+    """Starts the requested sidecars. Yields the function to call with each event, and the dashboard's URL."""
+    with ExitStack() as stack:
+        listener = stack.enter_context(listen(*dashboard)) if dashboard else None
+        if listener:
+            stack.enter_context(_serve_on_demand(listener, directory))
+        if tensorboard:
+            show = stack.enter_context(_write_tensorboard(directory, show))
+        yield show, url_of(listener) if listener else None
+
+
+def listen(host: str, port: int) -> socket.socket:
+    """Opens the dashboard's listening socket."""
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        return socket.create_server((host, port), family=family, backlog=socket.SOMAXCONN)
+    except (OSError, UnicodeError) as error:
+        if getattr(error, "errno", None) == errno.EADDRINUSE:
+            raise Refused(f"Port {port} is in use: give --dashboard another port, or 0 for any free port.") from None
+        raise Refused(f"Cannot listen on {host}:{port}: give --dashboard a local address and a port > 1023.") from None
+
+
+def url_of(listener: socket.socket) -> str:
+    host, port, *_ = listener.getsockname()
+    host = socket.gethostname() if host in ("0.0.0.0", "::") else f"[{host}]" if ":" in host else host
+    return f"http://{host}:{port}/"
 
 
 class _Sidecar:
-    """One process at a time, started from a thread. It dies with that thread, and so with the host."""
+    """A thread that runs one child process at a time. The child dies with the thread, and so with the agent."""
 
-    def __init__(self, tend: Callable[["_Sidecar"], None]) -> None:
-        """`tend` is the thread's body. It calls `run` whenever the process is needed."""
+    def __init__(self, loop: Callable[["_Sidecar"], None]) -> None:
+        """`loop` is the thread's body. It calls `run` whenever the child process is needed."""
         self.closed = threading.Event()
         self._starting = threading.Lock()
         self._process: subprocess.Popen[bytes] | None = None
-        self.thread = threading.Thread(target=tend, args=(self,), name="sidecar", daemon=True)
+        self.thread = threading.Thread(target=loop, args=(self,), name="sidecar", daemon=True)
         self.thread.start()
 
     @property
     def busy(self) -> bool:
         return self._process is not None and self._process.returncode is None
 
-    def run(self, module: str, *words: str, nice: int = _NICE, keep: tuple[int, ...] = ()) -> None:
-        with suppress(OSError):  # Out of memory or of processes. Training has more need of them.
+    def run(self, module: str, *args: str, nice: int = _NICE, fds: tuple[int, ...] = ()) -> None:
+        with suppress(OSError):  # The host is out of memory or processes. Training takes priority.
             with self._starting:
                 if self.closed.is_set():
                     return
                 self._process = subprocess.Popen(
-                    [sys.executable, "-P", "-m", module, str(os.getpid()), *words],
+                    [sys.executable, "-P", "-m", module, str(os.getpid()), *args],
                     env={name: value for name, value in os.environ.items() if not name.startswith(_SECRETS)},
-                    pass_fds=keep,
+                    pass_fds=fds,
                     stdin=subprocess.DEVNULL,
                     stdout=subprocess.DEVNULL,
-                    process_group=0,  # Ctrl-C is for the host.
+                    process_group=0,  # Ctrl-C should reach only the agent.
                 )
                 with suppress(OSError):
                     os.setpriority(os.PRIO_PROCESS, self._process.pid, os.nice(0) + nice)
@@ -69,65 +98,61 @@ class _Sidecar:
             self.closed.set()
         if self._process:
             self._process.kill()
-            with suppress(subprocess.TimeoutExpired):  # It may be stuck in a dead mount.
+            with suppress(subprocess.TimeoutExpired):  # The process may be stuck on an unresponsive mount.
                 self._process.wait(_LAST_WRITE_SECONDS)
 
 
-@contextmanager
-def serve_on_demand(listener: socket.socket, directory: str) -> Iterator[None]:
-    """The server starts when someone connects, and ends when nobody has for a while."""
+def _serve_on_demand(listener: socket.socket, directory: str) -> AbstractContextManager[None]:
+    """Starts the server whenever a client connects. The server exits by itself when it has been idle for a while."""
     descriptor = listener.fileno()
 
-    def tend(sidecar: _Sidecar) -> None:
-        visitors = select.poll()
-        visitors.register(descriptor, select.POLLIN)
-        while not sidecar.closed.wait(1) and visitors.poll():
-            sidecar.run(_SERVER, directory, str(descriptor), keep=(descriptor,))
+    def loop(sidecar: _Sidecar) -> None:
+        poller = select.poll()
+        poller.register(descriptor, select.POLLIN)
+        while not sidecar.closed.wait(1) and poller.poll():
+            sidecar.run(_SERVER, directory, str(descriptor), fds=(descriptor,))
 
-    with _running(tend, lambda sidecar: time.sleep(_LAST_LOOK_SECONDS if sidecar.busy else 0)):
-        yield
+    return _running(loop, lambda sidecar: time.sleep(_LINGER_SECONDS if sidecar.busy else 0))
 
 
 def require_tensorboard() -> None:
     if importlib.util.find_spec("tensorboard") is None:
-        raise Refused(
-            "TensorBoard files need an extra that is not installed: run `pip install 'unbroken[tensorboard]'`."
-        )
+        raise Refused("TensorBoard is not installed: run `pip install 'unbroken[tensorboard]'`.")
 
 
 @contextmanager
-def keep_tensorboard(directory: str, show: Show) -> Iterator[Show]:
-    """Gives a `show` that notes where the coordinator is. Its host writes, and it does no harm if others do too."""
+def _write_tensorboard(directory: str, show: Show) -> Iterator[Show]:
+    """Wraps `show` to track which host has the coordinator. That host writes the files. Extra writers are harmless."""
     require_tensorboard()
-    began, here, ours = time.monotonic(), socket.gethostname(), False
+    began, hostname, is_writer = time.monotonic(), socket.gethostname(), False
 
-    def note(event: Event) -> None:
-        nonlocal ours
-        ours = event.coordinator.host == here if isinstance(event, LaidOut) else ours
+    def track_and_show(event: Event) -> None:
+        nonlocal is_writer
+        is_writer = event.coordinator.host == hostname if isinstance(event, LaidOut) else is_writer
         show(event)
 
-    def tend(sidecar: _Sidecar) -> None:
+    def loop(sidecar: _Sidecar) -> None:
         while not sidecar.closed.wait(min(_FIRST_WAIT + (time.monotonic() - began) / 20, _LONGEST_WAIT)):
-            if ours:
+            if is_writer:
                 sidecar.run(_WRITER, directory)
 
     def write_the_rest(sidecar: _Sidecar) -> None:
         with suppress(UnbrokenError):  # The last coordinator may have ended the run without a layout.
-            if ours or ((status := read_status(open_store(directory))) and status.host == here):
+            if is_writer or ((status := read_status(open_store(directory))) and status.host == hostname):
                 sidecar.run(_WRITER, directory, nice=0)
 
     def finish(_: _Sidecar) -> None:
         with closing(_Sidecar(write_the_rest)) as last:
             last.thread.join(_LAST_WRITE_SECONDS)
 
-    with _running(tend, finish):
-        yield note
+    with _running(loop, finish):
+        yield track_and_show
 
 
 @contextmanager
-def _running(tend: Callable[[_Sidecar], None], finish: Callable[[_Sidecar], None]) -> Iterator[None]:
-    """Runs `tend` in a thread. `finish` follows a run that ends or fails, but not a refusal or a forced stop."""
-    with closing(_Sidecar(tend)) as sidecar:
+def _running(loop: Callable[[_Sidecar], None], finish: Callable[[_Sidecar], None]) -> Iterator[None]:
+    """Runs `loop` in a thread. Calls `finish` if the run ends or fails, but not after a refusal or a forced stop."""
+    with closing(_Sidecar(loop)) as sidecar:
         try:
             yield
         except UnbrokenError as error:

@@ -1,121 +1,112 @@
-"""`unbroken status`: how a run is doing. A run counts as live only if it is seen to write."""
+"""`unbroken status`: reads a run's current state. A run counts as live only if it is seen to write to its store."""
 
 import time
-from collections.abc import Iterator
 from datetime import timedelta
-from itertools import groupby
 from typing import Literal
 
 import msgspec
 
+from unbroken.checkpoint.catalog import saved_steps
+from unbroken.checkpoint.records.logs import last_evidence_segments, read_backwards
+from unbroken.checkpoint.records.run import RunState, Status, read_status
+from unbroken.checkpoint.store import Store
 from unbroken.events import Evaluated, Failed, Finished, LaidOut, Started, Stepped
 from unbroken.observe.history import open_run
-from unbroken.saves.catalogue import saved_steps
-from unbroken.saves.logs import read_backwards
-from unbroken.saves.record import RunState, Status, read_status
-from unbroken.saves.store import Store
 
-State = RunState | Literal["dead"]
-
-_WAIT_SECONDS = 4.0
-"""A live coordinator rewrites its status every second."""
+_WAIT_SECONDS = 4.0  # How long to wait for a change. A live coordinator rewrites its status every second.
+_EVIDENCE_WAIT_SECONDS = 6.0  # How much longer to wait for other hosts' workers, which write evidence every 5 s.
+_WATCHED_HOSTS = 16
 
 
-class Report(msgspec.Struct, frozen=True):
-    state: State
+class StatusReport(msgspec.Struct, frozen=True):
+    """The output of `unbroken status --json`."""
+
+    state: RunState | Literal["dead"]
     live: bool
     detail: str
     step: int
     steps: int
     loss: float | None
-    saved: int
-    layout: LaidOut | None
-    """The last one, if the run is not live."""
-    slow: dict[str, float]
-    missing: dict[str, str]
+    saved: int  # Step of the newest checkpoint.
+    layout: LaidOut | None  # The last layout, if the run is not live.
+    slow: dict[str, float]  # By worker: its speed as a share of the usual speed.
+    missing: dict[str, str]  # By worker: why it is missing.
     etcd: str
-    evaluated: Evaluated | None = None
-    """The latest."""
+    evaluated: Evaluated | None = None  # The latest evaluation.
     relays: tuple[str, ...] = ()
 
 
-def status(directory: str) -> Report:
+def status(directory: str) -> StatusReport:
     store, run = open_run(directory)
-    first = now = _latest_status(store)
-    end = time.monotonic() + _WAIT_SECONDS
-    while now.live and now.time == first.time and time.monotonic() < end:
-        time.sleep(0.1)
-        now = _latest_status(store)
-    dead = now.live and now.time == first.time
-    silence = f" for {timedelta(seconds=round(max(time.time() - now.time, _WAIT_SECONDS)))}" if now.time else ""
-    why = f"It has written nothing{silence}: it was killed, or cannot reach its store. The same command resumes it."
-    step, loss = _progress(store, now, dead)
+    latest, dead = _watch(store)
+    silence = f" for {timedelta(seconds=round(max(time.time() - latest.time, _WAIT_SECONDS)))}" if latest.time else ""
+    why = f"No status update{silence}: the run was killed, or cannot reach its store. The same command resumes it."
+    saved = max(saved_steps(store), default=0)
+    if not latest.step:  # A coordinator that has just started writes a status before it has found the checkpoints.
+        latest = msgspec.structs.replace(latest, step=saved, saved=saved)
+    step, loss = _progress(store, latest, dead)
     evaluations = (event for event in read_backwards(store) if isinstance(event, Evaluated))
-    return Report(
-        state="dead" if dead else now.state,
-        live=now.live and not dead,
-        detail=why if dead else now.detail,
+    return StatusReport(
+        state="dead" if dead else latest.state,
+        live=latest.live and not dead,
+        detail=why if dead else latest.detail,
         step=step,
-        steps=now.steps,
+        steps=latest.steps,
         loss=loss,
-        saved=max(saved_steps(store), default=0),
-        layout=now.layout,
-        slow=now.slow,
-        missing=now.missing,
-        etcd=now.etcd,
+        saved=saved,
+        layout=latest.layout,
+        slow=latest.slow,
+        missing=latest.missing,
+        etcd=latest.etcd,
         evaluated=next(evaluations, None) if run.job.held_out else None,
-        relays=now.relays,
+        relays=latest.relays,
     )
 
 
-def describe(report: Report) -> str:
-    return "\n".join(f"{name:10} {text}" for name, text in _rows(report))
+def _watch(store: Store) -> tuple[Status, bool]:
+    """The latest status, and whether the run is dead.
 
-
-def _progress(store: Store, now: Status, dead: bool) -> tuple[int, float | None]:
-    """A step and its loss. A coordinator that is new, or has gone back to a save, knows only its workers' step.
-
-    The history may end long before that, if the store was away. And a dead run's may be newer than its status.
+    A coordinator with a wrong clock or no route to the store writes no status, though the run trains on. So before a
+    run of several hosts is called dead, the evidence logs of the other hosts' workers are watched too.
     """
-    if not dead and (now.loss is not None or not now.step):
-        return now.step, now.loss
+    first = _latest_status(store)
+    latest, silent = _wait_for_change(store, first, _WAIT_SECONDS)
+    others = {w.host: w.id for w in first.layout.workers if w.host != first.host} if first.layout else {}
+    if not silent or not others:
+        return latest, silent
+    workers = list(others.values())[:_WATCHED_HOSTS]
+    before = last_evidence_segments(store, workers)
+    latest, silent = _wait_for_change(store, first, _EVIDENCE_WAIT_SECONDS)
+    if silent and last_evidence_segments(store, workers) != before:
+        detail = "Workers are training, but the coordinator is not updating this status, so it is out of date."
+        return msgspec.structs.replace(latest, state="training", detail=detail), False
+    return latest, silent
+
+
+def _wait_for_change(store: Store, first: Status, seconds: float) -> tuple[Status, bool]:
+    """The latest status, and whether it is of a live run and was not rewritten within `seconds`."""
+    latest, end = first, time.monotonic() + seconds
+    while latest.live and latest.time == first.time and time.monotonic() < end:
+        time.sleep(0.1)
+        latest = _latest_status(store)
+    return latest, latest.live and latest.time == first.time
+
+
+def _progress(store: Store, latest: Status, dead: bool) -> tuple[int, float | None]:
+    """The latest step whose loss is known, and that loss.
+
+    After a failover or a restore the status has a step but no loss, so the history is searched. The history may lag
+    if the store was unreachable, and a dead run's history may be ahead of its status.
+    """
+    if not dead and (latest.loss is not None or not latest.step):
+        return latest.step, latest.loss
     reported = (event for event in read_backwards(store) if isinstance(event, Stepped))
-    last = next((event for event in reported if dead or min(now.saved, now.step) <= event.step <= now.step), None)
-    return (last.step, last.loss) if last else (0 if now.loss is None else now.step, now.loss)
-
-
-def _rows(report: Report) -> Iterator[tuple[str, str]]:
-    yield "state", f"{report.state}. {report.detail}" if report.detail else report.state
-    yield "step", f"{report.step} of {report.steps}"
-    yield "loss", "none yet" if report.loss is None else f"{report.loss:.4f}"
-    if evaluated := report.evaluated:
-        loss = "not finite" if evaluated.loss is None else f"{evaluated.loss:.4f}"
-        yield "held-out", f"{loss} at step {evaluated.step}"
-    yield "last save", f"step {report.saved}" if report.saved else "none yet"
-    if report.live and report.etcd:
-        yield "etcd", report.etcd
-    if report.live and report.relays:
-        yield "relays", ", ".join(report.relays)
-    if layout := report.layout:
-        coordinator = f"coordinated by process {layout.coordinator.pid} on {layout.coordinator.host}"
-        yield "layout", f"{layout.schedule}, {coordinator}" + ("" if report.live else " (the last that it had)")
-        for stage, group in groupby(layout.workers, key=lambda worker: worker.stage):
-            pool = list(group)
-            names = ", ".join(worker.id for worker in pool[:8]) + (f" and {len(pool) - 8} more" if pool[8:] else "")
-            yield f"  stage {stage}", f"layers {_spans(pool[0].layers)} on {names}"
-    for worker, speed in report.slow.items():
-        yield "slow", f"{worker}, at {speed:.0%} of the usual speed"
-    for worker, reason in report.missing.items():
-        yield "missing", f"{worker}: {reason}"
-
-
-def _spans(layers: tuple[int, ...]) -> str:
-    runs = [[layer for _, layer in run] for _, run in groupby(enumerate(layers), key=lambda pair: pair[1] - pair[0])]
-    return ", ".join(f"{run[0]}-{run[-1]}" if run[1:] else str(run[0]) for run in runs)
+    last = next((e for e in reported if dead or min(latest.saved, latest.step) <= e.step <= latest.step), None)
+    return (last.step, last.loss) if last else (0 if latest.loss is None else latest.step, latest.loss)
 
 
 def _latest_status(store: Store) -> Status:
-    """A reference writes no status, so one is made from its history."""
+    """The status file. A reference run writes none, so its status is derived from its history."""
     if (written := read_status(store)) is not None:
         return written
     status = Status(0.0, "training", "", 0, 0, None, 0, None, {}, {}, "", "", "")

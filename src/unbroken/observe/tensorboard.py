@@ -1,7 +1,7 @@
-"""TensorBoard event files, made from the history, with each point exactly once.
+"""Converts a run's history to TensorBoard event files in which every point appears exactly once.
 
-The files are numbered, and each is created whole and never changed. Each begins by saying where in the history it
-ends. So any writer can go on from the last one, and of two that race for a number only one succeeds.
+The files are numbered, created atomically and never changed. Each file's header records how far into the history it
+reaches, so any writer can continue from the last file. If two writers race for a number, only one succeeds.
 """
 
 import io
@@ -15,43 +15,45 @@ from tensorboard.compat.proto.event_pb2 import Event as Record
 from tensorboard.summary.writer.record_writer import RecordWriter
 
 from unbroken import events
+from unbroken.agent.linux import die_with_parent
+from unbroken.checkpoint.records.logs import Bookmarks, read_new_events
+from unbroken.checkpoint.store import Store, open_store
 from unbroken.errors import Damaged, UnbrokenError
-from unbroken.host.linux import die_with_parent
 from unbroken.observe.totals import Totals
-from unbroken.saves.logs import Bookmarks, read_news
-from unbroken.saves.store import Store, open_store
 
 FOLDER = "tensorboard"
 
 _PREFIX = f"{FOLDER}/events.out.tfevents.unbroken."
-_RECORDS_A_FILE = 10_000
+_RECORDS_PER_FILE = 10_000
 
 
-class _Place(msgspec.Struct, frozen=True):
+class _Cursor(msgspec.Struct, frozen=True):
+    """A position in the history, and the totals up to there."""
+
     bookmarks: Bookmarks = {}
     totals: Totals = msgspec.field(default_factory=Totals)
 
 
-def catch_up(store: Store) -> int:
-    """Returns the last step that the files have."""
+def update_event_files(store: Store) -> int:
+    """Writes files for the events that are new. Returns the last step that the files contain."""
     while True:
         paths = [path for path in store.list(FOLDER) if path.startswith(_PREFIX)]
-        place = _place_in(store, paths[-1]) if paths else _Place()
+        cursor = _read_cursor(store, paths[-1]) if paths else _Cursor()
         number = int(paths[-1].removeprefix(_PREFIX)) + 1 if paths else 0
-        if all(store.create(f"{_PREFIX}{n:08}", data) for n, data in enumerate(_files(store, place), number)):
-            return place.totals.step
+        if all(store.create(f"{_PREFIX}{n:08}", data) for n, data in enumerate(_files(store, cursor), number)):
+            return cursor.totals.step
 
 
-def _files(store: Store, place: _Place) -> Iterator[bytes]:
+def _files(store: Store, cursor: _Cursor) -> Iterator[bytes]:
     records: list[Any] = []
-    for news, left in read_news(store, place.bookmarks):
-        for event in news:
-            records += _records(event, place.totals)
-        if records and (not left or len(records) >= _RECORDS_A_FILE):
-            head = Record(wall_time=records[0].wall_time, file_version="brain.Event:2")
-            head.source_metadata.writer = msgspec.json.encode(place).decode()
+    for new_events, remaining in read_new_events(store, cursor.bookmarks):
+        for event in new_events:
+            records += _records(event, cursor.totals)
+        if records and (not remaining or len(records) >= _RECORDS_PER_FILE):
+            header = Record(wall_time=records[0].wall_time, file_version="brain.Event:2")
+            header.source_metadata.writer = msgspec.json.encode(cursor).decode()
             writer = RecordWriter(data := io.BytesIO())
-            for record in (head, *records):
+            for record in (header, *records):
                 writer.write(record.SerializeToString())
             records = []
             yield data.getvalue()
@@ -59,7 +61,7 @@ def _files(store: Store, place: _Place) -> Iterator[bytes]:
 
 def _records(event: events.Event, totals: Totals) -> Iterator[Any]:
     saved_at = totals.saved_at
-    if not totals.take(event):
+    if not totals.add(event):
         return
     match event:
         case events.Stepped():
@@ -86,19 +88,19 @@ def _records(event: events.Event, totals: Totals) -> Iterator[Any]:
     yield Record(wall_time=event.time, step=event.step, summary={"value": values})
 
 
-def _place_in(store: Store, path: str) -> _Place:
+def _read_cursor(store: Store, path: str) -> _Cursor:
     data = store.get(path) or b""
     try:
         int(path.removeprefix(_PREFIX))
-        head = Record.FromString(data[12 : 12 + int.from_bytes(data[:8], "little")])  # After its length and a CRC.
-        return msgspec.json.decode(head.source_metadata.writer, type=_Place)
+        header = Record.FromString(data[12 : 12 + int.from_bytes(data[:8], "little")])  # Skips the length and CRC.
+        return msgspec.json.decode(header.source_metadata.writer, type=_Cursor)
     except Exception:
-        raise Damaged(f"{path} cannot be read. Delete the folder {FOLDER}, and it will be written anew.") from None
+        raise Damaged(f"{path} cannot be read. Delete the folder {FOLDER}, and it will be rebuilt.") from None
 
 
-if __name__ == "__main__":  # As observe/sidecars.py starts it.
+if __name__ == "__main__":  # Started by sidecars.py, with the agent's pid and the run's directory.
     die_with_parent(int(sys.argv[1]))
     try:
-        catch_up(open_store(sys.argv[2]))
+        update_event_files(open_store(sys.argv[2]))
     except UnbrokenError as error:
-        sys.exit(f"unbroken: The TensorBoard files are behind. {error}")
+        sys.exit(f"unbroken: The TensorBoard files could not be updated. {error}")

@@ -1,4 +1,4 @@
-"""Running totals of a history: what has been counted already, the faults, and where the time went."""
+"""Running totals over a run's events: progress, counts of failures, and a breakdown of wall-clock time."""
 
 from typing import Literal
 
@@ -7,17 +7,17 @@ import msgspec
 from unbroken import events
 
 Use = Literal["training", "starting", "faults", "redoing", "rearranging", "paused", "down"]
+"""What time was spent on. "redoing" is steps repeated after a restore, and "rearranging" is joins and new layouts."""
 
 
 class Totals(msgspec.Struct):
-    """Small, so that a reader can put it in the store for another to go on from."""
+    """The totals so far. They are stored in the headers of TensorBoard files, so field names must not change."""
 
-    step: int = 0
-    """The highest step that has been reported."""
+    step: int = 0  # The highest step reported.
     steps: int = 0
     tokens: float = 0.0
-    evaluated: int = -1
-    saved: int = 0
+    evaluated: int = -1  # The highest step evaluated.
+    saved: int = 0  # The highest step checkpointed.
     saved_at: float = 0.0
     workers: int = 0
     stages: int = 0
@@ -27,14 +27,10 @@ class Totals(msgspec.Struct):
     pauses: int = 0
     coordinator: events.Process | None = None
     generation: int = 0
-    seconds: dict[Use, float] = {}
-    """Where the time went, from the first event to `booked`."""
-    booked: float = 0.0
-    """The Unix time up to which `seconds` is counted."""
-    use: Use = "starting"
-    """What the time since `booked` goes to."""
-    usual: float = 0.0
-    """Seconds of a recent step that nothing disturbed."""
+    seconds: dict[Use, float] = {}  # The time from the first event until `booked`, by use.
+    booked: float = 0.0  # Unix time up to which `seconds` is counted.
+    use: Use = "starting"  # What the time since `booked` will be charged to.
+    usual: float = 0.0  # Duration of a recent undisturbed step, in seconds.
 
     @property
     def elapsed(self) -> float:
@@ -42,17 +38,17 @@ class Totals(msgspec.Struct):
 
     @property
     def goodput(self) -> float:
-        """The share of the time that went to steps which count."""
+        """The share of the time that was spent computing new steps."""
         return self.seconds.get("training", 0.0) / (self.elapsed or 1.0)
 
-    def take(self, event: events.Event) -> bool:
-        """Counts an event. False if it adds nothing: a repeated step, or the work of a coordinator that lost."""
+    def add(self, event: events.Event) -> bool:
+        """Counts an event. Returns False if it is redundant, like a repeated step or a deposed coordinator's layout."""
         self.booked = self.booked or event.time
         match event:
             case events.Stepped():
-                return self._step(event)
+                return self._add_step(event)
             case events.LaidOut():
-                return self._lay_out(event)
+                return self._add_layout(event)
             case events.Evaluated():
                 if event.step <= self.evaluated:
                     return False
@@ -62,56 +58,57 @@ class Totals(msgspec.Struct):
                     return False
                 self.saved, self.saved_at = event.step, event.time
             case events.Started():
-                self._book("down", event.time)
+                self._charge("down", event.time)
                 self.steps, self.use, self.coordinator = event.steps, "starting", None
             case events.Evicted():
                 self.evictions += 1
-                self._blame("faults")
+                self._set_cause("faults")
             case events.Paused():
                 if self.use == "paused":
                     return False
-                self._book(self.use if self.use != "training" else "faults", event.time)
+                self._charge(self.use if self.use != "training" else "faults", event.time)
                 self.pauses, self.use = self.pauses + 1, "paused"
             case events.Restored():
                 if self.use == "starting" or self.coordinator is None:
-                    return False  # A resume.
+                    return False  # A resume, not a recovery from a failure.
                 self.restores += 1
-                self._blame("faults")
+                self._set_cause("faults")
         return True
 
-    def _step(self, event: events.Stepped) -> bool:
+    def _add_step(self, event: events.Stepped) -> bool:
         if event.step <= self.step:
-            self._book(self.use if self.use != "training" else "redoing", event.time - event.seconds)
-            self._book("redoing", event.time)
+            self._charge(self.use if self.use != "training" else "redoing", event.time - event.seconds)
+            self._charge("redoing", event.time)
             self.use = "training"
             return False
         if self.use == "training" and not event.evaluated:
             self.usual = event.seconds
-        # The step that a fault interrupts may be repaired, and then reports only the time of its second half.
-        self._book(self.use, event.time - max(event.seconds, self.usual))
-        self._book("training", event.time)
+        # A step that was repaired after a fault reports only the time since the repair, so count a usual step at least.
+        self._charge(self.use, event.time - max(event.seconds, self.usual))
+        self._charge("training", event.time)
         self.step, self.tokens, self.use = event.step, self.tokens + event.count, "training"
         return True
 
-    def _lay_out(self, event: events.LaidOut) -> bool:
+    def _add_layout(self, event: events.LaidOut) -> bool:
         if event.generation < self.generation and self.coordinator:
             return False
         if self.use in ("paused", "starting"):
-            self._book(self.use, event.time)
+            self._charge(self.use, event.time)
         if self.use == "paused":
             self.use = "rearranging"
         replaced = self.coordinator not in (None, event.coordinator)
-        self._blame("faults" if replaced or len(event.workers) < self.workers else "rearranging")
+        self._set_cause("faults" if replaced or len(event.workers) < self.workers else "rearranging")
         self.failovers += replaced
         self.coordinator, self.generation = event.coordinator, event.generation
         self.workers, self.stages = len(event.workers), len({worker.stage for worker in event.workers})
         return True
 
-    def _blame(self, use: Use) -> None:
+    def _set_cause(self, use: Use) -> None:
+        """Charges the current delay to `use`, unless it already has a more serious cause."""
         if self.use in ("training", "rearranging"):
             self.use = use
 
-    def _book(self, use: Use, until: float) -> None:
-        """Rivals write at the same time, by clocks of their own. No second is counted twice."""
+    def _charge(self, use: Use, until: float) -> None:
+        """Charges the time from `booked` to `until`. No time counts twice, even if coordinators' terms overlap."""
         if until > self.booked:
             self.seconds[use], self.booked = self.seconds.get(use, 0.0) + until - self.booked, until

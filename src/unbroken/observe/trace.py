@@ -1,11 +1,11 @@
-"""`unbroken trace`: one step as a file for Perfetto, and where its time went."""
+"""`unbroken trace`: converts the traces of one step to a Perfetto timeline, and sums its time by activity."""
 
 from collections.abc import Sequence
 from typing import Any, get_args
 
+from unbroken.checkpoint.records.traces import Activity, StepTrace, read_traces
 from unbroken.errors import Refused
 from unbroken.observe.history import open_run
-from unbroken.saves.traces import Activity, StepTrace, read_traces
 
 
 def load_step(directory: str, step: int) -> list[StepTrace]:
@@ -16,24 +16,16 @@ def load_step(directory: str, step: int) -> list[StepTrace]:
 
 
 def perfetto(traces: Sequence[StepTrace]) -> dict[str, Any]:
-    """In the Trace Event format: a process for each stage, and a thread for each worker."""
-    origin = min(stretch.start for trace in traces for stretch in trace.stretches)
+    """The timeline in Chrome's Trace Event format, with a process for each stage and a thread for each worker."""
+    origin = min(interval.start for trace in traces for interval in trace.intervals)
     events: list[dict[str, Any]] = []
     for thread, trace in enumerate(traces, start=1):
-        place = {"pid": trace.stage + 1, "tid": thread}
-        events.append({"ph": "M", "name": "process_name", "args": {"name": f"stage {trace.stage}"}, **place})
-        events.append({"ph": "M", "name": "thread_name", "args": {"name": trace.worker}, **place})
-        events += [
-            {
-                "ph": "X",
-                "name": s.name,
-                "cat": s.activity,
-                "ts": 1e6 * (s.start - origin),
-                "dur": 1e6 * s.seconds,
-                **place,
-            }
-            for s in sorted(trace.stretches, key=lambda s: (s.start, -s.seconds))
-        ]
+        ids = {"pid": trace.stage + 1, "tid": thread}
+        events.append({"ph": "M", "name": "process_name", "args": {"name": f"stage {trace.stage}"}, **ids})
+        events.append({"ph": "M", "name": "thread_name", "args": {"name": trace.worker}, **ids})
+        for interval in sorted(trace.intervals, key=lambda interval: (interval.start, -interval.seconds)):
+            microseconds = {"ts": 1e6 * (interval.start - origin), "dur": 1e6 * interval.seconds}
+            events.append({"ph": "X", "name": interval.name, "cat": interval.activity, **microseconds, **ids})
     return {"traceEvents": events, "displayTimeUnit": "ms"}
 
 
@@ -41,7 +33,7 @@ def breakdown(traces: Sequence[StepTrace]) -> dict[Activity, float]:
     """Seconds by activity, as the mean over the workers."""
     seconds: dict[Activity, float] = dict.fromkeys(get_args(Activity), 0.0)
     for trace in traces:
-        for stretch in trace.stretches:
-            seconds[stretch.activity] += stretch.seconds / len(traces)
-    seconds["compute"] -= seconds["sum"]  # Which is part of the backward passes.
+        for interval in trace.intervals:
+            seconds[interval.activity] += interval.seconds / len(traces)
+    seconds["compute"] -= seconds["sum"]  # Gradient accumulation happens within the backward passes.
     return seconds

@@ -1,110 +1,106 @@
-"""`unbroken verify`: judges a run by its files and by its workers' own evidence. The run may be live."""
+"""`unbroken verify`: checks a run's history, checkpoints and worker evidence. The run may be live."""
 
 from collections.abc import Iterator, Mapping
 
 import safetensors
 
+from unbroken.checkpoint import catalog
+from unbroken.checkpoint.manifest import Manifest, damaged, manifest_path
+from unbroken.checkpoint.records import in_doubt
+from unbroken.checkpoint.records.logs import read_evidence, read_steps, read_terms
+from unbroken.checkpoint.records.run import RunRecord
+from unbroken.checkpoint.store import Store
+from unbroken.comm.messages import Shard
 from unbroken.errors import Damaged
 from unbroken.events import Stepped
-from unbroken.exact.digests import Digests, digest
+from unbroken.numerics.digests import Digests, digest
 from unbroken.observe import history_checks
 from unbroken.observe.evidence_checks import EvidenceCheck
 from unbroken.observe.history import open_run
 from unbroken.observe.promises import Finding, Promise, Verification
-from unbroken.saves import catalogue, doubt
-from unbroken.saves.logs import read_evidence, read_reigns, read_steps
-from unbroken.saves.manifest import Manifest, damaged, manifest_path
-from unbroken.saves.record import RunRecord
-from unbroken.saves.store import Store
-from unbroken.wire.messages import Shard
-
-__all__ = ["Promise", "Verification", "verify"]
 
 
 def verify(directory: str, against: str | None = None) -> Verification:
-    """Raises only if there is no run to judge, or the store is away."""
+    """`against` is another run to compare with. Raises only if there is no run, or the store is unreachable."""
     try:
-        return _judge(directory, against)
+        return _verify(directory, against)
     except Damaged as error:
         return Verification({promise: [f"cannot be checked. {error}"] for promise in Promise})
 
 
-def _judge(directory: str, against: str | None) -> Verification:
+def _verify(directory: str, against: str | None) -> Verification:
     store, run = open_run(directory)
-    theirs = doubt.without_retracted(read_reigns(open_run(against)[0])) if against is not None else []
-    others, evaluated = history_checks.first_reports(theirs), history_checks.evaluations(theirs)
-    # The history is read first: in a live run, all that it speaks of is in the store by then.
-    recorded = read_reigns(store)
-    reigns, events = doubt.without_retracted(recorded), [event for reign in recorded for event in reign]
-    steps = history_checks.first_reports(reigns)
+    other_terms = in_doubt.without_retracted(read_terms(open_run(against)[0])) if against is not None else []
+    other_steps, other_evaluations = history_checks.first_reports(other_terms), history_checks.evaluations(other_terms)
+    # The history is read first: in a live run, everything that it refers to is then already in the store.
+    recorded = read_terms(store)
+    terms, events = in_doubt.without_retracted(recorded), [event for term in recorded for event in term]
+    steps = history_checks.first_reports(terms)
     evidence = EvidenceCheck(run, events, steps)
-    common = sorted(steps.keys() & others.keys())
+    common = sorted(steps.keys() & other_steps.keys())
     found = [
-        *history_checks.check_steps(reigns, steps),
+        *history_checks.check_steps(terms, steps),
         *history_checks.check_examples(steps, run.job.order),
-        *history_checks.check_evaluations(reigns, max(steps, default=0), run.job.held_out),
-        *history_checks.compare_evaluations(reigns, evaluated, str(against)),
-        *history_checks.check_layouts(reigns, run.parts),
-        *history_checks.check_no_way_back(reigns),
-        *evidence.check(doubt.standing_evidence(read_evidence(store), events)),
+        *history_checks.check_evaluations(terms, max(steps, default=0), run.job.held_out),
+        *history_checks.compare_evaluations(terms, other_evaluations, str(against)),
+        *history_checks.check_layouts(terms, run.layer_states),
+        *history_checks.check_no_rollback(terms),
+        *evidence.check(in_doubt.valid_evidence(read_evidence(store), events)),
     ]
-    if failure := doubt.marked(store) or doubt.standing_doubt(events):
+    if failure := in_doubt.marked(store) or in_doubt.unresolved_doubt(events):
         found.append((Promise.EXACT, failure.message))
     for step in common:
-        if differing := history_checks.differences(steps[step], others[step]):
+        if differing := history_checks.differences(steps[step], other_steps[step]):
             found.append((Promise.EXACT, f"step {step} differs from {against}: {differing}"))
-    saves = catalogue.saved_steps(store)
-    found += _check_none_lost(history_checks.last_reported_save(reigns), saves)
-    for step in saves:
-        found += _check_save(store, run, step, evidence.after[step])
+    checkpoints = catalog.saved_steps(store)
+    if (last := history_checks.last_reported_checkpoint(terms)) > max(checkpoints, default=0):
+        found.append((Promise.CHECKPOINTS, f"step {last} was reported as saved, but {manifest_path(last)} is missing"))
+    for step in checkpoints:
+        found += _check_checkpoint(store, run, step, evidence.after[step])
     checked = {
-        Promise.SAVES: f"every tensor of the saves of steps {saves} hashed again" if saves else "no save yet",
+        Promise.CHECKPOINTS: f"rehashed the checkpoints of steps {checkpoints}" if checkpoints else "no checkpoint yet",
         Promise.REPLICAS: f"{pairs} pairs of hashes compared" if (pairs := evidence.comparisons) else "none to compare",
         Promise.EXACT: f"{len(steps)} steps" + (f", {len(common)} of them compared with {against}" if against else ""),
-        Promise.MEMBERS: f"{evidence.updates} updates checked against the layout and the step before (not the timing)",
+        Promise.MEMBERSHIP: f"{evidence.updates} updates checked against the layout, but not eviction times",
     }
-    if ours := history_checks.evaluations(reigns):
-        compared = f", {len(ours.keys() & evaluated.keys())} of them compared" if against else ""
-        checked[Promise.EXACT] += f"; {len(ours)} evaluations{compared}"
+    if evaluations := history_checks.evaluations(terms):
+        compared = f", {len(evaluations.keys() & other_evaluations.keys())} of them compared" if against else ""
+        checked[Promise.EXACT] += f"; {len(evaluations)} evaluations{compared}"
     findings = {promise: [text for broken, text in found if broken is promise] for promise in Promise}
     return Verification(findings, checked, len(steps), evidence.witnessed(), len(common))
 
 
-def _check_none_lost(reported: int, saves: list[int]) -> Iterator[Finding]:
-    if reported > max(saves, default=0):
-        yield Promise.SAVES, f"step {reported} was reported as saved, but {manifest_path(reported)} is missing"
-
-
-def _check_save(store: Store, run: RunRecord, step: int, witnessed: Mapping[str, Digests]) -> list[Finding]:
+def _check_checkpoint(store: Store, run: RunRecord, step: int, witnessed: Mapping[str, Digests]) -> list[Finding]:
+    """Reports nothing if a live run deleted the checkpoint meanwhile. `witnessed` has the workers' state hashes."""
     try:
-        manifest = catalogue.read_manifest(store, step)
+        manifest = catalog.read_manifest(store, step)
     except Damaged as error:
         problems = [str(error)]
     else:
         problems = list(_check_manifest(manifest, run, witnessed, read_steps(store, range(step, step + 1))))
         for shard in manifest.shards:
             try:
-                _hash_again(store, shard)
+                _rehash(store, shard)
             except Damaged as error:
                 problems.append(str(error))
-    return [(Promise.SAVES, text) for text in problems] if problems and catalogue.still_counts(store, step) else []
+    return [(Promise.CHECKPOINTS, text) for text in problems] if problems and catalog.is_committed(store, step) else []
 
 
 def _check_manifest(
     manifest: Manifest, run: RunRecord, witnessed: Mapping[str, Digests], reports: list[Stepped]
 ) -> Iterator[str]:
     path = manifest_path(manifest.step)
-    if manifest.parts.keys() != set(run.parts):
-        yield f"{path} does not list the parts of this model"
+    if manifest.layer_states.keys() != set(run.layer_states):
+        yield f"{path} does not list the layer states of this model"
     if [report.hash for report in reports] != [manifest.hash]:
         yield f"{path} does not have the hash that the history gives for step {manifest.step}"
-    for part in (part for part, digests in witnessed.items() if manifest.parts.get(part) != digests):
-        yield f"{path} has another state of part {part} than the workers had after step {manifest.step}"
+    for name in (name for name, digests in witnessed.items() if manifest.layer_states.get(name) != digests):
+        yield f"layer state {name} in {path} is not what the workers had after step {manifest.step}"
 
 
-def _hash_again(store: Store, shard: Shard) -> None:
+def _rehash(store: Store, shard: Shard) -> None:
     try:
-        tensors = safetensors.deserialize(catalogue.read_shard(store, shard))
+        tensors = safetensors.deserialize(catalog.read_shard(store, shard))
     except safetensors.SafetensorError:
         raise damaged(shard.path, "is not a safetensors file") from None
     listed = {name: hashed for named in shard.tensors.values() for name, hashed in named.items()}

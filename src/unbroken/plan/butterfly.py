@@ -1,41 +1,41 @@
-"""An all-reduce in few hops between few peers, as data.
+"""Who sends which slice to whom in the butterfly all-reduce, which takes few hops between few peers.
 
-The members stand in a grid. Each row scatters and sums the buffer among itself, each column does the same with
-its slice, and the totals return the same way. A pool of 64 takes four hops and 14 peers, where a ring takes 126
-hops. journal/all-reduce-shape.md compares other shapes.
+The members are arranged in rows and columns. Each row does a reduce-scatter of the buffer, each column does the same
+with its slice, and an all-gather returns the totals the same way. A group of 64 takes four hops and 14 peers, where
+a ring takes 126 hops. journal/all-reduce-shape.md compares other shapes.
 """
 
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
 from itertools import accumulate
 from typing import NamedTuple
 
 PACKED_SUM_BYTES, PACKED_TOTAL_BYTES = 4.4, 3.45
-"""For a parameter with a dense gradient, on the way in and on the way out. journal/packing.md has the figures."""
+"""Bytes for each element of a dense gradient, in the reduce-scatter and in the all-gather. See journal/packing.md."""
 
-_SEGMENT = 1 << 21
-"""Fewer than twice so many cells are exchanged at a time, which bounds the memory that messages take."""
-_WIDEST = 12
-"""Up to this many members exchange directly, in one row."""
-_ROWS = 4
-"""Rows are added so many at a time. With another number of rows, every member has new peers."""
+_SEGMENT_ELEMENTS = 1 << 21
+"""Fewer than twice this many accumulator elements are reduced at a time, which bounds the memory for messages."""
+_MAX_ROW_WIDTH = 12
+"""Up to this many members all send to each other directly, in one row."""
+_ROW_MULTIPLE = 4
+"""The number of rows is a multiple of this, so that it seldom changes: a change gives every member new peers."""
 
 
 class Piece(NamedTuple):
+    """A slice of the buffer that is sent to `peer`, or received from it."""
+
     peer: str
     start: int
     stop: int
 
 
-@dataclass(frozen=True)
-class Hop:
-    """On the way in, a member sends `gives` and adds up `takes`. On the way out, the two change places."""
+class Hop(NamedTuple):
+    """In the reduce-scatter a member sends `gives`, and receives and adds `takes`. The all-gather swaps the two."""
 
     gives: tuple[Piece, ...]
     takes: tuple[Piece, ...]
     kept: range
-    """The cells that it answers for after this hop."""
+    """The elements that the member is responsible for after this hop."""
 
 
 class Traffic(NamedTuple):
@@ -43,14 +43,12 @@ class Traffic(NamedTuple):
 
     bytes: float
     messages: float
-    hops: int
-    """One after the other, each of which waits for a slowest peer."""
 
 
-def hops(members: Sequence[str], me: str, cells: range, weights: Mapping[str, int] | None = None) -> list[Hop]:
-    """One member's way in. After the last hop, its `kept` cells hold the sum over all members.
+def hops(members: Sequence[str], me: str, elements: range, weights: Mapping[str, int] | None = None) -> list[Hop]:
+    """The reduce-scatter of member `me`. After the last hop, its `kept` elements hold the sum over all members.
 
-    `weights` set the sizes of the slices. They do not change who exchanges with whom.
+    `weights` set the sizes of the slices. They do not change who sends to whom.
     """
     if len(members) == 1:
         return []
@@ -58,12 +56,12 @@ def hops(members: Sequence[str], me: str, cells: range, weights: Mapping[str, in
     rows = [members[row::count] for row in range(count)]
     width = len(rows[-1])
     sizes = [sum(weights[row[column]] for row in rows) if weights else 1 for column in range(width)]
-    edges = [cells.start + len(cells) * edge // sum(sizes) for edge in accumulate(sizes, initial=0)]
+    edges = [elements.start + len(elements) * edge // sum(sizes) for edge in accumulate(sizes, initial=0)]
     row = next(row for row in rows if me in row)
     column = row.index(me)
     others = [*range(column + 1, len(row)), *range(column)]  # So that not all send to the same peer first.
     gives = tuple(Piece(row[other], edges[other], edges[other + 1]) for other in others if other < width)
-    if column == width:  # One too many in this row: it answers for nothing.
+    if column == width:  # An extra member in a long row is responsible for no elements.
         return [Hop(gives, (), range(0))]
     kept = range(edges[column], edges[column + 1])
     takes = tuple(Piece(row[other], kept.start, kept.stop) for other in others)
@@ -84,27 +82,24 @@ def slice_weights(members: Sequence[str], quotas: Sequence[int]) -> dict[str, in
     return {m: min(max(weight, average // 10 + 1), 2 * average) for m, weight in zip(members, weights, strict=True)}
 
 
-def segments(cells: int) -> list[range]:
-    """Equal stretches of a bucket, which are exchanged one after the other."""
-    count = max(cells // _SEGMENT, 1)
-    return [range(cells * number // count, cells * (number + 1) // count) for number in range(count)]
+def segments(elements: int) -> list[range]:
+    """Divides a bucket into equal ranges, which are all-reduced one after the other."""
+    count = max(elements // _SEGMENT_ELEMENTS, 1)
+    return [range(elements * number // count, elements * (number + 1) // count) for number in range(count)]
 
 
-def traffic(members: int, cells: int, packed: bool = True) -> Traffic:
-    """For a bucket of float32 gradients. Only what travels between hosts is `packed`."""
-    messages, depth = _one_way(members)
-    each, count = PACKED_SUM_BYTES + PACKED_TOTAL_BYTES if packed else 8 + 4, len(segments(cells))
-    return Traffic(each * cells * (1 - 1 / members), 2 * count * messages / members, 2 * count * depth)
+def traffic(members: int, elements: int, packed: bool = True) -> Traffic:
+    """The traffic for a bucket of float32 gradients. Only messages between hosts are `packed`."""
+    element_bytes = PACKED_SUM_BYTES + PACKED_TOTAL_BYTES if packed else 8 + 4
+    messages = 2 * len(segments(elements)) * _messages(members)
+    return Traffic(element_bytes * elements * (1 - 1 / members), messages / members)
 
 
-def _one_way(members: int) -> tuple[int, int]:
-    """The messages of all members on the way in, and the hops."""
-    if members == 1:
-        return 0, 0
+def _messages(members: int) -> int:
+    """The number of messages that all members together send in the reduce-scatter."""
     rows = _rows(members)
-    width, (in_a_column, depth) = members // rows, _one_way(rows)
-    return width * (members - rows + in_a_column), depth + 1
+    return members // rows * (members - rows + _messages(rows)) if members > 1 else 0
 
 
 def _rows(members: int) -> int:
-    return 1 if members <= _WIDEST else _ROWS * math.ceil(members / _WIDEST / _ROWS)
+    return 1 if members <= _MAX_ROW_WIDTH else _ROW_MULTIPLE * math.ceil(members / _MAX_ROW_WIDTH / _ROW_MULTIPLE)

@@ -1,4 +1,4 @@
-"""The time and memory that a stretch of layers costs one worker."""
+"""The time and the memory that any range of consecutive layers costs one worker. Sizes are in bytes."""
 
 import math
 from collections.abc import Collection, Iterable
@@ -7,122 +7,135 @@ from typing import NamedTuple
 import numpy
 from numpy.typing import NDArray
 
-from unbroken.exact.facts import Facts
-from unbroken.plan.errands import mates_of
 from unbroken.plan.layout import Layout
+from unbroken.plan.offload import offload_peers
+from unbroken.preflight.profile import JobProfile
 
 Table = NDArray[numpy.float64]
-"""Indexed by [start, stop] of a stretch of layers."""
+"""`table[start, stop]` is the value for the layers in `range(start, stop)`."""
 
-_ACTIVATION_SLACK = 1.25
-"""For fragmentation, and for micro-batches larger than the one that was measured."""
-_BUFFERS = 80 << 20
-"""The most that messages in flight, a shard being written and holes in the heap take."""
-_MUCH_DEFERRED = 0.2
-"""On one machine, waits are short, and splitting pays only for layers that defer this share of a backward pass."""
-_SMALL_SUM = 2 << 20
-"""Up to this size, a part's sum costs mostly by its number of tensors and letters. Further bytes are cheaper."""
+_ACTIVATION_MARGIN = 1.25
+"""Allows for fragmentation, and for micro-batches larger than the one that was profiled."""
+_BUFFER_BYTES = 80 << 20
+"""Upper bound on the memory of messages in flight, a checkpoint shard being written, and holes in the heap."""
+_MIN_LOCAL_DEFERRABLE_SHARE = 0.2
+"""On one machine waits are short, so splitting pays only for layers that can defer this share of a backward pass."""
+_SMALL_ACCUMULATOR_BYTES = 2 << 20
+"""Up to this size an accumulator's cost depends mostly on its tensors and messages. Further bytes are cheaper."""
 
 
-def halt_seconds(workers: int) -> float:
-    """What a new layout costs. It took about 0.5 s on 64 hosts, 1.6 on 512 and 1.9 on 1,000."""
+def quiesce_seconds(workers: int) -> float:
+    """How long training pauses for a new layout. Measured: about 0.5 s on 64 hosts, 1.6 s on 512 and 1.9 s on 1,000."""
     return 0.5 * math.sqrt(max(workers / 64, 1))
 
 
-class Allowance(NamedTuple):
-    """What a worker does with the memory that its stage leaves."""
+class MemoryBudget(NamedTuple):
+    """How a worker uses the memory that is left after its stage's needs."""
 
     repairs: bool
-    errands: int
-    """How many it may take from each mate in a step."""
-    room: int
-    """Bytes still to spare."""
+    """Whether the worker keeps what it needs to resume a step after another worker has failed."""
+    offloads: int
+    """How many offloaded micro-batches the worker may accept from each peer replica in a step."""
+    free_bytes: int
 
 
 class Costs:
-    def __init__(self, facts: Facts) -> None:
-        self._facts, layers = facts, facts.layers
-        self.seconds = _sums([layer.seconds for layer in layers])
-        self.forward = _sums([layer.forward for layer in layers])
-        self.deferrable = _sums([layer.deferrable for layer in layers])
-        self.much_deferrable = _sums([x.deferrable * (x.deferrable > _MUCH_DEFERRED * x.backward) for x in layers])
-        self.activations = _sums([layer.activations * _ACTIVATION_SLACK for layer in layers])
-        """For each micro-batch in a window."""
-        self._outputs = [0, *(layer.output for layer in layers)]
-        self.state = _sums([layer.cost.state for layer in layers])
-        self.sums = _sums([layer.cost.sum for layer in layers])
-        self.bulk = _sums([max(layer.cost.sum - _SMALL_SUM, 0) for layer in layers])
-        """The cheaper bytes of the sums."""
+    """Tables of a job's profile, summed over every range of layers, and the memory model built on them."""
+
+    def __init__(self, profile: JobProfile) -> None:
+        self._profile, layers = profile, profile.layers
+        # Seconds for one micro-batch.
+        self.seconds = _range_sums(layer.seconds for layer in layers)
+        self.forward = _range_sums(layer.forward for layer in layers)
+        self.deferrable = _range_sums(layer.deferrable for layer in layers)
+        self.worth_deferring_locally = _range_sums(
+            layer.deferrable * (layer.deferrable > _MIN_LOCAL_DEFERRABLE_SHARE * layer.backward) for layer in layers
+        )
+        self.activations = _range_sums(layer.activations * _ACTIVATION_MARGIN for layer in layers)
+        """For each micro-batch in flight."""
+        self.state = _range_sums(layer.cost.state for layer in layers)
+        self.sums = _range_sums(layer.cost.sum for layer in layers)
+        """The gradient accumulators."""
+        self.bulk = _range_sums(max(layer.cost.sum - _SMALL_ACCUMULATOR_BYTES, 0) for layer in layers)
+        """The part of `sums` that is in large tensors, and so cheaper by the byte."""
         scratch = [2 * layer.cost.gradient + layer.activations / 2 for layer in layers]
-        for tie in facts.ties:
-            held = _sums([index in tie.layers for index in range(len(layers))]) > 0
-            self.state += held * tie.cost.state
-            self.sums += held * tie.cost.sum
-            self.bulk += held * max(tie.cost.sum - _SMALL_SUM, 0)
+        for tie in profile.ties:
+            holds_tie = _range_sums(index in tie.layers for index in range(len(layers))) > 0
+            self.state += holds_tie * tie.cost.state
+            self.sums += holds_tie * tie.cost.sum
+            self.bulk += holds_tie * max(tie.cost.sum - _SMALL_ACCUMULATOR_BYTES, 0)
             for index in tie.layers:
                 scratch[index] += 2 * tie.cost.gradient
-        self._footprint, self._scratch = facts.footprint, _maxima(scratch)
+        self._footprint, self._scratch = profile.footprint, _range_maxima(scratch)
+        self._bytes_at_cut = [0, *(layer.output for layer in layers)]
         self._rows = numpy.stack([self.state + self.sums, self.activations, self._scratch, self.sums], axis=-1).tolist()
 
-    def memory(self, window: int) -> Table:
-        """`worker_memory` of every single span."""
-        held: Table = self.state + self.sums + window * self.activations
-        return held + self._footprint + self._scratch + numpy.minimum(2 * self.sums, _BUFFERS)
-
-    def worker_memory(self, spans: Iterable[tuple[int, int, int]]) -> float:
-        """The least that a worker needs for some spans, each a start, a stop and a window."""
+    def worker_memory(self, chunks: Iterable[tuple[int, int, int]]) -> float:
+        """The least memory that a worker needs for these chunks, each given as (start, stop, in-flight limit)."""
         total = scratch = sums = 0.0
-        for start, stop, window in spans:
-            held, activations, own_scratch, own_sums = self._rows[start][stop]
-            total, scratch, sums = total + held + window * activations, max(scratch, own_scratch), sums + own_sums
-        return self._footprint + total + scratch + min(2 * sums, _BUFFERS)
+        for start, stop, in_flight_limit in chunks:
+            persistent, activations, chunk_scratch, chunk_sums = self._rows[start][stop]
+            total = total + persistent + in_flight_limit * activations
+            scratch, sums = max(scratch, chunk_scratch), sums + chunk_sums
+        return self._footprint + total + scratch + min(2 * sums, _BUFFER_BYTES)
+
+    def memory(self, in_flight_limit: int) -> Table:
+        """`worker_memory` for every possible single chunk."""
+        total: Table = self.state + self.sums + in_flight_limit * self.activations
+        return total + self._footprint + self._scratch + numpy.minimum(2 * self.sums, _BUFFER_BYTES)
 
     def stage_memory(self, layout: Layout, stage: int) -> int:
-        """What a worker of this stage needs. With more, it also keeps copies for saves and repairs in memory."""
+        """The least memory for a worker of this stage. With more, it also keeps copies for checkpoints and repairs."""
         quota = max(layout.quotas[stage])
-        return int(
-            self.worker_memory((s.start, s.stop, min(s.in_flight, quota)) for s in layout.spans if s.stage == stage)
-        )
-
-    def loading_memory(self, held: Iterable[str], missing: Collection[str]) -> int:
-        """All state may have come before any is loaded, beside the weights as built and two copies of one part."""
-        size = self._facts.state_bytes
-        largest = max(size([part]) for part in missing)
-        return self._footprint + _BUFFERS + size(held) + 3 * size(missing) // 2 + 2 * largest
+        return int(self.worker_memory((c.start, c.stop, min(c.max_in_memory, quota)) for c in layout.chunks_of(stage)))
 
     def stage_activations(self, layout: Layout, stage: int) -> int:
-        """Those of the stage's full windows, with no slack."""
-        quota, spans = min(layout.quotas[stage]), (span for span in layout.spans if span.stage == stage)
-        return int(sum(min(s.in_flight, quota) * self.activations[s.start, s.stop] for s in spans) / _ACTIVATION_SLACK)
+        """The activations of a stage that has reached its in-flight limits, without the safety margin."""
+        quota, chunks = min(layout.quotas[stage]), layout.chunks_of(stage)
+        total = sum(min(chunk.max_in_memory, quota) * self.activations[chunk.start, chunk.stop] for chunk in chunks)
+        return int(total / _ACTIVATION_MARGIN)
+
+    def loading_memory(self, held: Iterable[str], missing: Collection[str]) -> int:
+        """The peak memory of a worker that keeps the `held` layer states while it receives the `missing` ones.
+
+        All state may arrive before any is loaded, beside the newly built weights and two copies of one layer state.
+        """
+        size = self._profile.state_bytes
+        largest = max(size([name]) for name in missing)
+        return self._footprint + _BUFFER_BYTES + size(held) + 3 * size(missing) // 2 + 2 * largest
 
     def repair_memory(self, layout: Layout, stage: int) -> int:
-        """What it takes to repair a step: all that was sent, totals apart from sums, and windows filled twice."""
+        """The extra memory that lets a step be resumed after a failure.
+
+        It holds every tensor sent, the all-reduce's result apart from the local sums, and twice as much in flight.
+        """
         quota, total = max(layout.quotas[stage]), 0.0
-        for span in (span for span in layout.spans if span.stage == stage):
-            ends = span.start, span.stop
-            sent = self._outputs[span.stop] + self._outputs[span.start]
-            total += quota * sent + self.sums[ends] / 2 + min(span.window, quota) * self.activations[ends]
+        for chunk in layout.chunks_of(stage):
+            ends = chunk.start, chunk.stop
+            sent = self._bytes_at_cut[chunk.start] + self._bytes_at_cut[chunk.stop]
+            total += quota * sent + self.sums[ends] / 2 + min(chunk.in_flight_limit, quota) * self.activations[ends]
         return int(total)
 
-    def allowance(self, layout: Layout, stage: int, memory: int, repairs: bool) -> Allowance:
-        room, spans = memory - self.stage_memory(layout, stage), [s for s in layout.spans if s.stage == stage]
-        repairs = repairs and room >= self.repair_memory(layout, stage)
-        room -= repairs * self.repair_memory(layout, stage)
-        # One errand runs at a time. Of each other, the letters are held: before it runs, or for a repair after.
-        running = int(max(self.activations[span.start, span.stop] for span in spans))
-        letters = max(self._outputs[span.start] + self._outputs[span.stop] for span in spans)
-        letters = letters * len(mates_of(layout, layout.pools[stage][0])) + 1  # Nobody has more mates than the first.
-        errands = min(max(room - running, 0) // 2 // letters, max(layout.quotas[stage]))
-        return Allowance(repairs, errands, room - (running + errands * letters if errands else 0))
+    def memory_budget(self, layout: Layout, stage: int, memory: int, repairs: bool) -> MemoryBudget:
+        """Spends a worker's spare `memory` first on `repairs`, if they are wanted, and then on offloading."""
+        free, chunks = memory - self.stage_memory(layout, stage), layout.chunks_of(stage)
+        repairs = repairs and free >= self.repair_memory(layout, stage)
+        free -= repairs * self.repair_memory(layout, stage)
+        # One offloaded micro-batch runs at a time. The others hold their messages: before running, or for a repair.
+        running = int(max(self.activations[chunk.start, chunk.stop] for chunk in chunks))
+        most_peers = len(offload_peers(layout, layout.dp_groups[stage][0]))  # No rank has more than rank 0.
+        messages = most_peers * max(self._bytes_at_cut[c.start] + self._bytes_at_cut[c.stop] for c in chunks) + 1
+        offloads = min(max(free - running, 0) // 2 // messages, max(layout.quotas[stage]))
+        return MemoryBudget(repairs, offloads, free - (running + offloads * messages if offloads else 0))
 
 
-def _sums(values: list[float] | list[int] | list[bool]) -> Table:
-    running = numpy.concatenate([[0.0], numpy.cumsum(values, dtype=numpy.float64)])
-    table: Table = running[None, :] - running[:, None]
+def _range_sums(values: Iterable[float]) -> Table:
+    prefix = numpy.cumsum([0.0, *values], dtype=numpy.float64)
+    table: Table = prefix[None, :] - prefix[:, None]
     return table
 
 
-def _maxima(values: list[float]) -> Table:
+def _range_maxima(values: list[float]) -> Table:
     table = numpy.zeros((len(values) + 1, len(values) + 1))
     for start in range(len(values)):
         table[start, start + 1 :] = numpy.maximum.accumulate(values[start:])

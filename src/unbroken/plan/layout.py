@@ -1,35 +1,45 @@
-"""Who holds which layers, and who takes which micro-batches."""
+"""A layout says which workers hold which layers, and which worker runs which micro-batch."""
 
 import heapq
 from collections.abc import Sequence
 from functools import lru_cache
-from typing import Literal
 
 import msgspec
 
-Schedule = Literal["gpipe", "1f1b", "interleaved", "zb-h1", "zb-v", "two-way"]
+from unbroken.plan.schedule import TRAITS, Schedule, ScheduleChoice
+
 Routes = Sequence[Sequence[str]]
-"""For each span, the worker that takes each micro-batch."""
+"""`routes[chunk][micro_batch]` is the worker that runs this micro-batch through this model chunk."""
 Quotas = tuple[tuple[int, ...], ...]
+"""`quotas[stage][rank]` is how many micro-batches this member of a data-parallel group runs in a step."""
 
 _GOLDEN = (5**0.5 - 1) / 2
 
 
-class Span(msgspec.Struct, frozen=True, array_like=True):
-    """Consecutive layers that one stage runs in one go."""
+class LayoutConfig(msgspec.Struct, frozen=True):
+    """The command-line flags that constrain a layout: --stages, --max-stages and --schedule."""
+
+    stages: int = 1
+    """The fewest pipeline stages allowed."""
+    max_stages: int | None = None
+    schedule: ScheduleChoice = "auto"
+
+
+class Chunk(msgspec.Struct, frozen=True, array_like=True):
+    """A model chunk: consecutive layers that a stage runs in one pass. An interleaved stage has several."""
 
     start: int
     stop: int
     stage: int
-    window: int
-    """For how many micro-batches a worker may hold these layers' activations at once."""
+    in_flight_limit: int
+    """The most micro-batches for which a worker may hold this chunk's activations at once."""
     split: int = 0
-    """How many of a worker's last backward passes through them are split in two."""
+    """How many of a worker's last backward passes through this chunk defer their weight gradients (zero bubble)."""
 
     @property
-    def in_flight(self) -> int:
-        """The most micro-batches with memory in use. One whose weight gradients are put off still counts."""
-        return max(self.window, self.split)
+    def max_in_memory(self) -> int:
+        """The most micro-batches that use memory at once, including those with deferred weight gradients."""
+        return max(self.in_flight_limit, self.split)
 
     @property
     def layers(self) -> range:
@@ -37,98 +47,112 @@ class Span(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Layout(msgspec.Struct, frozen=True):
-    spans: tuple[Span, ...]
-    """In the order of the model."""
-    pools: tuple[tuple[str, ...], ...]
-    """The workers of each stage. Those at about the same place in their pools are neighbours."""
+    """The pipeline x data-parallel topology of a run. Data-parallel groups may differ in size."""
+
+    chunks: tuple[Chunk, ...]
+    """In the order of the model's layers."""
+    dp_groups: tuple[tuple[str, ...], ...]
+    """The workers of each stage. A worker sends activations to workers of about the same rank in the next group."""
     quotas: Quotas
-    """How many micro-batches each of those workers takes in a step."""
     schedule: Schedule
 
     @property
     def workers(self) -> list[str]:
-        return [worker for pool in self.pools for worker in pool]
+        return [worker for dp_group in self.dp_groups for worker in dp_group]
+
+    @property
+    def bidirectional(self) -> bool:
+        return TRAITS[self.schedule].bidirectional
 
     @property
     def stages(self) -> int:
-        """How many different workers a micro-batch passes through."""
-        return len(self.spans if self.schedule == "two-way" else self.pools)
+        """The pipeline's depth, which --stages bounds. A bidirectional layout has two stages in each group."""
+        return len(self.chunks if self.bidirectional else self.dp_groups)
+
+    @property
+    def pipelines(self) -> int:
+        """How many micro-batches advance side by side: the size of the largest data-parallel group."""
+        return max(map(len, self.dp_groups))
 
     @property
     def cuts(self) -> tuple[int, ...]:
-        return (0, *(span.stop for span in self.spans))
-
-    def routes(self) -> Routes:
-        owners = [self.owners(stage) for stage in range(len(self.pools))]
-        if self.schedule == "two-way":
-            return [*owners, *(self.owners(span.stage, returning=True) for span in self.spans[len(owners) :])]
-        return [owners[span.stage] for span in self.spans]
-
-    def neighbours(self, worker: str, routes: Routes, beside: int = 1) -> set[str]:
-        """Those that it sends passes to or gets them from, and those `beside` them, whom other quotas may bring in."""
-        found, stage = set[str](), self.stage_of(worker)
-        for index in (index for index, span in enumerate(self.spans) if span.stage == stage):
-            ours = [m for m, owner in enumerate(routes[index]) if owner == worker]
-            for other in (other for other in (index - 1, index + 1) if 0 <= other < len(self.spans)):
-                pool = self.pools[self.spans[other].stage]
-                for place in {pool.index(routes[other][m]) for m in ours}:
-                    found.update(pool[max(place - beside, 0) : place + beside + 1])
-        return found - {worker}
+        """The first layer of each chunk, followed by the number of layers."""
+        return (0, *(chunk.stop for chunk in self.chunks))
 
     def stage_of(self, worker: str) -> int:
-        return next(stage for stage, pool in enumerate(self.pools) if worker in pool)
+        return next(stage for stage, dp_group in enumerate(self.dp_groups) if worker in dp_group)
+
+    def chunks_of(self, stage: int) -> list[Chunk]:
+        return [chunk for chunk in self.chunks if chunk.stage == stage]
 
     def layers_of(self, stage: int) -> tuple[int, ...]:
-        return tuple(index for span in self.spans if span.stage == stage for index in span.layers)
-
-    def loads(self, seconds: Sequence[float]) -> dict[str, float]:
-        """Each worker's passes in a step, given the `seconds` of each layer."""
-        found: dict[str, float] = {}
-        for stage, (pool, quotas) in enumerate(zip(self.pools, self.quotas, strict=True)):
-            each = sum(seconds[index] for index in self.layers_of(stage))
-            found |= {worker: each * quota for worker, quota in zip(pool, quotas, strict=True)}
-        return found
+        return tuple(index for chunk in self.chunks_of(stage) for index in chunk.layers)
 
     def holders(self, layers: Sequence[int]) -> tuple[str, ...]:
         """The workers that hold any of these layers."""
-        stages = {span.stage for span in self.spans if any(index in span.layers for index in layers)}
-        return tuple(worker for stage in sorted(stages) for worker in self.pools[stage])
+        stages = {chunk.stage for chunk in self.chunks if any(index in chunk.layers for index in layers)}
+        return tuple(worker for stage in sorted(stages) for worker in self.dp_groups[stage])
 
-    def owners(self, stage: int, returning: bool = False) -> list[str]:
-        """The worker that takes each micro-batch in a pool, or in its second chunk of a two-way pipeline."""
-        pipelines = max(map(len, self.pools))
-        return [self.pools[stage][place] for place in deal(self.quotas[stage], pipelines, returning)]
+    def owners(self, stage: int, reverse: bool = False) -> list[str]:
+        """The worker of this stage that runs each micro-batch. `reverse` is as in `assign_micro_batches`."""
+        ranks = assign_micro_batches(self.quotas[stage], self.pipelines, reverse)
+        return [self.dp_groups[stage][rank] for rank in ranks]
+
+    def routes(self) -> Routes:
+        owners = [self.owners(stage) for stage in range(len(self.dp_groups))]
+        if self.bidirectional:
+            return [*owners, *(self.owners(chunk.stage, reverse=True) for chunk in self.chunks[len(owners) :])]
+        return [owners[chunk.stage] for chunk in self.chunks]
+
+    def neighbours(self, worker: str, routes: Routes, beside: int = 1) -> set[str]:
+        """The workers that `worker` trades activations with, and those `beside` them, which new quotas may bring in."""
+        found, stage = set[str](), self.stage_of(worker)
+        for index in (index for index, chunk in enumerate(self.chunks) if chunk.stage == stage):
+            micro_batches = [m for m, owner in enumerate(routes[index]) if owner == worker]
+            for adjacent in (i for i in (index - 1, index + 1) if 0 <= i < len(self.chunks)):
+                dp_group = self.dp_groups[self.chunks[adjacent].stage]
+                for rank in {dp_group.index(routes[adjacent][m]) for m in micro_batches}:
+                    found.update(dp_group[max(rank - beside, 0) : rank + beside + 1])
+        return found - {worker}
+
+    def loads(self, layer_seconds: Sequence[float]) -> dict[str, float]:
+        """The seconds that each worker computes in a step, given each layer's seconds for one micro-batch."""
+        loads: dict[str, float] = {}
+        for stage, (dp_group, quotas) in enumerate(zip(self.dp_groups, self.quotas, strict=True)):
+            seconds = sum(layer_seconds[index] for index in self.layers_of(stage))
+            loads |= {worker: seconds * quota for worker, quota in zip(dp_group, quotas, strict=True)}
+        return loads
 
 
-def share_out(micro_batches: int, speeds: Sequence[float]) -> tuple[int, ...]:
-    """The quotas with which a pool finishes soonest."""
-    capacity = sum(speeds)
-    quotas = [int(micro_batches * speed / capacity) for speed in speeds]
-    finishes = [((quota + 1) / speed, place) for place, (quota, speed) in enumerate(zip(quotas, speeds, strict=True))]
+def balance_quotas(micro_batches: int, speeds: Sequence[float]) -> tuple[int, ...]:
+    """Divides a step's micro-batches among workers with these relative speeds so that the last finishes soonest."""
+    total_speed = sum(speeds)
+    quotas = [int(micro_batches * speed / total_speed) for speed in speeds]
+    finishes = [((quota + 1) / speeds[rank], rank) for rank, quota in enumerate(quotas)]
     heapq.heapify(finishes)
     for _ in range(micro_batches - sum(quotas)):
-        _, place = heapq.heappop(finishes)
-        quotas[place] += 1
-        heapq.heappush(finishes, ((quotas[place] + 1) / speeds[place], place))
+        _, rank = heapq.heappop(finishes)
+        quotas[rank] += 1
+        heapq.heappush(finishes, ((quotas[rank] + 1) / speeds[rank], rank))
     return tuple(quotas)
 
 
-def deal(quotas: Sequence[int], pipelines: int, returning: bool = False) -> list[int]:
-    """For each micro-batch, the place in the pool of the worker that takes it.
+def assign_micro_batches(quotas: Sequence[int], pipelines: int, reverse: bool = False) -> list[int]:
+    """For each micro-batch, the rank in a data-parallel group of the worker that runs it.
 
-    All pools put the micro-batches in the same order, and each worker takes the next stretch. So it has only two or
-    three neighbours in the next pool, and other quotas leave it nearly the same ones. On the way back up a two-way
-    pipeline, the order starts in its middle, so each half of a pool takes the micro-batches that the other half had.
+    Every group puts the micro-batches in the same order, and each worker takes the next slice of that order. So a
+    worker has only two or three neighbours in the next group, and keeps nearly the same ones when quotas change. In a
+    bidirectional pipeline's `reverse` direction the order starts at its middle, so the group's halves swap.
     """
-    places = [-1] * sum(quotas)
-    takers = (place for place, quota in enumerate(quotas) for _ in range(quota))
-    order, start = _dealing_order(len(places), pipelines), len(places) // 2 * returning
-    for micro_batch, place in zip([*order[start:], *order[:start]], takers, strict=True):
-        places[micro_batch] = place
-    return places
+    ranks = [-1] * sum(quotas)
+    takers = (rank for rank, quota in enumerate(quotas) for _ in range(quota))
+    order, start = _assignment_order(len(ranks), pipelines), len(ranks) // 2 * reverse
+    for micro_batch, rank in zip([*order[start:], *order[:start]], takers, strict=True):
+        ranks[micro_batch] = rank
+    return ranks
 
 
 @lru_cache(maxsize=4)
-def _dealing_order(micro_batches: int, pipelines: int) -> list[int]:
-    """Pipeline by pipeline. Multiples of the golden ratio spread any stretch of it evenly over the step."""
+def _assignment_order(micro_batches: int, pipelines: int) -> list[int]:
+    """Lists micro-batches pipeline by pipeline. Multiples of the golden ratio spread any slice evenly over the step."""
     return sorted(range(micro_batches), key=lambda m: (m % pipelines * _GOLDEN % 1, m // pipelines * _GOLDEN % 1))

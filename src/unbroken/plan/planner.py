@@ -1,263 +1,275 @@
-"""Chooses the stages, the cuts and the pools for the workers at hand: a few first guesses, improved step by step."""
+"""Chooses the stages, cuts and data-parallel groups for a set of workers: a few first guesses, then local search."""
 
 import math
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
 from functools import cache
+from typing import NamedTuple
 
 import numpy
 
 from unbroken.errors import Refused
-from unbroken.exact.facts import Facts, layer_name
+from unbroken.numerics.names import layer_name
+from unbroken.plan.candidate import CandidateGroup, CandidateLayout, WorkerSpec, layers_by_stage
+from unbroken.plan.cost_model import REMOTE_BYTES_PER_SECOND, CostModel
 from unbroken.plan.costs import Costs
-from unbroken.plan.cuts import balanced_cuts, pool_sizes, proportional_cuts, smallest_pool
-from unbroken.plan.drafts import REMOTE_BYTES_PER_SECOND, Candidate, Draft, Forecast, Pool
-from unbroken.plan.layout import Layout
-from unbroken.plan.price import LONE_HOLDER, Price, move_size
-from unbroken.plan.wishes import Wishes
-
-__all__ = ["VERY_SLOW", "Candidate", "Plan", "Planner"]
+from unbroken.plan.cuts import balanced_cuts, dp_group_sizes, proportional_cuts, smallest_dp_group
+from unbroken.plan.layout import Layout, LayoutConfig
+from unbroken.plan.objective import SINGLE_REPLICA_PENALTY, Objective, transfer_bytes
+from unbroken.plan.schedule import TRAITS
+from unbroken.preflight.profile import JobProfile
 
 VERY_SLOW = 0.3
-"""A worker at this share of the usual speed, or less, may be left out."""
-_MANY_MACHINES, _FEWER_GAIN = 16, 0.15
-"""On more machines than this, workers are left out if that takes this share off a step."""
-_FEWEST_REPLICAS = 3
-"""Of each stage, that must remain when workers are left out. Speed must not make a fault cost a restore."""
-_FINALISTS = 3
-_ROUNDS = 8
-"""So many of the cheapest guesses are improved, by so many moves at most."""
+"""A worker with this share of the typical speed, or less, may be left out."""
+_MANY_HOSTS, _MIN_HALVING_GAIN = 16, 0.15
+"""On more hosts than this, half of the workers are left out if that takes this share off the step time."""
+_MIN_REPLICAS_AFTER_HALVING = 3
+"""A gain in speed must not make a failure cost a restore from the checkpoint."""
+_FINALISTS, _MAX_MOVES = 3, 8
+"""Local search starts from this many of the best guesses, and makes at most this many moves from each."""
 
 
-@dataclass(frozen=True)
-class Plan:
+class Plan(NamedTuple):
     layout: Layout
     seconds: float
-    """Of a step, as predicted."""
+    """The predicted step time."""
 
 
 class Planner:
-    def __init__(self, facts: Facts, wishes: Wishes, link: float = REMOTE_BYTES_PER_SECOND) -> None:
-        """`link` is the rate at which a worker sends to other machines or receives from them, in bytes a second."""
-        self._facts = facts
-        self._wishes = wishes
-        self._costs = Costs(facts)
-        self._batches = facts.order.micro_batches
-        self._schedule = None if wishes.schedule == "auto" else wishes.schedule
-        self._most = min(wishes.max_stages or len(facts.layers), len(facts.layers))
-        self._forecasts = {local: Forecast(facts, self._costs, wishes, local, link) for local in (False, True)}
+    """Plans the layouts of one job. `plan` is the entry point."""
+
+    def __init__(self, profile: JobProfile, config: LayoutConfig, link: float = REMOTE_BYTES_PER_SECOND) -> None:
+        """`link` is the rate at which a worker sends to other hosts or receives from them, in bytes a second."""
+        self._profile, self._config, self._costs = profile, config, Costs(profile)
+        self._traits, self._micro_batches = TRAITS[config.schedule], profile.order.micro_batches
+        self._layer_seconds = [layer.seconds for layer in profile.layers]
+        self._max_stages = min(config.max_stages or len(profile.layers), len(profile.layers))
+        self._cost_models = {local: CostModel(profile, self._costs, config, local, link) for local in (False, True)}
         self._cuts = cache(self._balanced_cuts)
 
     def check(self, memory: int) -> None:
-        """Refuses wishes that no number of workers with this much memory could meet."""
-        layers, wishes = self._facts.layers, self._wishes
-        if wishes.stages > len(layers):
-            raise Refused(f"--stages {wishes.stages} is more than the job's {len(layers)} layers.")
-        if wishes.stages > self._most:
-            raise Refused(f"--stages {wishes.stages} is more than --max-stages {self._most}.")
-        alone = numpy.diagonal(self._costs.memory(self._least_window()), offset=1)
+        """Raises `Refused` if no number of workers with `memory` bytes each could satisfy the config."""
+        layers, stages = self._profile.layers, self._config.stages
+        if stages > len(layers):
+            raise Refused(f"--stages {stages} is more than the job's {len(layers)} layers.")
+        if stages > self._max_stages:
+            raise Refused(f"--stages {stages} is more than --max-stages {self._max_stages}.")
+        alone = numpy.diagonal(self._costs.memory(self._traits.in_flight_limit(self._micro_batches, 1)), offset=1)
         if alone.max() > memory:
             name = layer_name(int(alone.argmax()), layers[alone.argmax()].kind)
             raise Refused(
-                f"A worker that holds only {name} needs {_mebibytes(alone.max())}, of which PyTorch and the job "
-                f"take {_mebibytes(self._facts.footprint)}, but --memory is {_mebibytes(memory)}. Raise --memory, "
+                f"A worker that holds only {name} needs {_mib(alone.max())}, of which PyTorch and the job "
+                f"take {_mib(self._profile.footprint)}, but --memory is {_mib(memory)}. Raise --memory, "
                 "split the layer, or lower micro_batch."
             )
         if self.least_stages(memory) is None:
-            raise Refused(f"The model does not fit --max-stages {self._most} with --memory {_mebibytes(memory)}.")
+            raise Refused(f"The model does not fit --max-stages {self._max_stages} with --memory {_mib(memory)}.")
 
     def least_stages(self, memory: int) -> int | None:
-        return next((n for n in range(self._wishes.stages, self._most + 1) if self._cuts(n, n, memory, 1)), None)
+        """The fewest allowed stages with which the model fits workers of `memory` bytes. None if it never does."""
+        return next((n for n in range(self._config.stages, self._max_stages + 1) if self._cuts(n, n, memory, 1)), None)
 
-    def usable(self, workers: Sequence[Candidate]) -> list[Candidate]:
-        """The workers to lay out: all, unless some are too small to form a pipeline with. Empty if too few."""
+    def usable(self, workers: Sequence[WorkerSpec]) -> list[WorkerSpec]:
+        """All the workers but those whose memory is too small to form a pipeline. Empty if none can be formed."""
         for memory in sorted({worker.memory for worker in workers}):
             large = [worker for worker in workers if worker.memory >= memory]
             if (self.least_stages(memory) or math.inf) <= len(large):
                 return large
         return []
 
-    def plan(self, workers: Sequence[Candidate], previous: Layout | None = None, hurry: bool = False) -> Plan:
-        """The best layout for usable workers. It stays close to the previous one unless a change pays.
+    def plan(self, workers: Sequence[WorkerSpec], previous: Layout | None = None, keep_shape: bool = False) -> Plan:
+        """The best layout for `usable` workers. It stays close to the `previous` layout unless a change pays.
 
-        In a `hurry`, no other number of stages or spans is tried if the previous one will do.
+        With `keep_shape`, other numbers of stages or chunks are tried only if the previous ones no longer work.
         """
-        best = self._best(workers, previous, hurry)
-        if not hurry and (fewer := self._with_half(best, workers, previous)):
-            return fewer
-        # Even with no micro-batch, a worker has to exchange and update, so a very slow one holds up the rest.
+        best = self._best(workers, previous, keep_shape)
+        if not keep_shape and (halved := self._with_faster_half(best, workers, previous)):
+            return halved
+        # Even with no micro-batch, a worker has to all-reduce and update, so a very slow worker holds up the rest.
         rest = [worker for worker in workers if worker.speed > VERY_SLOW]
         if len(rest) < len(workers) and len(self.usable(rest)) == len(rest) > 0:
-            options = best, self._best(rest, previous, hurry)
-            return min(options, key=lambda p: p.seconds * (1 + LONE_HOLDER * (min(map(len, p.layout.pools)) == 1)))
+            plans = best, self._best(rest, previous, keep_shape)
+            return min(plans, key=lambda plan: plan.seconds * (1 + SINGLE_REPLICA_PENALTY * (_replicas(plan) == 1)))
         return best
 
-    def _with_half(self, best: Plan, workers: Sequence[Candidate], previous: Layout | None) -> Plan | None:
-        """A plan for the faster half of many machines, if a step is mostly messages and enough replicas remain."""
-        passes = self._batches * self._costs.seconds[0, -1] / sum(worker.speed for worker in workers)
-        if len({worker.host for worker in workers}) <= _MANY_MACHINES or 4 * passes > best.seconds:
+    def predict(self, layout: Layout, workers: Sequence[WorkerSpec]) -> float:
+        """The step time of an existing layout in seconds, if its quotas were balanced for the workers' speeds."""
+        by_id = {worker.id: worker for worker in workers}
+        dp_groups = [CandidateGroup([by_id[w] for w in dp_group], self._micro_batches) for dp_group in layout.dp_groups]
+        return self._cost_model(workers).step_seconds(CandidateLayout(layout.cuts, dp_groups))
+
+    def _best(self, workers: Sequence[WorkerSpec], previous: Layout | None, keep_shape: bool) -> Plan:
+        """The best layout that uses all these workers."""
+        cost_model = self._cost_model(workers)
+        objective = Objective(self._profile, self._costs, cost_model, workers)
+        adapted = self._adapt(previous, workers) if previous else None
+        finalists = [adapted] if adapted and objective(adapted) < math.inf else []
+        if not (finalists and keep_shape):
+            guesses = [*self._two_way_guesses(workers, previous), *self._guesses(workers, previous)]
+            guesses.sort(key=objective)
+            requested = filter(cost_model.is_bidirectional, guesses) if self._traits.bidirectional else ()
+            if feasible := [candidate for candidate in requested if objective(candidate) < math.inf]:
+                finalists, guesses = list(filter(cost_model.is_bidirectional, finalists)), feasible
+            finalists += guesses[:_FINALISTS]
+        best = min((self._local_search(candidate, cost_model, objective) for candidate in finalists), key=objective)
+        return Plan(cost_model.to_layout(best), cost_model.step_seconds(best))
+
+    def _with_faster_half(self, best: Plan, workers: Sequence[WorkerSpec], previous: Layout | None) -> Plan | None:
+        """A plan for the faster half of many hosts, if a step is mostly communication and enough replicas remain."""
+        compute_seconds = self._micro_batches * self._costs.seconds[0, -1] / sum(worker.speed for worker in workers)
+        if _hosts(workers) <= _MANY_HOSTS or 4 * compute_seconds > best.seconds:
             return None
-        ranked = sorted(workers, key=lambda worker: (-worker.speed, not worker.parts))
-        fastest, others = ranked[: len(ranked) // 2], ranked[len(ranked) // 2 :]
-        held = frozenset[str]().union(*(worker.parts for worker in fastest))
-        if len(self.usable(fastest)) < len(fastest) or any(worker.parts - held for worker in others):
+        ranked = sorted(workers, key=lambda worker: (-worker.speed, not worker.layer_states))
+        faster, slower = ranked[: len(ranked) // 2], ranked[len(ranked) // 2 :]
+        held = frozenset[str]().union(*(worker.layer_states for worker in faster))
+        if len(self.usable(faster)) < len(faster) or any(worker.layer_states - held for worker in slower):
             return None
-        fewer = self.plan(fastest, previous)
-        safe = min(map(len, fewer.layout.pools)) >= _FEWEST_REPLICAS
-        return fewer if safe and fewer.seconds < (1 - _FEWER_GAIN) * best.seconds else None
+        halved = self.plan(faster, previous)
+        safe = _replicas(halved) >= _MIN_REPLICAS_AFTER_HALVING
+        return halved if safe and halved.seconds < (1 - _MIN_HALVING_GAIN) * best.seconds else None
 
-    def _best(self, workers: Sequence[Candidate], previous: Layout | None, hurry: bool) -> Plan:
-        forecast = self._forecast(workers)
-        price = Price(self._facts, self._costs, forecast, workers)
-        kept = self._adapted(previous, workers) if previous else None
-        finalists = [kept] if kept and price(kept) < math.inf else []
-        if not (finalists and hurry):
-            guesses = sorted(self._guesses(workers, previous), key=price)
-            asked = [
-                d for d in guesses if self._schedule == "two-way" and forecast.is_two_way(d) and price(d) < math.inf
-            ]
-            if asked and not all(map(forecast.is_two_way, finalists)):
-                finalists = []
-            finalists += (asked or guesses)[:_FINALISTS]
-        best = min((self._improved(draft, forecast, price) for draft in finalists), key=price)
-        return Plan(forecast.layout(best), forecast.seconds(best))
+    def _cost_model(self, workers: Sequence[WorkerSpec]) -> CostModel:
+        return self._cost_models[_hosts(workers) == 1]
 
-    def predict(self, layout: Layout, workers: Sequence[Candidate]) -> float:
-        """The seconds of a step in a layout, with the best quotas."""
-        known = {worker.id: worker for worker in workers}
-        pools = [Pool(tuple(known[worker] for worker in pool), self._batches) for pool in layout.pools]
-        return self._forecast(workers).seconds(Draft(layout.cuts, tuple(pools)))
+    def _balanced_cuts(self, stages: int, workers: int, memory: int, most_in_flight: int) -> tuple[int, ...] | None:
+        limits = [min(most_in_flight, stages - stage, self._micro_batches) for stage in range(stages)]
+        limits = [self._traits.in_flight_limit(self._micro_batches, limit) for limit in limits]
+        return balanced_cuts(self._costs, limits, workers, memory, self._micro_batches)
 
-    def _forecast(self, workers: Sequence[Candidate]) -> Forecast:
-        return self._forecasts[len({worker.host for worker in workers}) == 1]
-
-    def _least_window(self) -> int:
-        return self._batches if self._schedule == "gpipe" else 1
-
-    def _balanced_cuts(self, stages: int, workers: int, memory: int, window: int) -> tuple[int, ...] | None:
-        windows = [max(min(window, stages - s, self._batches), self._least_window()) for s in range(stages)]
-        return balanced_cuts(self._costs, windows, workers, memory, self._batches)
-
-    def _guesses(self, workers: Sequence[Candidate], previous: Layout | None) -> Iterator[Draft]:
-        """For a few numbers of stages from the least that fits: even and balanced pools, with one to four laps."""
-        count, memory, layers = len(workers), min(worker.memory for worker in workers), self._facts.layers
-        least, seconds = self.least_stages(memory) or 1, [layer.seconds for layer in layers]
-        yield from self._two_way_guesses(workers, previous)
-        for stages in range(least, min(self._most, count, least + 2 + least // 2) + 1):
+    def _guesses(self, workers: Sequence[WorkerSpec], previous: Layout | None) -> Iterator[CandidateLayout]:
+        """Candidates with equal and with balanced group sizes, for a few numbers of stages from the least that fits."""
+        count, memory, seconds = len(workers), min(worker.memory for worker in workers), self._layer_seconds
+        least, layers = self.least_stages(memory) or 1, len(seconds)
+        for stages in range(least, min(self._max_stages, count, least + 2 + least // 2) + 1):
             cuts = self._cuts(stages, count, memory, stages) or self._cuts(stages, count, memory, 1)
             if cuts is None:
                 continue
-            sizes = tuple(pool_sizes(self._costs, cuts, stages, count, self._batches))
-            even = tuple((count + stage) // stages for stage in range(stages))
-            several = [n for n in (2, 3, 4) if 1 < stages <= len(layers) // n]
-            laps = {None: [1, *several], "interleaved": several, "zb-v": several}.get(self._schedule, [1])
-            # Where a pool has more workers than layers, one worker more has no time for one layer more.
-            shapes = [(even, even), (sizes, sizes), *([((1,) * stages, even)] if count > len(layers) else [])]
-            outlines = ((proportional_cuts(seconds, shares, n), shape) for n in laps for shares, shape in shapes)
-            woven = [self._seated(*outline, workers, previous) for outline in dict.fromkeys(outlines)]
-            yield from woven
-            if 1 in laps or all(self._forecast(workers).seconds(draft) == math.inf for draft in woven):
-                yield self._seated(cuts, sizes, workers, previous)
+            equal, balanced = _equal_sizes(count, stages), dp_group_sizes(self._costs, cuts, count, self._micro_batches)
+            # Each pair has the stages' shares of the model's time, and the sizes of their groups.
+            shapes = [(equal, equal), (balanced, balanced)]
+            if count > layers:  # One extra worker is then too little for an extra layer, so try equal shares too.
+                shapes.append(((1,) * stages, equal))
+            chunk_counts = [n for n in self._traits.chunks_per_stage if n == 1 or 1 < stages <= layers // n]
+            options = ((proportional_cuts(seconds, shares, n), sizes) for n in chunk_counts for shares, sizes in shapes)
+            proportional = [self._place(*option, workers, previous) for option in dict.fromkeys(options)]
+            yield from proportional
+            if 1 in chunk_counts or all(self._cost_model(workers).step_seconds(c) == math.inf for c in proportional):
+                yield self._place(cuts, balanced, workers, previous)
 
-    def _two_way_guesses(self, workers: Sequence[Candidate], previous: Layout | None) -> Iterator[Draft]:
-        """Unasked, only between machines, where it costs fewer messages than a V, and only if it cuts the model."""
-        asked, seconds = self._schedule == "two-way", [layer.seconds for layer in self._facts.layers]
-        least = self._wishes.stages
-        if not asked and (self._schedule or len({worker.host for worker in workers}) == 1):
+    def _two_way_guesses(self, workers: Sequence[WorkerSpec], previous: Layout | None) -> Iterator[CandidateLayout]:
+        """Bidirectional candidates. `auto` tries them only between hosts, where they need fewer messages than a V."""
+        least = self._config.stages
+        if self._traits.bidirectional:
+            fewest, too_many = 1, 2 * (self.least_stages(min(worker.memory for worker in workers)) or least)
+        elif self._config.schedule == "auto" and _hosts(workers) > 1:
+            fewest, too_many = 2, least  # A single group would not cut the model at all.
+        else:
             return
-        fewest = max(math.ceil(least / 2), 1 if asked else 2)
-        for pools in range(fewest, min(self._most, len(workers)) // 2 + 1):
-            if pools < (2 * max(least, self.least_stages(min(w.memory for w in workers)) or 1) if asked else least):
-                sizes = [(len(workers) + stage) // pools for stage in range(pools)]
-                yield self._seated(proportional_cuts(seconds, sizes, 2), sizes, workers, previous)
+        for groups in range(max(fewest, math.ceil(least / 2)), too_many):
+            if 2 * groups <= min(self._max_stages, len(workers)):
+                sizes = _equal_sizes(len(workers), groups)
+                yield self._place(proportional_cuts(self._layer_seconds, sizes, 2), sizes, workers, previous)
 
-    def _adapted(self, previous: Layout, workers: Sequence[Candidate]) -> Draft | None:
-        """The previous layout without those who have gone, and with each newcomer where it helps most."""
-        unplaced = {worker.id: worker for worker in workers}
-        pools = [[unplaced.pop(w) for w in pool if w in unplaced] for pool in previous.pools]
-        if not self._wishes.stages <= previous.stages <= min(self._most, len(workers)):
+    def _adapt(self, previous: Layout, workers: Sequence[WorkerSpec]) -> CandidateLayout | None:
+        """The previous layout without the workers that have left, and with each new worker where it helps most."""
+        if not self._config.stages <= previous.stages <= min(self._max_stages, len(workers)):
             return None
-        work = [sum(self._facts.layers[i].seconds for i in previous.layers_of(s)) for s in range(len(pools))]
-        needs = [set(map(str, previous.layers_of(stage))) for stage in range(len(pools))]
+        unplaced, stages = {worker.id: worker for worker in workers}, range(len(previous.dp_groups))
+        dp_groups = [[unplaced.pop(w) for w in dp_group if w in unplaced] for dp_group in previous.dp_groups]
+        work = [sum(self._layer_seconds[index] for index in previous.layers_of(stage)) for stage in stages]
+        needed = [set(map(str, previous.layers_of(stage))) for stage in stages]
         for worker in unplaced.values():
-            loads = [work[s] / (sum(w.speed for w in pool) or 1e-9) for s, pool in enumerate(pools)]
-            pools[max(range(len(pools)), key=lambda s: (needs[s] <= worker.parts, loads[s]))].append(worker)
-        while len(small := min(pools, key=len)) < smallest_pool(len(workers), len(pools)):
-            small.append(max(pools, key=len).pop())
-        return Draft(previous.cuts, tuple(self._pool(pool, previous) for pool in pools))
+            loads = [work[stage] / (sum(w.speed for w in dp_groups[stage]) or 1e-9) for stage in stages]
+            dp_groups[max(stages, key=lambda s: (needed[s] <= worker.layer_states, loads[s]))].append(worker)
+        while len(smallest := min(dp_groups, key=len)) < smallest_dp_group(len(workers), len(dp_groups)):
+            smallest.append(max(dp_groups, key=len).pop())
+        return CandidateLayout(previous.cuts, [self._keep_ranks(dp_group, previous) for dp_group in dp_groups])
 
-    def _seated(
-        self, cuts: tuple[int, ...], sizes: Sequence[int], workers: Sequence[Candidate], previous: Layout | None
-    ) -> Draft:
-        """Fills the pools so that workers keep as much as they can of what they hold."""
-        outline, stages = Draft(cuts, (Pool((), 0),) * len(sizes)), range(len(sizes))
-        layers = [outline.layers_of(stage) for stage in stages]
-        held = {
-            parts: [sum(move_size(self._facts, i) for i in layers[stage] if str(i) in parts) for stage in stages]
-            for parts in {worker.parts for worker in workers}
+    def _place(
+        self, cuts: tuple[int, ...], sizes: Sequence[int], workers: Sequence[WorkerSpec], previous: Layout | None
+    ) -> CandidateLayout:
+        """Fills groups of these `sizes` so that the workers can reuse as much as possible of the state they hold."""
+        stages, layers = range(len(sizes)), layers_by_stage(cuts, len(sizes))
+        reusable = {
+            held: [sum(transfer_bytes(self._profile, i) for i in layers[stage] if str(i) in held) for stage in stages]
+            for held in {worker.layer_states for worker in workers}
         }
-        pools: list[list[Candidate]] = [[] for _ in sizes]
+        dp_groups: list[list[WorkerSpec]] = [[] for _ in stages]
         placed = set()
-        for _, stage, place in sorted((-held[w.parts][s], s, i) for i, w in enumerate(workers) for s in stages):
-            if place not in placed and len(pools[stage]) < sizes[stage]:
-                pools[stage].append(workers[place])
-                placed.add(place)
-        return Draft(cuts, tuple(self._pool(pool, previous) for pool in pools))
+        best_first = sorted((-reusable[w.layer_states][s], s, i) for i, w in enumerate(workers) for s in stages)
+        for _, stage, index in best_first:
+            if index not in placed and len(dp_groups[stage]) < sizes[stage]:
+                dp_groups[stage].append(workers[index])
+                placed.add(index)
+        return CandidateLayout(cuts, [self._keep_ranks(dp_group, previous) for dp_group in dp_groups])
 
-    def _pool(self, workers: Sequence[Candidate], previous: Layout | None) -> Pool:
-        """Keeps workers at their earlier places in a pool, and so with their neighbours."""
-        seats = {w: seat for pool in (previous.pools if previous else ()) for seat, w in enumerate(pool)}
-        taken: dict[int, Candidate] = {}
-        count = len(workers)
-        rest = [w for w in workers if seats.get(w.id, count) >= count or taken.setdefault(seats[w.id], w) is not w]
-        return Pool(tuple(taken.get(seat) or rest.pop(0) for seat in range(count)), self._batches)
+    def _keep_ranks(self, workers: Sequence[WorkerSpec], previous: Layout | None) -> CandidateGroup:
+        """Orders a group so that workers keep their previous ranks, and so their pipeline neighbours."""
+        ranks = {w: rank for dp_group in (previous.dp_groups if previous else ()) for rank, w in enumerate(dp_group)}
+        kept: dict[int, WorkerSpec] = {}
+        size = len(workers)
+        rest = [w for w in workers if ranks.get(w.id, size) >= size or kept.setdefault(ranks[w.id], w) is not w]
+        return CandidateGroup([kept.get(rank) or rest.pop(0) for rank in range(size)], self._micro_batches)
 
-    def _improved(self, draft: Draft, forecast: Forecast, price: Price) -> Draft:
-        """Descends on the step time alone, since one move may pay only after another, and then weighs the moves."""
-        path, seconds = [draft], forecast.seconds(draft)
-        for _ in range(_ROUNDS):
-            nearby = sorted(self._neighbours(path[-1], forecast), key=forecast.unbounded_seconds)
-            better = next((other for other in nearby[:8] if forecast.seconds(other) < 0.999 * seconds), None)
+    def _local_search(self, start: CandidateLayout, cost_model: CostModel, objective: Objective) -> CandidateLayout:
+        """Descends on step time alone, since a move may pay only after another. The objective picks from the path."""
+        path, seconds = [start], cost_model.step_seconds(start)
+        for _ in range(_MAX_MOVES):
+            moves = sorted(self._moves(path[-1], cost_model), key=cost_model.seconds_ignoring_memory)
+            better = next((move for move in moves[:8] if cost_model.step_seconds(move) < 0.999 * seconds), None)
             if better is None:
                 break
             path.append(better)
-            seconds = forecast.seconds(better)
-        return min(path, key=price)
+            seconds = cost_model.step_seconds(better)
+        return min(path, key=objective)
 
-    def _neighbours(self, draft: Draft, forecast: Forecast) -> Iterator[Draft]:
-        """Ways to take load off the busiest stage: give a layer away, take a worker, or trade a slow one."""
-        loads = forecast.loads(draft)[0]
-        order = sorted(range(len(loads)), key=loads.__getitem__)
-        busiest, idlest = order[-1], order[:-1][:3]
-        for giver, stage in enumerate(draft.stages):
-            if stage == busiest and draft.cuts[giver + 1] - draft.cuts[giver] > 1:
-                for taker in (span for span, other in enumerate(draft.stages) if other in idlest):
-                    shifted = (cut - (giver < i <= taker) + (taker < i <= giver) for i, cut in enumerate(draft.cuts))
-                    yield Draft(tuple(shifted), draft.pools)
-        needy = draft.pools[busiest].workers
-        slow = min(needy, key=lambda worker: worker.speed)
+    def _moves(self, candidate: CandidateLayout, cost_model: CostModel) -> Iterator[CandidateLayout]:
+        """Ways to relieve the busiest stage: give a layer away, swap its slowest worker, take a worker, or cut anew."""
+        loads, cuts, dp_groups = cost_model.loads(candidate)[0], candidate.cuts, candidate.dp_groups
+        *others, busiest = sorted(range(len(loads)), key=loads.__getitem__)
+        idlest = others[:3]
+        for giver, (stage, (start, stop)) in enumerate(candidate.chunks()):
+            if stage == busiest and stop - start > 1:
+                for taker in (chunk for chunk, other in enumerate(candidate.chunk_stages) if other in idlest):
+                    shifted = [cut - (giver < i <= taker) + (taker < i <= giver) for i, cut in enumerate(cuts)]
+                    yield CandidateLayout(shifted, dp_groups)
+        busy = dp_groups[busiest].workers
+        slow = min(busy, key=lambda worker: worker.speed)
         for stage in idlest:
-            others = draft.pools[stage].workers
-            fast = max(others, key=lambda w: w.speed)
-            spare = min(reversed(others), key=lambda w: (bool(w.parts), w.speed))
+            idle = dp_groups[stage].workers
+            fast = max(idle, key=lambda worker: worker.speed)
             if fast.speed > slow.speed:
-                traded = {slow.id: fast, fast.id: slow}
-                yield self._with(
-                    draft, {s: [traded.get(w.id, w) for w in draft.pools[s].workers] for s in (stage, busiest)}
-                )
-            if len(others) > smallest_pool(sum(len(pool.workers) for pool in draft.pools), len(loads)):
-                moved = self._with(draft, {stage: [w for w in others if w is not spare], busiest: [*needy, spare]})
+                swap = {slow.id: fast, fast.id: slow}
+                swapped = {s: [swap.get(w.id, w) for w in dp_groups[s].workers] for s in (stage, busiest)}
+                yield self._regroup(candidate, swapped)
+            if len(idle) > smallest_dp_group(candidate.world_size, len(dp_groups)):
+                spare = min(reversed(idle), key=lambda worker: (bool(worker.layer_states), worker.speed))
+                moved = self._regroup(candidate, {stage: [w for w in idle if w is not spare], busiest: [*busy, spare]})
                 yield from (moved, self._recut(moved))
-        yield self._recut(draft)
+        yield self._recut(candidate)
 
-    def _with(self, draft: Draft, changed: dict[int, list[Candidate]]) -> Draft:
-        pools = (Pool(tuple(changed[s]), self._batches) if s in changed else pool for s, pool in enumerate(draft.pools))
-        return Draft(draft.cuts, tuple(pools))
+    def _regroup(self, candidate: CandidateLayout, workers_by_stage: dict[int, list[WorkerSpec]]) -> CandidateLayout:
+        dp_groups = list(candidate.dp_groups)
+        for stage, workers in workers_by_stage.items():
+            dp_groups[stage] = CandidateGroup(workers, self._micro_batches)
+        return CandidateLayout(candidate.cuts, dp_groups)
 
-    def _recut(self, draft: Draft) -> Draft:
-        seconds, capacities = [layer.seconds for layer in self._facts.layers], [pool.capacity for pool in draft.pools]
-        return Draft(proportional_cuts(seconds, capacities, len(draft.stages) // len(draft.pools)), draft.pools)
+    def _recut(self, candidate: CandidateLayout) -> CandidateLayout:
+        speeds = [dp_group.total_speed for dp_group in candidate.dp_groups]
+        cuts = proportional_cuts(self._layer_seconds, speeds, candidate.chunks_per_stage)
+        return CandidateLayout(cuts, candidate.dp_groups)
 
 
-def _mebibytes(size: float) -> str:
+def _equal_sizes(workers: int, groups: int) -> tuple[int, ...]:
+    return tuple((workers + group) // groups for group in range(groups))
+
+
+def _hosts(workers: Sequence[WorkerSpec]) -> int:
+    return len({worker.host for worker in workers})
+
+
+def _replicas(plan: Plan) -> int:
+    return min(map(len, plan.layout.dp_groups))
+
+
+def _mib(size: float) -> str:
     return f"{size / 2**20:,.0f} MiB" if size >= 2**20 else f"{size:,.0f} bytes"

@@ -1,218 +1,93 @@
-"""The order in which a worker runs its passes.
+"""The pipeline schedules, and the passes that they put in order.
 
-A schedule is data: for each span that a worker holds, a lane of micro-batches with a window. One rule reads it. Of
-the passes whose input is here and whose window has room, run the one that is furthest behind in an ideal pipeline.
-Unlike a fixed list of passes, that never waits for one message while another pass could run. With one span a stage,
-forward passes come first: nobody else can run them, while backward passes that pile up can go to a mate.
+A schedule here is not a fixed list of passes but a few traits. The planner turns them into a `Layout` whose model
+chunks each have an in-flight limit, and one rule in scheduler.py orders the passes of every layout.
 
-    gpipe        one span a stage, the whole step as its window, and no backward pass before the last forward
-    1f1b         one span a stage, and a window that lasts until a micro-batch is back from the last stage
-    interleaved  several spans a stage, laid down the stages and back up in a V
-    zb-h1, zb-v  1f1b and interleaved, with the last backward passes split and their second halves put off
-    two-way      two pipelines in opposite directions, as in Chimera and DualPipe: each pool holds one stage of each, so
-                 this is zb-v on half as many pools, in which a micro-batch changes workers at the turn
-
-It cannot deadlock. A window is the lowest micro-batches of a lane that are unfinished, and those go forward in any
-order. So the lowest of all always finds room. `timeline` checks that for any layout.
+To add a schedule, add its name to `Schedule` and its traits to `TRAITS`. The --schedule flag, the planner, the
+scheduler and the property tests in tests/plan pick it up from there: none of them tests for a schedule's name. If no
+combination of traits describes the new schedule, add a field to `Traits` and say there which code reads it. Then
+make `schedule_of` tell it apart, since workers use the traits of the name that `schedule_of` returns.
 """
 
-import heapq
-from collections import defaultdict, deque
-from collections.abc import Callable, Container, Iterable, Sequence
-from dataclasses import dataclass
 from enum import IntEnum
-from itertools import islice
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
-from unbroken.plan.layout import Layout, Routes
+Schedule = Literal["gpipe", "1f1b", "interleaved", "zb-h1", "zb-v", "two-way"]
+ScheduleChoice = Schedule | Literal["auto"]
 
 
-class Kind(IntEnum):
+class Traits(NamedTuple):
+    """What distinguishes a schedule from 1F1B."""
+
+    chunks_per_stage: tuple[int, ...] = (1,)
+    """The numbers of model chunks per stage that `Planner` tries. `stage_of_chunk` places the chunks."""
+    forwards_first: bool = False
+    """`PassScheduler` runs no backward pass before the last forward pass, so every micro-batch is in flight at once."""
+    splits_backward: bool = False
+    """Zero bubble: a worker's last backward passes defer their weight gradients. `CostModel` decides how many."""
+    bidirectional: bool = False
+    """Two pipelines run in opposite directions, as in Chimera and DualPipe. That is a V on half as many data-parallel
+    groups, in which `Layout.routes` moves each micro-batch to the other half of its group at the bottom of the V."""
+
+    def in_flight_limit(self, micro_batches: int, proposed: int) -> int:
+        """The in-flight limit to use where 1F1B would use `proposed`, in a step of `micro_batches`."""
+        return micro_batches if self.forwards_first else proposed
+
+
+TRAITS: dict[ScheduleChoice, Traits] = {
+    "1f1b": Traits(),
+    "gpipe": Traits(forwards_first=True),
+    "interleaved": Traits(chunks_per_stage=(2, 3, 4)),  # Placed in a V, not round-robin as in Megatron.
+    "zb-h1": Traits(splits_backward=True),
+    "zb-v": Traits(chunks_per_stage=(2, 3, 4), splits_backward=True),
+    "two-way": Traits(splits_backward=True, bidirectional=True),
+    # The planner also splits backward passes, or goes bidirectional, where the cost model favors that.
+    "auto": Traits(chunks_per_stage=(1, 2, 3, 4)),
+}
+
+
+def schedule_of(requested: ScheduleChoice, *, interleaved: bool, split: bool, bidirectional: bool) -> Schedule:
+    """The schedule that a finished layout runs: the requested one if it fits the layout, else the first that does."""
+
+    def matches(name: Schedule) -> bool:
+        traits = TRAITS[name]
+        if bidirectional or traits.bidirectional:
+            return bidirectional == traits.bidirectional
+        if traits.forwards_first:
+            return name == requested
+        return split == traits.splits_backward and any((count > 1) == interleaved for count in traits.chunks_per_stage)
+
+    return next(name for name in (requested, *TRAITS) if name != "auto" and matches(name))
+
+
+def stage_of_chunk(chunk: int, stages: int) -> int:
+    """Places chunks in a V, down the stages and back up, for every schedule. Megatron's are placed round-robin instead.
+
+    In a V a stage has only two neighbours, and the model's ends, which often share a weight, are in one stage.
+    """
+    lap, position = divmod(chunk, stages)
+    return stages - 1 - position if lap % 2 else position
+
+
+class PassKind(IntEnum):
     FORWARD = 0
     BACKWARD = 1
     WEIGHTS = 2
-    """The second half of a split backward pass."""
+    """The weight gradients that a split backward pass deferred."""
 
 
 class Pass(NamedTuple):
-    span: int
+    """The unit of pipeline work: one micro-batch goes through one model chunk in one direction."""
+
+    chunk: int
     micro_batch: int
-    kind: Kind
+    kind: PassKind
 
 
-@dataclass(frozen=True)
-class Lane:
-    span: int
-    micro_batches: tuple[int, ...]
-    window: int
-    split: int
-    """How many of its last backward passes are split."""
-
-
-def lanes(layout: Layout, routes: Routes, spans: Iterable[int]) -> dict[str, list[Lane]]:
-    """The schedule of each worker that holds these spans."""
-    found = defaultdict(list)
-    for index in spans:
-        span = layout.spans[index]
-        taken: dict[str, list[int]] = {worker: [] for worker in layout.pools[span.stage]}
-        for micro_batch, worker in enumerate(routes[index]):
-            taken[worker].append(micro_batch)
-        for worker, own in taken.items():
-            found[worker].append(Lane(index, tuple(own), span.window, span.split))
-    return found
-
-
-def successor(done: Pass, spans: int) -> Pass | None:
-    """The pass that waits for this one's result."""
-    span, micro_batch, kind = done
-    if kind == Kind.FORWARD:
-        return Pass(span, micro_batch, Kind.BACKWARD) if span == spans - 1 else Pass(span + 1, micro_batch, kind)
-    return Pass(span - 1, micro_batch, kind) if kind == Kind.BACKWARD and span else None
-
-
-class Agenda:
-    """What one worker still has to do in a step."""
-
-    def __init__(
-        self, layout: Layout, own: Sequence[Lane], done: Container[Pass] = (), halves: Iterable[Pass] = ()
-    ) -> None:
-        """A step that is taken up again has passes that are `done`, and second `halves` that are not."""
-        self._lanes = {lane.span: lane for lane in own}
-        self._forwards_first = layout.schedule == "gpipe"
-        self._spans, self._pipelines = len(layout.spans), max(map(len, layout.pools))
-        self._head_start = sum(layout.quotas[0]) + 2 * self._spans if len(own) == 1 else 0
-        """Of forward passes, in ticks. With one lane it outlasts the step."""
-        self._room = sum(max(lane.window, lane.split) for lane in own)
-        self._halves = deque(halves)
-        self._errands: list[Pass] = []
-        """The forward passes of micro-batches that mates have handed to us."""
-        self._follow_up: Pass | None = None
-        self._waiting: dict[int, deque[int]] = {}
-        self._held: dict[int, list[int]] = {}
-        for span, lane in self._lanes.items():
-            left = [m for m in lane.micro_batches if Pass(span, m, Kind.BACKWARD) not in done]
-            self._waiting[span] = deque(m for m in left if Pass(span, m, Kind.FORWARD) not in done)
-            self._held[span] = [m for m in left if Pass(span, m, Kind.FORWARD) in done]
-
-    @property
-    def finished(self) -> bool:
-        return all(map(self.has_finished, self._lanes))
-
-    @property
-    def spans(self) -> Iterable[int]:
-        return self._lanes.keys()
-
-    def has_finished(self, span: int) -> bool:
-        return not any(self.left(span))
-
-    def left(self, span: int) -> tuple[int, int, int]:
-        """How many passes of each kind."""
-        forwards = len(self._waiting[span]) + sum(one.span == span for one in self._errands)
-        begun = len(self._held[span]) + (self._follow_up is not None and self._follow_up.span == span)
-        return forwards, forwards + begun, sum(half.span == span for half in self._halves)
-
-    def own_left(self, span: int) -> int:
-        """How many micro-batches, without errands."""
-        return len(self._waiting[span]) + len(self._held[span])
-
-    def spare(self, arrived: Container[Pass]) -> list[Pass]:
-        """The next passes of the micro-batches that need nothing more from anyone, the most urgent first."""
-        last = self._spans - 1
-        found = [Pass(span, m, Kind.BACKWARD) for span, held in self._held.items() if span < last for m in held]
-        found += [Pass(last, m, Kind.FORWARD) for m in self._waiting.get(last, ())]
-        return sorted((one for one in found if not last or one in arrived), key=self._due)
-
-    def give_up(self, one: Pass) -> None:
-        (self._waiting if one.kind == Kind.FORWARD else self._held)[one.span].remove(one.micro_batch)
-
-    def adopt(self, span: int, micro_batch: int) -> None:
-        self._errands.append(Pass(span, micro_batch, Kind.FORWARD))
-
-    def splits(self, one: Pass) -> bool:
-        lane = self._lanes[one.span]
-        return one.kind == Kind.BACKWARD and lane.split > 0 and one.micro_batch in lane.micro_batches[-lane.split :]
-
-    def take(self, arrived: Container[Pass], idle: bool = True) -> Pass | None:
-        """The pass to run now, given those whose input is here. Second halves wait until the worker is `idle`."""
-        if (chosen := self._follow_up) is not None:  # At once, so that an errand needs no place in a window.
-            self._follow_up = None
-            return chosen
-        crowded = len(self._halves) + sum(map(len, self._held.values())) > self._room
-        chosen = min(self._ready(arrived), key=self._due, default=None)
-        if self._halves and (crowded or (idle and chosen is None)):
-            return self._halves.popleft()
-        if chosen is not None and chosen in self._errands:
-            self._errands.remove(chosen)
-            self._follow_up = chosen._replace(kind=Kind.BACKWARD)
-        elif chosen is not None and chosen.kind == Kind.FORWARD:
-            self._waiting[chosen.span].remove(chosen.micro_batch)
-            self._held[chosen.span].append(chosen.micro_batch)
-        elif chosen is not None:
-            self._held[chosen.span].remove(chosen.micro_batch)
-            if self.splits(chosen):
-                self._halves.append(chosen._replace(kind=Kind.WEIGHTS))
-        return chosen
-
-    def _ready(self, arrived: Container[Pass]) -> list[Pass]:
-        ready = [
-            one
-            for one in self._errands
-            if one.span == 0 or one in arrived
-            if one.span == self._spans - 1 or one._replace(kind=Kind.BACKWARD) in arrived
-        ]
-        ready += filter(None, (self._next_forward(span, arrived) for span in self._waiting))
-        if not (self._forwards_first and any(self._waiting.values())):
-            backwards = (Pass(span, m, Kind.BACKWARD) for span, held in self._held.items() for m in held)
-            ready += filter(arrived.__contains__, backwards)
-        return ready
-
-    def _next_forward(self, span: int, arrived: Container[Pass]) -> Pass | None:
-        held, window = self._held[span], self._lanes[span].window
-        for skipped, micro_batch in enumerate(islice(self._waiting[span], window)):
-            forward = Pass(span, micro_batch, Kind.FORWARD)
-            if span == 0 or forward in arrived:
-                return forward if skipped + sum(m < micro_batch for m in held) < window else None
-        return None
-
-    def _due(self, one: Pass) -> float:
-        """When it would run if each pipeline took in one micro-batch, and moved all on by one span, at each tick."""
-        forward = one.kind == Kind.FORWARD and one not in self._errands
-        place = one.span - self._head_start if forward else 2 * self._spans - one.span
-        return one.micro_batch / self._pipelines + place
-
-
-class Timed(NamedTuple):
-    what: Pass
-    start: float
-    end: float
-
-
-def timeline(
-    layout: Layout, seconds: Callable[[str, Pass, bool], float], latency: float = 0.0
-) -> dict[str, list[Timed]]:
-    """Plays one step, and gives each worker's passes in order. Raises if some could never run.
-
-    `seconds` takes the worker, the pass, and whether it is split.
-    """
-    routes = layout.routes()
-    agendas = {worker: Agenda(layout, own) for worker, own in lanes(layout, routes, range(len(routes))).items()}
-    played: dict[str, list[Timed]] = {worker: [] for worker in agendas}
-    arrived: set[Pass] = set()
-    # At the same instant, arrivals come before the workers that look for them.
-    wakes: list[tuple[float, bool, str, tuple[Pass, ...]]] = sorted((0.0, True, w, ()) for w in agendas)
-    while wakes:
-        now, looks, worker, arrivals = heapq.heappop(wakes)
-        agenda, own = agendas[worker], played[worker]
-        if not looks:
-            arrived.update(arrivals)
-            heapq.heappush(wakes, (now, True, worker, ()))
-        elif not (own and own[-1].end > now) and (chosen := agenda.take(arrived)):
-            end = now + seconds(worker, chosen, agenda.splits(chosen))
-            own.append(Timed(chosen, now, end))
-            heapq.heappush(wakes, (end, True, worker, ()))
-            if following := successor(chosen, len(routes)):
-                taker = routes[following.span][following.micro_batch]
-                heapq.heappush(wakes, (end + (latency if taker != worker else 0), False, taker, (following,)))
-    if stuck := [worker for worker, agenda in agendas.items() if not agenda.finished]:
-        raise AssertionError(f"The schedule deadlocks at {stuck}.")
-    return played
+def successor(done: Pass, chunks: int) -> Pass | None:
+    """The pass that takes the result of `done` as its input, in a model of so many `chunks`."""
+    chunk, micro_batch, kind = done
+    if kind == PassKind.FORWARD:
+        is_last = chunk == chunks - 1
+        return Pass(chunk, micro_batch, PassKind.BACKWARD) if is_last else Pass(chunk + 1, micro_batch, kind)
+    return Pass(chunk - 1, micro_batch, kind) if kind == PassKind.BACKWARD and chunk else None

@@ -1,1 +1,15 @@
-"""Runs a schedule, exchanges gradients, catches up and takes snapshots."""
+"""A worker process: it holds the layers of one pipeline stage, and trains them on the coordinator's commands.
+
+Start with train_step.py, which shows one step from data to commit.
+
+    train_step.py   one training step
+    pipeline.py     runs the step's forward passes, backward passes and all-reduces in the schedule's order
+    attempt.py      runs one pass, and keeps the finished passes so that a fault does not waste them
+    router.py       sends each pass's output to the worker that needs it
+    replica.py      the worker's parameters and optimizer state, and their hashes
+    loading.py      fetches the layers that a new layout assigns to the worker
+    catch_up.py     brings a worker that is behind up to date, from a peer replica
+    protocol.py     turns the coordinator's commands into tasks, and the results into reports; it has no I/O
+    trainer.py      runs those tasks, on the training thread
+    process.py      the process's entry point, and its network thread
+"""

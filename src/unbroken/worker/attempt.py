@@ -1,81 +1,88 @@
-"""One worker's work on one step. It outlives a generation, so that a fault need not waste it."""
+"""Runs single passes, and records them so that a step that a fault interrupts can be repaired instead of redone."""
 
 from collections.abc import Container
 
-from unbroken.exact.digests import digest, keyed
-from unbroken.exact.step import Step
-from unbroken.exact.tensors import Tensors, dense, memory_of
+from unbroken.comm.messages import Progress
+from unbroken.device.host import memory_of
+from unbroken.numerics.digests import digest, keyed
+from unbroken.numerics.step import Step
+from unbroken.numerics.tensors import Tensors, dense
 from unbroken.plan.layout import Layout
-from unbroken.plan.schedule import Kind, Pass, successor
-from unbroken.wire.messages import Progress
+from unbroken.plan.schedule import Pass, PassKind, successor
 
 
 class Attempt:
+    """One worker's work so far on one step. It can outlive a change of layout."""
+
     def __init__(self, step: Step, layout: Layout, generation: int, repairable: bool) -> None:
         self.step = step
         self.generation = generation
-        """The last generation in which the coordinator counted these passes as ours."""
+        """The last generation in which the coordinator accepted these passes."""
         self.done: set[Pass] = set()
-        self.halves: list[Pass] = []
-        """Second halves of backward passes, still to run."""
+        self.deferred: list[Pass] = []
+        """The weight-gradient passes that split backward passes have deferred, and that have yet to run."""
         self.sent: dict[Pass, Tensors] = {}
-        """The inputs that we made for other passes, in case their worker is lost."""
-        self.balance = 0
-        """Hashes of what we made, less those of what we took. Over all voters they cancel, unless someone took
-        tensors from a lost worker that are not what its replacement computed."""
+        """This worker's outputs, by the pass that consumes them. They are sent again if that pass's worker is lost."""
         self._layout, self._repairable = layout, repairable
-        self._forwards: dict[Pass, tuple[Tensors, int]] = {}
-        """For each forward pass that waits for its backward pass: its inputs, and what it added to the balance."""
+        self._checksum = 0
+        self._in_flight: dict[Pass, tuple[Tensors, int]] = {}
+        """For each forward pass whose backward pass has yet to run: its inputs, and what it added to the checksum."""
 
-    def run(self, one: Pass, inputs: Tensors, split: Container[int] | None) -> tuple[Pass, Tensors] | None:
-        """Runs a pass. Returns the pass that waits for it, and the inputs for that one.
+    @property
+    def checksum(self) -> int:
+        """The hashes of all tensors sent, minus those of all tensors received, modulo 2**64.
 
-        `split` has the layers whose backward pass is split in two, or is None if the schedule wants the pass whole. It
-        can be empty, since each host measures for itself what is worth splitting.
+        Over all workers these add up to 0, unless a lost worker had sent other bits than its replacement computed.
         """
-        layers = self._layout.spans[one.span].layers
-        if one.kind == Kind.WEIGHTS:
-            self.step.second_half(layers, one.micro_batch)
-            self.halves.remove(one)
+        return self._checksum % 2**64
+
+    def run(self, pass_: Pass, inputs: Tensors, split: Container[int] | None) -> tuple[Pass, Tensors] | None:
+        """Runs a pass. Returns the next pass of that micro-batch and its inputs, if there is one.
+
+        `split` has the layers whose backward pass is split in two, or is None if the schedule does not split this pass.
+        It can be empty, since each host measures for itself which layers are worth splitting.
+        """
+        layers = self._layout.chunks[pass_.chunk].layers
+        if pass_.kind == PassKind.WEIGHTS:
+            self.step.backward_weights(layers, pass_.micro_batch)
+            self.deferred.remove(pass_)
             return None
-        if one.kind == Kind.FORWARD:
-            balance = -self._hash(one, inputs) if one.span else 0  # Nobody made the first span's inputs.
-            outputs = self.step.forward(layers, one.micro_batch, inputs)
+        if pass_.kind == PassKind.FORWARD:
+            checksum = -self._hash(pass_, inputs) if pass_.chunk else 0  # The first chunk loads its own inputs.
+            outputs = self.step.forward(layers, pass_.micro_batch, inputs)
         else:
-            del self._forwards[one._replace(kind=Kind.FORWARD)]
-            balance = -self._hash(one, inputs)
-            outputs = self.step.backward(layers, one.micro_batch, inputs, split or ())
-            self.halves += [one._replace(kind=Kind.WEIGHTS)] if split is not None else []
-        self.done.add(one)
-        if following := successor(one, len(self._layout.spans)):
+            del self._in_flight[pass_._replace(kind=PassKind.FORWARD)]
+            checksum = -self._hash(pass_, inputs)
+            outputs = self.step.backward(layers, pass_.micro_batch, inputs, split or ())
+            self.deferred += [pass_._replace(kind=PassKind.WEIGHTS)] if split is not None else []
+        self.done.add(pass_)
+        if next_pass := successor(pass_, len(self._layout.chunks)):
             outputs = self._packed(outputs)
-            balance += self._hash(following, outputs)
+            checksum += self._hash(next_pass, outputs)
             if self._repairable:
-                self.sent[following] = outputs
-        if one.kind == Kind.FORWARD:
-            self._forwards[one] = inputs, balance
-        self.balance += balance
-        return (following, outputs) if following else None
+                self.sent[next_pass] = outputs
+        if pass_.kind == PassKind.FORWARD:
+            self._in_flight[pass_] = inputs, checksum
+        self._checksum += checksum
+        return (next_pass, outputs) if next_pass else None
 
     def forget(self, forward: Pass) -> Tensors:
-        """Undoes a forward pass, for another worker to run again. Returns its inputs."""
-        inputs, balance = self._forwards.pop(forward)
-        self.step.forget(self._layout.spans[forward.span].layers, forward.micro_batch)
+        """Undoes a forward pass, so that another worker can take over the micro-batch. Returns the pass's inputs."""
+        inputs, checksum = self._in_flight.pop(forward)
+        self.step.forget(self._layout.chunks[forward.chunk].layers, forward.micro_batch)
         self.done.remove(forward)
-        self.sent.pop(forward._replace(span=forward.span + 1), None)
-        self.balance -= balance
+        self.sent.pop(forward._replace(chunk=forward.chunk + 1), None)
+        self._checksum -= checksum
         return inputs
 
     def progress(self) -> Progress | None:
-        """What a repair of this step could keep."""
+        """The passes that a repair could keep, for the coordinator. None if this attempt cannot be repaired."""
         if not self._repairable:
             return None
         return Progress(self.step.number, self.generation, self._layout.cuts, tuple(sorted(self.done)))
 
-    # Only these two look into tensors, so the simulation can run all the rest.
-
     def _packed(self, tensors: Tensors) -> Tensors:
         return tuple(None if t is None else dense(t).requires_grad_(t.requires_grad) for t in tensors)
 
-    def _hash(self, one: Pass, tensors: Tensors) -> int:
-        return keyed(*map(int, one), *["" if t is None else digest(memory_of(t)) for t in tensors])
+    def _hash(self, pass_: Pass, tensors: Tensors) -> int:
+        return keyed(*map(int, pass_), *["" if t is None else digest(memory_of(t)) for t in tensors])

@@ -1,4 +1,4 @@
-"""How long each call into the user's code may take (`--call-timeout`), and whether the present one has overrun.
+"""How long each call into the user's code may take (`--call-timeout`), and whether the current one has exceeded that.
 
 The training thread says when calls begin and end. The network thread keeps the time, so a freeze of the whole process
 counts neither against a call nor towards its measured time.
@@ -11,16 +11,17 @@ import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
-from unbroken.exact.facts import BUILDING, CallTimes
-from unbroken.wire.messages import SlowCall
-from unbroken.wire.timings import FIRST_CALL
+from unbroken.comm.messages import SlowCall
+from unbroken.comm.timings import FIRST_CALL
+from unbroken.numerics.names import BUILDING
+from unbroken.preflight.profile import CallTimes
 
 _OVERRUN = 0.97
-"""The share of its timeout at which a call is given up, which leaves time to tell the coordinator."""
+"""The fraction of its timeout at which a call counts as hung, which leaves time to tell the coordinator."""
 _MARGIN = 3
 """By default, a call may take this many times its longest measured time."""
 _FIRST_MARGIN = 10
-"""The same for a first call, which only the preflight has measured, with the host to itself."""
+"""The same factor for a first call, which only the preflight has measured, on an otherwise idle host."""
 _COMPILING = 5
 """One call may spend this many first-call timeouts in a compiler. That time does not count against its own timeout."""
 _COMPILERS = re.compile(
@@ -37,7 +38,7 @@ class _Call:
     first: bool
     began: float = field(default_factory=time.monotonic)
     timed: bool = False
-    """Whether a tick has found it under way."""
+    """Whether the network thread has seen this call running."""
     seconds: float = 0.0
     compiling: float = 0.0
     """Seconds in a compiler, which are not among `seconds`."""
@@ -47,7 +48,7 @@ class CallTimer:
     def __init__(
         self, deadline: float, fixed: float | None, preflight: Mapping[str, CallTimes], restarted: bool
     ) -> None:
-        """`fixed` is `--call-timeout`, if it was given. Build it on the training thread."""
+        """`fixed` is `--call-timeout`, if it was given. Create the timer on the training thread."""
         self.slowest: SlowCall | None = None
         """The call whose measured time has raised its timeout furthest above the deadline, if any has."""
         self._deadline, self._fixed, self._preflight, self._restarted = deadline, fixed, preflight, restarted
@@ -56,9 +57,9 @@ class CallTimer:
         self._call: _Call | None = None
         self._now = 0.0
         self._longest: dict[str, float] = {}
-        """By name, leaving out first calls."""
+        """The longest measured seconds of each call, leaving out first calls."""
         self._timeouts: dict[str, float] = {}
-        """By name, for the calls that have had their first."""
+        """The timeout of each call that has run at least once."""
         self._kinds: set[str] = set()
         """The names of the calls so far, without the numbers of their layers."""
         for name, times in preflight.items():
@@ -66,9 +67,9 @@ class CallTimer:
                 self._measured(name, times.shortest)
 
     def announce(self, name: str) -> float:
-        """Ends the present call, and begins the next unless `name` is empty.
+        """Ends the current call, and begins the next unless `name` is empty.
 
-        Returns the seconds for which the new call may hold the GIL before its host counts it as hung.
+        Returns the seconds for which the new call may hold the GIL before the agent counts it as hung.
         """
         if (ended := self._call) and not ended.name.startswith(BUILDING):
             if not ended.first and ended.seconds > self._longest.get(ended.name, 0):
@@ -86,11 +87,11 @@ class CallTimer:
 
     @property
     def in_long_call(self) -> bool:
-        """Whether the present call has used half of its timeout, so that `overrun` should be asked more often."""
+        """Whether the current call has used half of its timeout, so that `overrun` should be asked more often."""
         return (call := self._call) is not None and call.seconds > call.timeout / 2
 
     def overrun(self, now: float) -> int:
-        """How many of its timeouts the present call has lasted. The network thread calls this at each tick."""
+        """How many of its timeouts the current call has lasted. The network thread calls this at each tick."""
         call, elapsed, self._now = self._call, now - self._now, now
         if call is None:
             return 0
@@ -103,7 +104,7 @@ class CallTimer:
         return int(call.seconds / (_OVERRUN * call.timeout))
 
     def _first_timeout(self, name: str) -> float:
-        """A restarted worker goes by the preflight alone, or a call that always hangs would take very long to fail."""
+        """First calls get longer. Not on a restarted worker, or a call that always hangs would take long to fail."""
         kind, times = re.sub(r"\d+", "", name), self._preflight.get(name)
         measured = max(self._fixed or self._deadline, _FIRST_MARGIN * times.longest if times else 0)
         unknown = times is None or not (kind in self._kinds or self._restarted)

@@ -1,41 +1,83 @@
-"""The state that a worker vouches for: its parts of the model, and the hashes that they must still have."""
+"""A worker's copy of its stage's parameters and optimizer state, with the hashes that detect flipped bits in it."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
 
-from unbroken.exact.facts import Facts
-from unbroken.exact.model import Model, describe_part
-from unbroken.wire.messages import Holding
-from unbroken.worker.heap import trim_after
-from unbroken.worker.transfer import KeptUpdates
+from unbroken.comm.messages import StateHashes
+from unbroken.errors import UnbrokenError
+from unbroken.numerics.accumulator import Bucket
+from unbroken.numerics.evaluation import Evaluation
+from unbroken.numerics.model import Model, describe_state
+from unbroken.numerics.step import Step
+from unbroken.numerics.step_result import StepResult
+from unbroken.preflight.profile import JobProfile
+from unbroken.worker.attempt import Attempt
+from unbroken.worker.updates import UpdateLog
 
 
 class Corrupt(Exception):
-    """The state does not have the hash that it should."""
+    """Some state does not have the hash that it should have."""
+
+
+class Numerics(NamedTuple):
+    """The classes that compute on a model. The simulation passes its own, along with a stand-in model."""
+
+    bucket: type[Bucket] = Bucket
+    step: type[Step] = Step
+    evaluation: type[Evaluation] = Evaluation
 
 
 class Replica:
-    def __init__(self, model: Model, facts: Facts) -> None:
-        self.model, self.facts = model, facts
-        self.holding = Holding()
-        self.kept = KeptUpdates()
+    """The layer states that a worker holds. Only those with an entry in `state_hashes` are valid."""
 
-    def check(self) -> None:
-        """Hashes the state again, to find bits that have flipped since `vouch`."""
-        for name, digests in self.holding.digests.items():
-            if self.model.parts[name].digests() != digests:
-                raise Corrupt(f"the state of {describe_part(name)} changed between two updates")
+    def __init__(self, model: Model, profile: JobProfile, numerics: Numerics) -> None:
+        self.model, self.profile, self.numerics = model, profile, numerics
+        self.state_hashes = StateHashes()
+        self.attempt: Attempt | None = None
+        """The work done so far on the next step."""
+        self.last_step: Step | None = None
+        """The step that was just applied. Learners can be sent its summed gradients until the next step begins."""
+        self.update_log = UpdateLog()
 
-    def vouch(self, step: int) -> None:
-        """Hashes the model as it is now, and records that as the state after `step`."""
-        self.holding = Holding(step, self.model.digests())
+    def new_bucket(self, names: Sequence[str], repairable: bool = False) -> Bucket:
+        """Allocates the gradient accumulators of these layer states."""
+        layer_states = [self.model.layer_states[name] for name in names]
+        return self.numerics.bucket(layer_states, self.profile.order.micro_batches, self.model.device, repairable)
 
-    def keep(self, parts: list[str], also: Sequence[str] = ()) -> None:
-        """Drops all other parts. Those in `also` stay in the model, but are no longer vouched for."""
-        dropped = self.holding.digests.keys() - {*parts, *also}
-        self.holding = Holding(self.holding.step, {part: self.holding.digests[part] for part in parts})
-        self.model.keep([*parts, *also])
-        trim_after(self.facts.state_bytes(dropped))
+    def verify(self) -> None:
+        """Hashes the state again, and raises `Corrupt` if it has changed since it was last updated or loaded."""
+        for name, digests in self.state_hashes.digests.items():
+            if self.model.layer_states[name].digests() != digests:
+                raise Corrupt(f"the state of {describe_state(name)} changed between two updates")
 
-    def forget(self) -> None:
-        self.holding, self.kept = Holding(), KeptUpdates()
+    def apply(self, step: Step, result: StepResult) -> None:
+        """Steps the optimizers with the gradients of a committed step, and hashes the new state."""
+        self.verify()  # The wait for a decision can be long, and the update would give corrupt state a valid hash.
+        self.attempt, self.last_step = None, step
+        try:
+            step.apply(result)
+        except UnbrokenError:
+            self.clear()  # Some optimizers may have stepped and others not.
+            raise
+        self.state_hashes = StateHashes(step.number, self.model.digests())
+
+    def accept(self, name: str, agreed: StateHashes) -> None:
+        """Marks a layer state that was just loaded as valid, provided that it has the hash that the run agreed on."""
+        digests = self.model.layer_states[name].digests()
+        if digests != agreed.digests.get(name, digests):  # Before step 1 no hashes have been agreed.
+            raise Corrupt(f"{describe_state(name)} did not have the agreed hash once it was loaded")
+        self.state_hashes = StateHashes(agreed.step, self.state_hashes.digests | {name: digests})
+
+    def keep(self, names: Collection[str], outdated: Sequence[str] = ()) -> None:
+        """Drops all other layer states. The `outdated` ones stay in memory to be caught up, but are not valid."""
+        dropped = self.state_hashes.digests.keys() - {*names, *outdated}
+        valid = {name: self.state_hashes.digests[name] for name in names}
+        self.state_hashes = StateHashes(self.state_hashes.step, valid)
+        self.model.keep([*names, *outdated])
+        self.model.device.release_memory(self.profile.state_bytes(dropped))
+
+    def clear(self) -> None:
+        """Drops all state."""
+        self.state_hashes, self.update_log = StateHashes(), UpdateLog()
+        self.attempt = self.last_step = None
         self.model.keep(())

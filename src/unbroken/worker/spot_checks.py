@@ -1,10 +1,10 @@
-"""A worker's side of the spot checks: it samples its own work, has fresh processes compute it again, and compares.
+"""A worker's side of the spot checks: it samples its own work, and checker processes compute the samples again.
 
 Every step, one micro-batch of each layer goes to the checker process of the host that computed it. That finds a layer,
 loss or data set whose result depends on what a process did before. Less often, each worker sends a sample of each of
 its layers to another host, which finds a machine that computes wrongly.
 
-The training thread submits samples. The network thread takes the answers, and the samples of other hosts.
+The training thread submits samples. The network thread receives the answers, and other hosts' samples.
 """
 
 import itertools
@@ -12,101 +12,114 @@ import os
 import socket
 import time
 from collections.abc import Callable, Collection, Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 
 import msgspec
 import torch
 
-from unbroken.exact.digests import keyed
-from unbroken.exact.facts import Facts, layer_name
-from unbroken.exact.parts import is_stock
-from unbroken.exact.samples import Named, PassSample, Sample, Sampler, UpdateSample, chosen_micro_batch
-from unbroken.exact.step import Step
-from unbroken.exact.tensors import memory_of
-from unbroken.exact.verdict import Verdict
-from unbroken.wire import messages as m
-from unbroken.wire.descriptors import send_with_file
-from unbroken.wire.names import host_of, machine_of
-from unbroken.wire.sample_files import contents, new_file, write_samples
-from unbroken.wire.sockets import encode
-from unbroken.worker.heap import available_memory
-from unbroken.worker.mail import Abandoned, Key, Letter, Mail
+from unbroken.comm.messages import host_of, machine_of
+from unbroken.comm.sample_files import contents, new_file, write_samples
+from unbroken.comm.sockets import encode
+from unbroken.comm.spot_checks import PrioritizeChecks, SpotCheck, SpotCheckResult, Unchecked, send_with_file
+from unbroken.comm.transport import Abandoned, Key, Message, Transport
+from unbroken.device.host import memory_of
+from unbroken.device.interface import get_device
+from unbroken.numerics.digests import keyed
+from unbroken.numerics.layer_state import is_stock
+from unbroken.numerics.names import layer_name
+from unbroken.numerics.samples import Named, PassSample, Sample, Sampler, UpdateSample, chosen_micro_batch
+from unbroken.numerics.step import Step
+from unbroken.numerics.step_result import StepResult
+from unbroken.preflight.profile import JobProfile
 from unbroken.worker.replica import Replica
 
 _PERIOD = 32
 """Steps between two checks of a worker's layer on another host, and between two checks of an update."""
 _LAG = 16
-"""Steps by which training may run ahead of the checks. At half as many, the checker stops giving way to training."""
-_PATIENCE = 20.0
+"""Steps by which training may run ahead of the checks. At half as many, the checker's priority is raised."""
+_TIMEOUT = 20.0
 """Seconds that training waits for an answer. After that it goes on unchecked, with a warning, until one comes."""
-_SMALL = 64 << 20
-"""Bytes of samples that a worker may have waiting. A larger sample waits alone, and only if the host has room."""
-_LAST = 4 << 20
+_PENDING_BYTES = 64 << 20
+"""Bytes of samples that a worker may have pending. A larger sample is checked alone, if the host has the memory."""
+_LAST_STEP_BYTES = 4 << 20
 """In the last step, further layers go to another host only while their state adds up to fewer bytes than this."""
 _COPIES = 5
 """A check takes this many times its sample's memory: the file, the layer as it is built, gradients, activations."""
-_CHUNK = 4 << 20
+_PIECE_BYTES = 4 << 20
 _REQUEST, _ANSWER = "spot check", "spot check answer"
 
 
 @dataclass
 class _Check:
+    """Samples of this worker's that have been submitted, and have no answer yet."""
+
     step: int
     size: int
     file: int | None = None
-    """Only for a check on another host. We keep the file, since we may have to ask again."""
+    """The samples' file descriptor, for a check on another host, which may have to be sent again. Otherwise None."""
     peers: list[str] = field(default_factory=list)
-    """One worker of each host that we may ask. The first has been asked."""
+    """One worker on each host that could run the check. The first has been asked."""
     generation: int = 0
-    objections: list[tuple[str, str]] = field(default_factory=list)
+    disagreements: list[tuple[str, str]] = field(default_factory=list)
     """The peers whose checkers got other results, each with the first result that differs."""
+
+
+@dataclass
+class _UpdateCheck:
+    """A failed check of an update counts only if the run keeps that update. The replicas' hashes may outvote it."""
+
+    kept: bool | None = None
+    """None until the coordinator has compared the hashes."""
+    mismatch: str = ""
 
 
 class SpotChecks:
     def __init__(
-        self,
-        facts: Facts,
-        mail: Mail,
-        host: socket.socket,
-        post: Callable[[Callable[[], None]], None],
+        self, profile: JobProfile, transport: Transport, host: socket.socket, post: Callable[[Callable[[], None]], None]
     ) -> None:
-        """`post` has a call made on the network thread."""
-        self.mismatch = ""
-        """What was found, in words. The run must stop."""
+        """`host` leads to this host's agent, which runs the checkers. `post` runs a call on the network thread."""
         self.step = 0
-        """The latest that we have sampled. Our state's step will not do for a finding, since we may drop the state."""
-        self._facts, self._mail, self._host, self._post = facts, mail, host, post
+        """The latest step that was sampled. A mismatch is reported with it, since the state may be gone by then."""
+        self._profile, self._transport, self._host, self._post = profile, transport, host, post
         self._ids = itertools.count()
         self._checks: dict[int, _Check] = {}
-        """Those of our own work that have no answer yet."""
+        self._update_checks: dict[int, _UpdateCheck] = {}
+        self._mismatch = ""
         self._for_peers: dict[int, tuple[str, int, int]] = {}
-        """Checks that our host runs for other hosts: who asked, in which generation, and the id that they gave it."""
+        """Checks that this host runs for others: the worker that asked, its generation, and its id for the check."""
         self._arriving: dict[str, int] = {}
         """For each peer, the file of a sample that is still on its way."""
         self._answered = 0.0
         self._given_up = False
         for kind in (_REQUEST, _ANSWER):
-            mail.subscribe(kind, lambda *arguments: post(partial(self._take_letter, *arguments)))
+            transport.subscribe(kind, lambda *arguments: post(partial(self._take_message, *arguments)))
+
+    @property
+    def mismatch(self) -> str:
+        """The description of a failed check, for the user. Once there is one, the run must stop."""
+        updates = (check.mismatch for check in list(self._update_checks.values()) if check.kept)
+        return self._mismatch or max(updates, default="")
 
     # For the training thread.
 
     def sampler(self, step: int, layers: Sequence[int]) -> Sampler:
-        """All workers use the network for this in the same few steps, so that the others are not held up."""
-        chosen = {layer: chosen_micro_batch(step, layer, self._facts.order.micro_batches) for layer in layers}
-        if step == self._facts.steps:
+        """Chooses what to record in a step. All workers send to other hosts in the same steps, so most stay fast."""
+        chosen = {layer: chosen_micro_batch(step, layer, self._profile.order.micro_batches) for layer in layers}
+        if step == self._profile.steps:
             return Sampler(chosen, self._last_layers(layers))
         return Sampler(chosen, [layer for place, layer in enumerate(layers) if (step + place) % _PERIOD == 0])
 
     def _last_layers(self, layers: Sequence[int]) -> list[int]:
-        """Those that another host checks in the run's last step, which waits for that. Replicas pick differently."""
-        order = sorted(layers, key=lambda layer: keyed(self._mail.me, layer))
-        sizes = itertools.accumulate(self._facts.state_bytes(self._facts.parts((layer,))) for layer in order)
-        return [layer for layer, size in zip(order, sizes, strict=True) if size < (_LAST, _SMALL)[layer == order[0]]]
+        """The layers that another host checks before the run's last step commits. Replicas choose different ones."""
+        order = sorted(layers, key=lambda layer: keyed(self._transport.me, layer))
+        sizes = itertools.accumulate(self._profile.state_bytes(self._profile.layer_states((layer,))) for layer in order)
+        limits = [_PENDING_BYTES, *[_LAST_STEP_BYTES] * (len(order) - 1)]
+        return [layer for layer, size, limit in zip(order, sizes, limits, strict=True) if size < limit]
 
     def submit(self, step: Step, replica: Replica, generation: int, peers: Callable[[], Collection[str]]) -> None:
-        """Before the vote, once the state has been checked. In the run's last step it waits for every answer."""
+        """Sends off the passes that `step` has recorded. In the run's last step, it waits for every answer."""
         sampler, step.sampler, self.step = step.sampler, None, step.number
         remote = self._arriving or any(check.file is not None for check in list(self._checks.values()))
         others = self._other_hosts(peers(), step.number) if remote or (sampler and sampler.first) else []
@@ -114,68 +127,74 @@ class SpotChecks:
             self._post(partial(self._ask_again, generation, step.number, others))
         local: list[tuple[Sample, Named]] = []
         for (layer, micro_batch), recording in sampler.recordings.items() if sampler else ():
-            parts = self._facts.parts((layer,))
-            weights = {part: replica.holding.digests[part].weights for part in parts}
-            tensors = {name: t for part in parts for name, t in replica.model.parts[part].weights().items()}
+            names = self._profile.layer_states((layer,))
+            weights = {name: replica.state_hashes.digests[name].weights for name in names}
+            tensors = {key: t for name in names for key, t in replica.model.layer_states[name].weights().items()}
             sample = PassSample(step.number, layer, micro_batch, weights, recording.results)
-            if not (recording.complete and self._has_room(named := recording.tensors | tensors, layer)):
+            if not (recording.complete and self._has_memory(named := recording.tensors | tensors, layer)):
                 continue
             if others and sampler and sampler.first.get(layer) == micro_batch:
                 self._submit([(sample, named)], step.number, generation, others)
                 continue
-            if local and _size(named, *(named for _, named in local)) > _SMALL:
+            if local and _size(named, *(named for _, named in local)) > _PENDING_BYTES:
                 self._submit(local, step.number, generation)
                 local = []
             local.append((sample, named))
         if local:
             self._submit(local, step.number, generation)
-        if step.number == self._facts.steps:
+        if step.number == self._profile.steps:
             self._wait(generation, lambda: not self._checks)
 
-    def before_update(self, step: Step, replica: Replica, room: int) -> list[tuple[str, str, Named]]:
-        """Copies of the parts whose update is to be checked, with their hashes. They take at most `room` bytes.
+    @contextmanager
+    def checking_update(self, step: Step, replica: Replica, result: StepResult, spare_memory: int) -> Iterator[None]:
+        """Wraps an update. In some steps it samples the state from before it, for the checker to update again."""
+        self.settle_updates(kept=True)  # This step would not have committed if the last one's hashes had differed.
+        is_due = step.number % _PERIOD == _PERIOD // 2 or step.number == self._profile.steps - 1
+        copies = self._copy_states(replica, min(spare_memory // 2, _PENDING_BYTES)) if is_due else {}
+        before = replica.state_hashes.digests
+        yield
+        samples: list[tuple[Sample, Named]] = []
+        for name, state in copies.items():
+            views, after = step.views_of(name), replica.state_hashes.digests[name].state
+            sample = UpdateSample(result, name, [(view.scale, view.amax) for view in views], before[name].state, after)
+            samples.append((sample, state | {f"sum {i}": view.copy_of_totals() for i, view in enumerate(views)}))
+        if samples and not self._given_up:
+            self._update_checks[number := next(self._ids)] = _UpdateCheck()
+            self._send(number, samples, step.number, [], 0)
 
-        PyTorch's own optimizers hide no state, so one part is enough for them: it shows the learning rate.
+    def settle_updates(self, kept: bool) -> None:
+        """Says whether the run has kept or discarded the updates that were sampled since the last call."""
+        for check in list(self._update_checks.values()):
+            check.kept = kept if check.kept is None else check.kept
+
+    def _copy_states(self, replica: Replica, memory: int) -> dict[str, Named]:
+        """Copies the layer states whose updates are to be checked, smallest first, as far as `memory` bytes allow.
+
+        PyTorch's own optimizers have no hidden state, so one layer state is enough to check the learning rate.
         """
-        if step.number % _PERIOD != _PERIOD // 2 and step.number != self._facts.steps - 1:
-            return []
-        parts = [part for part in replica.model.parts.values() if part.optimizer is not None]
-        parts.sort(key=lambda part: self._facts.state_bytes([part.name]))
-        copies, room = [], min(room // 2, _SMALL)
-        for part in (part for part in parts if part is parts[0] or not is_stock(part.optimizer)):
-            if (room := room - 2 * self._facts.state_bytes([part.name])) >= 0:
-                state: Named = {name: tensor.clone() for name, tensor in part.state().items()}
-                copies.append((part.name, replica.holding.digests[part.name].state, state))
+        trained = [state for state in replica.model.layer_states.values() if state.optimizer is not None]
+        trained.sort(key=lambda state: self._profile.state_bytes([state.name]))
+        copies: dict[str, Named] = {}
+        for state in (state for state in trained if state is trained[0] or not is_stock(state.optimizer)):
+            if (memory := memory - 2 * self._profile.state_bytes([state.name])) >= 0:
+                copies[state.name] = {name: tensor.clone() for name, tensor in state.state().items()}
         return copies
 
-    def after_update(
-        self, copies: list[tuple[str, str, Named]], step: Step, replica: Replica, verdict: Verdict
-    ) -> None:
-        samples: list[tuple[Sample, Named]] = []
-        for part, before, state in copies:
-            slots, after = step.slots_of(part), replica.holding.digests[part].state
-            sums = {f"sum {place}": slot.copy_of_totals() for place, slot in enumerate(slots)}
-            samples.append(
-                (UpdateSample(verdict, part, [(s.grid, s.peak) for s in slots], before, after), state | sums)
-            )
-        if samples and not self._given_up:
-            self._send(samples, step.number, [], 0)
-
     def _other_hosts(self, peers: Collection[str], step: int) -> list[str]:
-        """One peer of each other host, those on other machines first. The order changes with each period.
+        """One peer on each other host, with those on other machines first. The order changes with each period.
 
         Each worker starts after its own name, so that a group's samples do not all go to the same host.
         """
-        me = self._mail.me
+        me = self._transport.me
         others = list({host_of(peer): peer for peer in sorted(peers) if host_of(peer) != host_of(me)}.values())
         start = (sum(peer < me for peer in others) + step // _PERIOD) % len(others) if others else 0
         return sorted(others[start:] + others[:start], key=lambda peer: machine_of(peer) == machine_of(me))
 
-    def _has_room(self, tensors: Named, layer: int) -> bool:
-        if (size := _size(tensors)) <= _SMALL or _COPIES * size <= available_memory():
+    def _has_memory(self, tensors: Named, layer: int) -> bool:
+        if (size := _size(tensors)) <= _PENDING_BYTES or _COPIES * size <= get_device("cpu").available_memory():
             return True
-        name = layer_name(layer, self._facts.layers[layer].kind)
-        self._tell_host(m.Unchecked(f"this host has too little free memory to compute {name} a second time"))
+        name = layer_name(layer, self._profile.layers[layer].kind)
+        self._tell_agent(Unchecked(f"this host has too little free memory to compute {name} a second time"))
         return False
 
     def _submit(
@@ -184,93 +203,99 @@ class SpotChecks:
         size = _size(*(tensors for _, tensors in samples))
 
         def within(lag: int) -> bool:
-            """Other hosts' answers are not waited for: those hosts may have died."""
+            """Whether the local checks are less than `lag` steps behind. Other hosts may be dead, so do not count."""
             local = [check for check in list(self._checks.values()) if check.file is None]
-            fits = not local or sum(check.size for check in local) + size <= _SMALL
+            fits = not local or sum(check.size for check in local) + size <= _PENDING_BYTES
             return fits and all(step - check.step < lag for check in local)
 
         if not within(_LAG // 2):
-            self._tell_host(m.Hurry())
+            self._tell_agent(PrioritizeChecks())
         if self._wait(generation, partial(within, _LAG)):
-            self._send(samples, step, list(peers), generation)
+            self._send(next(self._ids), samples, step, list(peers), generation)
 
-    def _send(self, samples: list[tuple[Sample, Named]], step: int, peers: list[str], generation: int) -> None:
+    def _send(
+        self, number: int, samples: list[tuple[Sample, Named]], step: int, peers: list[str], generation: int
+    ) -> None:
         try:
             file = write_samples(samples)
         except OSError as error:
-            return self._tell_host(m.Unchecked(f"a sample cannot be copied ({error.strerror})"))
-        number, check = next(self._ids), _Check(step, os.fstat(file).st_size, file if peers else None, peers)
-        self._checks[number] = check
+            return self._tell_agent(Unchecked(f"a sample cannot be copied ({error.strerror})"))
+        self._checks[number] = _Check(step, os.fstat(file).st_size, file if peers else None, peers)
         if peers:
             return self._post(partial(self._ask_peer, number, generation))
-        if not send_with_file(self._host, m.SpotCheck(number, step), file):
+        if not send_with_file(self._host, SpotCheck(number, step), file):
             del self._checks[number]
         return os.close(file)
 
     def _wait(self, generation: int, done: Callable[[], bool]) -> bool:
-        """False if the checker is so late that training goes on without it."""
+        """Waits until `done`. Returns False if the checker is so late that training goes on without it."""
         if not done() and not self._given_up:
-            self._tell_host(m.Hurry())
+            self._tell_agent(PrioritizeChecks())
             began = time.monotonic()
 
             def over() -> bool | None:
-                return done() or time.monotonic() - max(began, self._answered) > _PATIENCE or None
+                return done() or time.monotonic() - max(began, self._answered) > _TIMEOUT or None
 
-            self._mail.wait(generation, over, every_ms=2)
+            self._transport.wait(generation, over, every_ms=2)
             if not done():
                 self._given_up = True
-                self._tell_host(m.Unchecked(f"a check has had no answer for {_PATIENCE:g} s"))
+                self._tell_agent(Unchecked(f"a check has had no answer for {_TIMEOUT:g} s"))
         return done()
 
-    def _tell_host(self, message: m.Hurry | m.Unchecked) -> None:
+    def _tell_agent(self, message: PrioritizeChecks | Unchecked) -> None:
         with suppress(OSError):
             self._host.send(encode(message), socket.MSG_DONTWAIT)
 
     # For the network thread.
 
-    def take_answer(self, answer: m.SpotCheckResult) -> None:
-        """From our own host."""
+    def take_answer(self, answer: SpotCheckResult) -> None:
+        """Handles an answer from this host's checker, for this worker or for the peer that asked."""
         self._answered, self._given_up = time.monotonic(), False
         if asker := self._for_peers.pop(answer.id, None):
             peer, generation, number = asker
             with suppress(Abandoned):
                 note = encode(msgspec.structs.replace(answer, id=number))
-                self._mail.send(generation, peer, (_ANSWER,), note=note)
+                self._transport.send(generation, peer, (_ANSWER,), note=note)
             return
-        if answer.difference:
-            unexplained = _explanation(self._mail.me, [(self._mail.me, answer.difference)], "")
-            self.mismatch = self.mismatch or (answer.difference if answer.certain else unexplained)
+        if not (mismatch := answer.difference):
+            self._update_checks.pop(answer.id, None)
+        elif not answer.certain:
+            mismatch = _describe_mismatch(self._transport.me, [(self._transport.me, mismatch)], "")
+        if update := self._update_checks.get(answer.id):
+            update.mismatch = mismatch
+        else:
+            self._mismatch = self._mismatch or mismatch
         self._checks.pop(answer.id, None)
 
-    def _take_letter(self, generation: int, sender: str, key: Key, letter: Letter) -> None:
+    def _take_message(self, generation: int, sender: str, key: Key, message: Message) -> None:
         if key[0] == _ANSWER:
-            return self._take_opinion(sender, msgspec.msgpack.decode(letter.note, type=m.SpotCheckResult))
-        request, offset, last = msgspec.msgpack.decode(letter.note, type=tuple[m.SpotCheck, int, bool])
-        (chunk,) = letter.tensors
-        assert chunk is not None
+            return self._take_remote_answer(sender, msgspec.msgpack.decode(message.note, type=SpotCheckResult))
+        request, offset, last = msgspec.msgpack.decode(message.note, type=tuple[SpotCheck, int, bool])
+        (piece,) = message.tensors
+        assert piece is not None
         if offset == 0:
             self._drop_arriving(sender)
             self._arriving[sender] = new_file()
         with suppress(OSError):  # The checker then finds the file too short.
-            os.pwrite(self._arriving.get(sender, -1), memory_of(chunk), offset)
+            os.pwrite(self._arriving.get(sender, -1), memory_of(piece), offset)
         if last and sender in self._arriving:
             self._for_peers[number := next(self._ids)] = sender, generation, request.id
-            if not send_with_file(self._host, m.SpotCheck(number, request.step), self._arriving[sender]):
-                self.take_answer(m.SpotCheckResult(number, checked=False))
+            if not send_with_file(self._host, SpotCheck(number, request.step), self._arriving[sender]):
+                self.take_answer(SpotCheckResult(number, checked=False))
             self._drop_arriving(sender)
         return None
 
-    def _take_opinion(self, peer: str, answer: m.SpotCheckResult) -> None:
-        """If a peer's result is not ours, a third host is asked which of the two is wrong."""
+    def _take_remote_answer(self, peer: str, answer: SpotCheckResult) -> None:
+        """Handles another host's answer. If that host disagrees, a third is asked which of the two is wrong."""
         check = self._checks.get(answer.id)
         if check is None or check.peers[:1] != [peer]:
             return None
         del check.peers[0]
         if answer.certain:
-            self.mismatch = self.mismatch or answer.difference
+            self._mismatch = self._mismatch or answer.difference
         elif answer.difference:
-            check.objections.append((peer, answer.difference))
-        undecided = not answer.checked or (answer.difference and len(check.objections) == 1)
+            check.disagreements.append((peer, answer.difference))
+        undecided = not answer.checked or (answer.difference and len(check.disagreements) == 1)
         if undecided and check.peers:
             return self._ask_peer(answer.id, check.generation)
         return self._conclude(answer.id, agreeing=peer if answer.checked and not answer.difference else "")
@@ -280,27 +305,29 @@ class SpotChecks:
         assert check.file is not None
         check.generation = generation
         with suppress(Abandoned):
-            for offset, chunk in _chunks(check.file):
-                note = msgspec.msgpack.encode((m.SpotCheck(number, check.step), offset, offset + _CHUNK >= check.size))
-                self._mail.send(generation, check.peers[0], (_REQUEST,), (chunk,), note)
+            for offset, piece in _pieces(check.file):
+                note = msgspec.msgpack.encode(
+                    (SpotCheck(number, check.step), offset, offset + _PIECE_BYTES >= check.size)
+                )
+                self._transport.send(generation, check.peers[0], (_REQUEST,), (piece,), note)
 
     def _ask_again(self, generation: int, step: int, peers: list[str]) -> None:
-        """Messages are lost when their generation ends, and the peers that we asked may have gone."""
+        """Messages are lost when their generation ends, and the peers that were asked may have left."""
         for number, check in list(self._checks.items()):
             if check.file is None or check.generation == 0:  # It is local, or about to be sent.
                 continue
-            if step - check.step > _PERIOD or (check.generation < generation and (check.objections or not peers)):
+            if step - check.step > _PERIOD or (check.generation < generation and (check.disagreements or not peers)):
                 self._conclude(number)
             elif check.generation < generation:
                 check.peers = list(peers)
                 self._ask_peer(number, generation)
-        for sender in self._arriving.keys() - self._mail.addresses.keys():
+        for sender in self._arriving.keys() - self._transport.addresses.keys():
             self._drop_arriving(sender)
 
     def _conclude(self, number: int, agreeing: str = "") -> None:
         check = self._checks[number]
-        if check.objections:
-            self.mismatch = self.mismatch or _explanation(self._mail.me, check.objections, agreeing)
+        if check.disagreements:
+            self._mismatch = self._mismatch or _describe_mismatch(self._transport.me, check.disagreements, agreeing)
         if check.file is not None:
             os.close(check.file)
         del self._checks[number]
@@ -314,24 +341,24 @@ def _size(*samples: Named) -> int:
     return sum(tensor.nbytes for tensors in samples for tensor in tensors.values() if tensor is not None)
 
 
-def _chunks(file: int) -> Iterator[tuple[int, torch.Tensor]]:
+def _pieces(file: int) -> Iterator[tuple[int, torch.Tensor]]:
     data = contents(file)
-    for offset in range(0, len(data), _CHUNK):
-        yield offset, torch.frombuffer(data[offset : offset + _CHUNK], dtype=torch.uint8)
+    for offset in range(0, len(data), _PIECE_BYTES):
+        yield offset, torch.frombuffer(data[offset : offset + _PIECE_BYTES], dtype=torch.uint8)
 
 
-def _explanation(worker: str, objections: list[tuple[str, str]], agreeing: str) -> str:
-    """`objections` and `agreeing` name the workers on whose hosts the sample was computed again."""
-    what, hosts = objections[0][1], " and ".join(f"{machine_of(peer)} (worker {peer})" for peer, _ in objections)
+def _describe_mismatch(worker: str, disagreements: list[tuple[str, str]], agreeing: str) -> str:
+    """`disagreements` and `agreeing` name the workers on whose hosts the sample was computed again."""
+    what, hosts = disagreements[0][1], " and ".join(f"{machine_of(peer)} (worker {peer})" for peer, _ in disagreements)
     if agreeing:
         return (
-            f"host {hosts} computes wrongly. It got other bits for {what}, than two other hosts, which agree. "
+            f"host {hosts} computes wrongly. Two other hosts agree with each other, but not with it, on {what}. "
             "Take that host out of the run."
         )
-    local = objections[0][0] == worker
-    suspects = machine_of(worker) if local or len(objections) > 1 else "one of the two"
+    local = disagreements[0][0] == worker
+    suspects = machine_of(worker) if local or len(disagreements) > 1 else "one of the two"
     return (
-        f"worker {worker} on host {machine_of(worker)} got other bits for {what}, than a fresh process on "
+        f"worker {worker} on host {machine_of(worker)} got different bits for {what} than a fresh process on "
         f"{'the same host' if local else f'host {hosts}'}. Either that code depends on what its process did before (a "
         "cache, a counter, a global or a random generator of its own): make it a function of its inputs and weights. "
         f"Or a file that the job reads has changed: put it back. Or {suspects} computes wrongly: take that host out of "

@@ -1,15 +1,15 @@
-"""Where a worker's time goes. It is noted in every step, and written for those that `--trace` names."""
+"""Records where a worker's time goes. Every step is recorded, and the steps that `--trace` names are stored."""
 
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from unbroken.saves.traces import Activity, Stretch
+from unbroken.checkpoint.records.traces import Activity, Interval
 
 
 class Trace:
     def __init__(self) -> None:
-        self._stretches: list[Stretch] = []
+        self._intervals: list[Interval] = []
 
     @contextmanager
     def __call__(self, activity: Activity, name: str = "") -> Iterator[None]:
@@ -20,14 +20,14 @@ class Trace:
             self.add(activity, name, start, time.time() - start)
 
     def add(self, activity: Activity, name: str, start: float, seconds: float) -> None:
-        """A stretch may lie within another."""
-        self._stretches.append(Stretch(activity, name or activity, start, seconds))
+        """Intervals may be nested."""
+        self._intervals.append(Interval(activity, name or activity, start, seconds))
 
     def since_last(self, activity: Activity) -> float:
-        """Seconds since the latest stretch of this kind ended, or 0."""
-        ends = (one.start + one.seconds for one in reversed(self._stretches) if one.activity == activity)
+        """Seconds since the latest interval of this activity ended, or 0 if there is none."""
+        ends = (one.start + one.seconds for one in reversed(self._intervals) if one.activity == activity)
         return (now := time.time()) - next(ends, now)
 
-    def take(self) -> tuple[Stretch, ...]:
-        stretches, self._stretches = self._stretches, []
-        return tuple(stretches)
+    def take(self) -> tuple[Interval, ...]:
+        intervals, self._intervals = self._intervals, []
+        return tuple(intervals)

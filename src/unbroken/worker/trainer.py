@@ -1,303 +1,208 @@
-"""Carries out a worker's tasks on real tensors. All of it runs on the training thread.
+"""The training thread: it runs the tasks that protocol.py derives from the coordinator's commands, one at a time."""
 
-A step is two tasks. `_compute` runs our passes, sums the gradients with the other holders, and ends in a vote. Once
-the coordinator has every vote, `_commit` applies the update. member.py turns the coordinator's orders into tasks.
-"""
+from collections.abc import Generator
+from contextlib import suppress
+from dataclasses import dataclass
 
-import time
-
-import torch
-
+from unbroken.checkpoint.records.traces import StepTrace
+from unbroken.checkpoint.shards import share_of
+from unbroken.checkpoint.store import StoreError
+from unbroken.checkpoint.writer import Writer
+from unbroken.comm import messages as m
+from unbroken.comm.backend import Backend, ZeroMQBackend
+from unbroken.comm.distributed.group import GroupFailed
+from unbroken.comm.frames import Malformed
+from unbroken.comm.settings import Settings
+from unbroken.comm.transport import Abandoned, Transport
 from unbroken.errors import CallRaised, UnbrokenError
-from unbroken.exact.calls import Calls
-from unbroken.exact.facts import BUILDING, Facts
-from unbroken.exact.model import Model
-from unbroken.exact.state import State
-from unbroken.exact.step import Step
-from unbroken.exact.trial import preempted_seconds
-from unbroken.exact.verdict import Losses, Tally, Verdict
-from unbroken.job import Job
-from unbroken.saves.logs import Evidence
-from unbroken.saves.readers import Readers
-from unbroken.saves.shards import share_of
-from unbroken.saves.store import Store, StoreError
-from unbroken.saves.traces import StepTrace
-from unbroken.wire import messages as m
-from unbroken.wire.frames import Malformed
-from unbroken.wire.settings import Settings
-from unbroken.worker.attempt import Attempt
-from unbroken.worker.board import Board
-from unbroken.worker.call_timer import CallTimer
-from unbroken.worker.evaluating import Evaluating
-from unbroken.worker.group import GroupFailed
-from unbroken.worker.heap import trim_after
-from unbroken.worker.loading import Loading
-from unbroken.worker.mail import Abandoned, Mail
-from unbroken.worker.member import Apply, CatchUp, Check, Compute, Load, Outcome, Snapshot, Task, Teach
-from unbroken.worker.p2p import PointToPoint
+from unbroken.numerics.state import State
+from unbroken.numerics.step_result import StepStats
+from unbroken.worker.catch_up import StateTransfer, advance_learner, become_learner
+from unbroken.worker.loading import CheckpointReader, LayoutLoader
+from unbroken.worker.pipeline import StageRuntime
+from unbroken.worker.protocol import (
+    Apply,
+    CatchUp,
+    Compute,
+    Load,
+    Outcome,
+    SendToLearners,
+    Snapshot,
+    Stop,
+    Task,
+)
 from unbroken.worker.replica import Corrupt, Replica
-from unbroken.worker.seat import Seat
 from unbroken.worker.spot_checks import SpotChecks
-from unbroken.worker.torch_exchange import Shelf
 from unbroken.worker.trace import Trace
-from unbroken.worker.transfer import Courier, update_of
-from unbroken.worker.writer import Writer
-
-_BLOCK = 16 << 20
-"""Bytes that `_touch_memory` takes at a time: few enough for malloc to keep them when they are freed."""
+from unbroken.worker.train_step import train_step
 
 
+@dataclass
 class Trainer:
-    def __init__(
-        self,
-        job: Job,
-        facts: Facts,
-        settings: Settings,
-        mail: Mail,
-        p2p: PointToPoint,
-        board: Board,
-        timer: CallTimer,
-        store: Store,
-        writer: Writer,
-        spot_checks: SpotChecks,
-    ) -> None:
-        self._facts, self._settings, self._timer, self._spot_checks = facts, settings, timer, spot_checks
-        self._mail, self._board, self._store, self._writer = mail, board, store, writer
-        self._readers, self._p2p = Readers(), p2p
-        device = torch.get_default_device()
-        self._model = Model(job, Calls(job.seed, device, self._announce), device)
-        self._model.calls.retries_loads = False
-        self._model.allowed_uses = facts.allowed_uses
-        self._replica = Replica(self._model, facts)
-        self._task = Task(m.Turn(0, 0))
-        self._seat: Seat | None = None
-        self._shelf = Shelf()
-        self._attempt: Attempt | None = None
-        """Our work so far on the next step."""
-        self._applied: Step | None = None
-        """The step that we have just applied. Until the next is begun, its totals can be passed to pupils."""
-        self._trace = Trace()
-        self._voted_at, self._stage = 0.0, 0
-        """Only for the trace."""
-        self._taught = -1
-        """The last generation in which our spare memory went to pupils. A save's copy cannot have it too."""
+    """Runs a worker's tasks. All that it knows of tensors, sockets, time and the store comes through these fields."""
+
+    settings: Settings
+    replica: Replica
+    transport: Transport
+    backend: Backend
+    reader: CheckpointReader
+    writer: Writer
+    spot_checks: SpotChecks
+    runtime: type[StageRuntime] = StageRuntime
+
+    def __post_init__(self) -> None:
+        self.trace = Trace()
+        self.stage: StageRuntime | None = None
+        """None while the worker has no place in a layout."""
+        self._prepared: Generator[m.Vote, m.Decision, None] | None = None
+        """The `train_step` that has voted, and waits for the coordinator's decision."""
+        self._stage_index = 0
+        """For traces. It outlives `stage`, since a decision can arrive after the worker has stopped."""
+        self._learner_generation = -1
+        """The last generation in which spare memory went to learners, and so was not free for a checkpoint."""
 
     def perform(self, task: Task) -> Outcome:
-        """What goes wrong is reported as a problem, for the coordinator to act on."""
-        self._task, generation = task, task.turn.generation
-        self._board.write(generation, "")
+        """Runs one task. An error becomes a `Problem` in the outcome, for the coordinator to act on."""
+        replica, generation = self.replica, task.seq.generation
+        # If the user's code raises, votes for this step will show that a retry worked. For an update, the one after it.
+        retried_step = replica.state_hashes.step + (2 if isinstance(task, Apply) else 1)
         vote = problem = None
-        step = self._replica.holding.step + 1 + isinstance(task, Apply)
         try:
             vote = self._dispatch(task)
         except Abandoned:
-            pass  # A newer order has come.
+            pass  # A newer command has arrived.
         except Corrupt as error:
-            self._forget()
+            self._drop_state()
             problem = m.Problem("corrupt", str(error), generation)
         except GroupFailed as error:
             problem = m.Problem("group", str(error), generation)
         except (Malformed, StoreError) as error:
             problem = m.Problem("broken", str(error), generation)
-        except CallRaised as error:
-            self._attempt = None
-            problem = m.Problem("raised", str(error), generation, error.status, step, error.call, error.summary)
         except UnbrokenError as error:
-            self._attempt = None
+            replica.attempt = self._prepared = None
+            if isinstance(task, Apply | CatchUp) and not replica.state_hashes.digests:  # An update failed halfway.
+                self._drop_state()
             problem = m.Problem("failed", str(error), generation, error.status)
-        progress = self._attempt.progress() if self._attempt and isinstance(task, Check) else None
-        return Outcome(self._replica.holding, vote, problem, progress, tuple(self._replica.kept.updates))
+            if isinstance(error, CallRaised):
+                problem = m.Problem(
+                    "raised", str(error), generation, error.status, retried_step, error.call, error.summary
+                )
+        progress = replica.attempt.progress() if replica.attempt and isinstance(task, Stop) else None
+        return Outcome(replica.state_hashes, vote, problem, progress, tuple(replica.update_log.updates))
 
     def _dispatch(self, task: Task) -> m.Vote | None:
         match task:
-            case Check(discard=True):
-                self._forget()
-            case Check():
-                self._stand_up()
-                self._replica.check()
+            case Compute(train=True) if self.stage:
+                return self._compute(self.stage, task)
+            case Compute() if self.stage:
+                return self._evaluate_only(self.stage, task)
+            case Apply():
+                self._apply(task.decision)
+            case Snapshot() if self.stage:
+                with self.trace("save"):
+                    self._snapshot(self.stage, task)
+            case Stop(discard=True):
+                self.spot_checks.settle_updates(kept=False)
+                self._drop_state()
+            case Stop():
+                self._leave_stage()
+                self.replica.verify()
             case Load():
-                self._load(task.order)
-            case Apply() if self._attempt:
-                self._commit(self._attempt.step, task.decision)
-            case Teach() if self._seat:
-                self._teach(task)
+                self._load(task.command)
+            case SendToLearners() if self.stage:
+                self._send_to_learners(task)
             case CatchUp():
-                self._catch_up(task.order)
-            case Snapshot() if self._seat:
-                with self._trace("save"):
-                    self._snapshot(self._seat, task)
-            case Compute(train=False) if self._seat:  # An evaluation with no step to ride on.
-                held_out = self._evaluate(self._seat, task)
-                self._replica.check()
-                return m.Vote(Tally({}, {}, {}, fits=True, finite=True, trouble=None), 0.0, 0, held_out)
-            case Compute() if self._seat:
-                return self._compute(self._seat, task)
+                self._catch_up(task.command)
         return None
 
-    # A step, from its passes to its save.
+    def _compute(self, stage: StageRuntime, task: Compute) -> m.Vote:
+        """Runs `train_step` as far as its vote."""
+        replica = self.replica
+        replica.keep(replica.profile.layer_states(stage.layers))  # The new layout works, so drop what was sent away.
+        replica.last_step = self._prepared = None
+        if task.quotas:
+            stage.set_quotas(task.quotas)
+            self.transport.watch(task.seq.generation, stage.peers())
+        step = train_step(task, stage, replica, self.spot_checks, self.writer, self.trace)
+        vote = next(step)  # Runs all the passes and all-reduces.
+        self._prepared = step
+        return vote
 
-    def _compute(self, seat: Seat, task: Compute) -> m.Vote:
-        self._replica.keep(self._facts.parts(seat.layout.layers_of(seat.stage)))
-        self._applied = None
-        if task.quotas:  # The micro-batches are dealt anew, in the same layout.
-            seat.deal(task.quotas)
-            self._replica.kept.fit(seat.allowance.room)
-            self._mail.watch(task.turn.generation, seat.peers())
-        number = self._replica.holding.step + 1
-        sampler = self._spot_checks.sampler(number, seat.layout.layers_of(seat.stage))
-        preempted = preempted_seconds() if task.timed else 0.0
-        try:
-            busy = seat.compute(task.turn, number, task.regrid, self._trace, sampler)
-        finally:
-            self._attempt = seat.attempt  # Also after a fault, so that the step can be repaired.
-        assert self._attempt is not None
-        network = (preempted_seconds() - preempted, self._trace.since_last("compute")) if task.timed else ()
-        held_out = self._evaluate(seat, task) if task.evaluate else {}
-        with self._trace("commit", "check"):
-            tally = self._attempt.step.tally()
-            self._replica.check()  # Last, so that no gradient computed from a corrupt state gets a vote.
-        with self._trace("commit", "spot checks"):
-            self._spot_checks.submit(self._attempt.step, self._replica, task.turn.generation, seat.peers)
-        self._voted_at = time.time()
-        times = self._attempt.step.layer_seconds() if task.timed else {}
-        return m.Vote(tally, busy, self._attempt.balance % 2**64, held_out, times, *network)
-
-    def _evaluate(self, seat: Seat, task: Compute) -> Losses:
-        assert self._facts.held_out is not None
-        step = self._replica.holding.step
-        evaluating = Evaluating(self._model, seat.layout, self._mail, self._p2p.send, task.turn, step)
-        with self._trace("compute", "evaluation"):
-            return evaluating.run(self._facts.held_out.micro_batches)
-
-    def _commit(self, step: Step, decision: m.Decision) -> None:
-        """Applies the update, and records the evidence that `verify` reads."""
-        self._trace.add("commit", "wait", self._voted_at, time.time() - self._voted_at)
-        before, generation = self._replica.holding.digests, decision.attempt.generation
-        with self._trace("update"):
-            room = self._seat.allowance.room if self._seat else 0
-            copies = self._spot_checks.before_update(step, self._replica, room)
-            self._apply(step, decision.verdict)
-            self._spot_checks.after_update(copies, step, self._replica, decision.verdict)
-            self._replica.kept.add(step, [part for part in decision.keep if part in before], room)
-        after, stretches = self._replica.holding.digests, self._trace.take()
-        self._writer.testify(
-            Evidence(self._mail.me, step.number, generation, before, after, step.examples, step.losses)
-        )
-        if step.number in self._settings.trace:
-            self._writer.keep_trace(StepTrace(step.number, self._mail.me, self._stage, stretches))
-
-    def _apply(self, step: Step, verdict: Verdict) -> None:
-        # The wait for a decision can be long, and an update would give a corrupt state a new hash.
-        self._replica.check()
-        self._attempt, self._applied = None, step
-        try:
-            step.apply(verdict)
-        except UnbrokenError:
-            self._forget()
-            raise
-        self._replica.vouch(step.number)
-
-    def _snapshot(self, seat: Seat, task: Snapshot) -> None:
-        """Hands our share of a save to the writer, which copies it."""
-        ours: dict[str, State] = {}
-        for share in seat.shares:
-            states = {name: self._model.parts[name].state() for name in share.parts}
-            writers = [holder for holder in share.holders if holder not in task.spared]
-            ours |= share_of(states, writers.index(self._mail.me), len(writers))
-        room = 0 if self._taught == task.turn.generation else seat.allowance.room - self._replica.kept.size
-        self._writer.save(task.turn, self._replica.holding.step, ours, room)
-        self._replica.check()
-
-    # A new layout, and newcomers.
-
-    def _load(self, order: m.Assign) -> None:
-        """Takes our place in a new layout: gets its parts, and connects to its peers."""
-        mail, generation = self._mail, order.turn.generation
-        mail.check(generation)
-        if self._attempt and order.repair and mail.me in order.repair.keepers:
-            self._attempt.generation = generation
-        else:
-            self._attempt = None
-        loading = Loading(order, self._replica, mail, self._store, self._readers, self._writer, self._settings)
-        loading.run(self._trace)
-        if loading.layers:
-            self._seat = Seat(
-                self._model, self._facts, order, mail, self._p2p.send, self._shelf, self._settings, self._attempt
-            )
-            self._stage = self._seat.stage
-            self._replica.kept.fit(self._seat.allowance.room)
-            mail.connect(generation, order.addresses, loading.partners | self._seat.peers())
-            if self._settings.exchange != "zeromq" and not order.without_groups:
-                self._p2p.open(generation, self._model.device)
-            self._seat.open()
-        self._shelf.clear()
-
-    def _teach(self, task: Teach) -> None:
-        """Sends a new pupil the state of our parts, and the others the update that we have just applied."""
-        courier = Courier(self._model, self._mail, task.turn.generation)
-        for pupil in task.pupils:
-            for part in (part for part, giver in pupil.givers.items() if giver == self._mail.me):
-                self._taught = task.turn.generation
-                self._writer.make_room()
-                self._mail.introduce(pupil.id, pupil.address)
-                if pupil.fresh:
-                    courier.give_state(part, pupil.id, copy=True)
-                elif self._applied:
-                    courier.give_update(part, pupil.id, self._applied.number, update_of(part, self._applied))
-
-    def _catch_up(self, order: m.Learn) -> None:
-        """A pupil's first order builds its layers, the second brings their state, and each later one an update."""
-        if order.state is None:
-            self._build_as_pupil(order)
+    def _apply(self, decision: m.Decision) -> None:
+        """Runs the rest of `train_step`, unless the state was dropped after the vote."""
+        step, self._prepared = self._prepared, None
+        if step is None:
             return
-        parts, courier = self._facts.parts(order.layers), Courier(self._model, self._mail, order.turn.generation)
-        if order.verdict is None:
-            for part in parts:
-                courier.take_state(part)
-            trim_after(self._facts.state_bytes(parts))
-            self._replica.vouch(order.state.step)
+        with suppress(StopIteration):
+            step.send(decision)
+        number, intervals = decision.result.step, self.trace.take()
+        if number in self.settings.trace:
+            self.writer.record_trace(StepTrace(number, self.transport.me, self._stage_index, intervals))
+
+    def _evaluate_only(self, stage: StageRuntime, task: Compute) -> m.Vote:
+        """The evaluation after the last step. Earlier ones are part of the following step."""
+        losses = stage.evaluate(task.seq)
+        self.replica.verify()
+        return m.Vote(StepStats({}, {}, {}, fits=True, finite=True, non_finite=None), busy=0.0, held_out=losses)
+
+    def _snapshot(self, stage: StageRuntime, task: Snapshot) -> None:
+        """Hands this worker's shards of a checkpoint to the writer, which copies them and uploads them later."""
+        replica = self.replica
+        shards: dict[str, State] = {}
+        for group in stage.gradient_groups:
+            states = {name: replica.model.layer_states[name].state() for name in group.layer_states}
+            writers = [worker for worker in group.workers if worker not in task.cannot_write]
+            shards |= share_of(states, writers.index(self.transport.me), len(writers))
+        memory = 0 if self._learner_generation == task.seq.generation else stage.spare_memory - replica.update_log.size
+        self.writer.save(task.seq, replica.state_hashes.step, shards, memory)
+        replica.verify()
+
+    def _load(self, command: m.Assign) -> None:
+        """Takes this worker's place in a new layout: fetches its layer states, and connects to its peers."""
+        replica, transport, generation = self.replica, self.transport, command.seq.generation
+        transport.check(generation)
+        self.spot_checks.settle_updates(kept=True)
+        self._prepared = None
+        if replica.attempt and command.repair and transport.me in command.repair.resuming:
+            replica.attempt.generation = generation
         else:
-            self._apply(courier.take_update(parts, order.verdict, self._facts.order.micro_batches), order.verdict)
-        if self._replica.holding != order.state:
-            raise Corrupt("its state did not have the agreed hash as it caught up")
+            replica.attempt = None
+        loader = LayoutLoader(command, replica, transport)
+        loader.run(self.reader, self.writer, self.settings.memory, self.trace)
+        if command.force_zeromq or not loader.layers:
+            self.backend.release()
+        if loader.layers:
+            backend = ZeroMQBackend(transport) if command.force_zeromq else self.backend
+            self.stage = self.runtime(command, replica, transport, backend, self.settings, self.trace)
+            self._stage_index = self.stage.index
+            transport.connect(generation, command.addresses, loader.peers | self.stage.peers())
+            backend.open(generation, replica.model.device.torch_device)
 
-    def _build_as_pupil(self, order: m.Learn) -> None:
-        self._mail.connect(order.turn.generation, order.givers, order.givers)
-        self._stand_up()
-        self._attempt, self._replica.holding = None, m.Holding()
-        # What we hold is out of date, but need not be built again.
-        self._model.keep(self._facts.parts(order.layers))
-        for index in (index for index in order.layers if index not in self._model.layers):
-            self._model.build(index, at_start=False)
-        self._touch_memory(order.activations, order.turn.generation)
+    def _send_to_learners(self, task: SendToLearners) -> None:
+        transfer = StateTransfer(self.replica, self.transport, task.seq.generation)
+        for learner in task.learners:
+            for name, sender in learner.senders.items():
+                if sender == self.transport.me:
+                    self._learner_generation = task.seq.generation
+                    self.writer.make_room()
+                    transfer.send_to_learner(name, learner)
 
-    def _touch_memory(self, size: int, generation: int) -> None:
-        """On a virtual machine, a page's first use is so slow that our first step would hold up everyone."""
-        blocks = []
-        for _ in range(size // _BLOCK):
-            self._mail.check(generation)
-            blocks.append(torch.ones(_BLOCK, dtype=torch.uint8))
+    def _catch_up(self, command: m.Learn) -> None:
+        if command.state is None:
+            self.transport.connect(command.seq.generation, command.senders, command.senders)
+            self._leave_stage()
+            self._prepared = None
+            become_learner(command, self.replica, self.transport)
+        else:
+            advance_learner(command, self.replica, self.transport)
 
-    # For all tasks.
+    def _leave_stage(self) -> None:
+        """Gives up the place in the layout, and keeps the state."""
+        if self.stage:
+            self.stage.close()
+        self.stage = self.replica.last_step = None
 
-    def _stand_up(self) -> None:
-        """Leaves our place in the layout, and keeps the state."""
-        if self._seat is not None:
-            self._seat.close()
-        self._p2p.close()
-        self._seat = self._applied = None
-
-    def _forget(self) -> None:
-        """Drops all state, which can no longer be trusted."""
-        self._stand_up()
-        self._attempt = None
-        self._replica.forget()
-
-    def _announce(self, call: str) -> None:
-        """Runs before each call into the user's code, and with "" after it."""
-        if call:
-            self._mail.give_way()
-        # A pass is not cut short, so that what it has done still counts if the step is repaired.
-        if call.startswith(BUILDING):
-            self._mail.check(self._task.turn.generation)
-        self._board.write(self._task.turn.generation, call, self._timer.announce(call))
+    def _drop_state(self) -> None:
+        self._leave_stage()
+        self._prepared = None
+        self.replica.clear()

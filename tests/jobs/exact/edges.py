@@ -1,4 +1,4 @@
-"""Legal jobs at the edges of what is legal."""
+"""Jobs that are unusual but valid, and so must be accepted and train exactly."""
 
 import dataclasses
 import secrets

@@ -1,6 +1,7 @@
 """Jobs whose layers, loss, data set or schedule are tied together in ways that a plain loop allows.
 
-Those in `HARMFUL` would compute something else here, and those in `HARMLESS` look much the same but would not.
+With each layer run in isolation, the jobs in `HARMFUL` would compute something else. Those in `HARMLESS` look
+similar, but would not.
 """
 
 import dataclasses
@@ -388,7 +389,7 @@ LATE: dict[str, Callable[[], Changes]] = {
         "eval_every": 1,
     },
 }
-"""They go wrong only in the short micro-batch that ends a step, or in an evaluation."""
+"""These jobs go wrong only in the short micro-batch that ends a step, or in an evaluation."""
 LATE_AND_HARMLESS: dict[str, Callable[[], Changes]] = {
     "a hook that looks at a skip": lambda: {"layers": [FORK, rarely(hooks(lambda g: SHARED.update(seen=g))), linear]},
     "a retained gradient": lambda: {"layers": [FORK, rarely(Tensor.retain_grad), linear]},
@@ -488,7 +489,7 @@ COPIES_DIFFER: dict[str, Callable[[], Changes]] = {
         "layers": [FORK, hooks_and_carries, layer(lambda f, h, skip: f(h) + (skip if len(h) == 1 else 0))]
     },
 }
-"""They too go wrong only in the short micro-batch, and only a spot check can tell."""
+"""These jobs too go wrong only in the short micro-batch, and only a spot check can tell."""
 COPIES_AGREE: dict[str, Callable[[], Changes]] = {
     "an attribute that nobody reads": lambda: {"layers": [layer(lambda f, x: tagged(f(x))), nn.Identity, linear]},
     "a table that is only read": lambda: {"layers": [own_table, CARRY, always(Tensor.tanh), linear]},

@@ -88,7 +88,7 @@ class Forgetful(torch.optim.SGD):
 
 
 class LooksAhead(torch.optim.SGD):
-    """Its count is lost in a save, and that shows only in every sixth step."""
+    """A checkpoint loses this optimizer's count, which has an effect only in every sixth step."""
 
     steps = 0
 

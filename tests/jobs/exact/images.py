@@ -1,4 +1,4 @@
-"""Images through every kind of number and memory format, behind a stage that is frozen."""
+"""An image model that uses every dtype and memory format, behind a frozen first stage."""
 
 import torch
 from seeding import seeded

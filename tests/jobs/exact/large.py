@@ -1,4 +1,4 @@
-"""Many wide layers. Each process notes every layer that it builds, and the most that it ever held."""
+"""Many wide layers. Each process logs every layer that it builds, and the most layers that it held at once."""
 
 import os
 import time
@@ -22,7 +22,7 @@ def job(log: str, layers: int, width: int, steps: int = 2) -> Job:
         return layer
 
     def loss(output: torch.Tensor, target: torch.Tensor) -> tuple[torch.Tensor, int]:
-        """Step 1 cannot end while the test keeps a gate beside the log."""
+        """Step 1 cannot end while the test keeps a gate file beside the log."""
         while Path(log).with_name("gate").exists() and Path("/proc/self/comm").read_text() == "ub-worker\n":
             time.sleep(0.01)
         return (output - target).square().sum(), target.numel()

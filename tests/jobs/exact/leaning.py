@@ -1,4 +1,4 @@
-"""Layers that note in `diary` which process built them, and whether that has PyTorch's compiler."""
+"""Layers that log to the file `diary` which process built them, and whether it has imported PyTorch's compiler."""
 
 import os
 import sys

@@ -1,4 +1,4 @@
-"""Its first layer writes down the examples that it is given."""
+"""A job whose first layer logs the examples that it is given."""
 
 import json
 import os

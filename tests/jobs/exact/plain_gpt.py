@@ -1,4 +1,4 @@
-"""The example GPT with nothing left to our seeds, so that a plain loop can follow it."""
+"""The example GPT with no dependence on Unbroken's seeds, so that a plain loop can reproduce it."""
 
 import dataclasses
 import runpy

@@ -1,4 +1,4 @@
-"""A neighbour of the job files: builders that seed themselves, so that a plain loop starts from the same weights."""
+"""Builders that seed themselves, so that a plain loop starts from the same weights. The job files import this."""
 
 from collections.abc import Callable, Iterable
 from functools import partial

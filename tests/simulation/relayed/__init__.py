@@ -1,1 +1,1 @@
-"""Runs with relays. All between a worker and the rules of its coordinator is the real code here, but for ZeroMQ."""
+"""Runs with relays. Everything between a worker and its coordinator is the real code here, except for ZeroMQ."""

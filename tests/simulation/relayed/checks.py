@@ -1,14 +1,14 @@
-"""What relays must not change: who is evicted, how soon, and what each host is told."""
+"""Checks that relays change neither which workers are evicted, nor how soon, nor which events each host receives."""
 
 from collections import defaultdict
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from tests.simulation.checks import Checks
+from tests.simulation.checks.correctness import Checks
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
-from unbroken.wire import messages as m
+from unbroken.comm import messages as m
 
 if TYPE_CHECKING:
     from tests.simulation.relayed.coordinator import RelayedLeader
@@ -23,13 +23,13 @@ class RelayChecks(Checks):
     def __init__(self, run: "RelayedRun") -> None:
         super().__init__(run)
         self._published: dict[int, list[events.Event]] = defaultdict(list)
-        """By coordinator."""
+        """The events of each coordinator, by its generation."""
         self._seen: dict[tuple[str, int], int] = defaultdict(int)
         self._gone: dict[str, dict[str, float]] = {}
         """For each coordinator: since when each of its workers has been stopped or cut off."""
 
     def look_for_the_dead(self, leader: "RelayedLeader") -> None:
-        """From the fault itself, and not from the last report, which a relay may have held."""
+        """Counts the deadline from the fault itself, and not from the last report, which a relay may have held up."""
         run, known = self._run, self._gone.get(leader.name, {})
         relays = [host.thread for host in run.hosts if host.thread] if run.network.cuts else []
 
@@ -38,7 +38,7 @@ class RelayChecks(Checks):
                 return not worker.running
             return not any(run.network.connects(worker, r) and run.network.connects(r, leader) for r in relays)
 
-        live = () if leader.machine.ended or leader.clerk.closing else leader.machine.roster.live
+        live = () if leader.machine.ended or leader.storage_thread.closing else leader.machine.membership.live
         gone = self._gone[leader.name] = {
             w: known.get(w, leader.awake - _LOOK) for w in live if is_gone(run.workers[w])
         }
@@ -46,30 +46,32 @@ class RelayChecks(Checks):
             if leader.awake - since > DEADLINE:
                 raise Violation("deadline", f"{worker} was stopped or cut off a deadline ago, and is still in")
 
-    def told(self, host: "RelayedHost", before: m.Turn, after: m.Turn, news: tuple[events.Event, ...]) -> None:
-        """A newcomer starts from the present. After that a host gets each event of a coordinator once, in order."""
-        generation, start = after.generation, after.number - len(news)
+    def told(
+        self, host: "RelayedHost", before: m.SequenceNumber, after: m.SequenceNumber, history: tuple[events.Event, ...]
+    ) -> None:
+        """A new host starts at the latest event. From then on it must get each coordinator's events once, in order."""
+        generation, start = after.generation, after.number - len(history)
         if before.generation and after != before:
             seen = self._seen[host.name, generation]
             if start > seen or (start < seen and generation == before.generation):
                 raise Violation("events", f"{host.name} had {seen} events of its coordinator, and went on from {start}")
-            if list(news) != self._published[generation][start : after.number]:
+            if list(history) != self._published[generation][start : after.number]:
                 raise Violation("events", f"{host.name} was told other events than were published")
         self._seen[host.name, generation] = max(self._seen[host.name, generation], after.number)
 
-    def moved(self, host: "RelayedHost", old: m.Way | None, new: m.Way) -> None:
+    def moved(self, host: "RelayedHost", old: m.Route | None, new: m.Route) -> None:
         world, leaders = self._run.world, self._run.leaders
         if old is None:
             return world.say(host.name, f"goes by {new.address}")
         world.paths["host moved to a lower generation"] += new.generation < old.generation
         if old.address == new.address:
             return world.note(host.name, "host kept its relay in a failover")
-        kinds = ["straight" if way.address in leaders else "relay" for way in (old, new)]
+        kinds = ["direct" if route.address in leaders else "relay" for route in (old, new)]
         return world.note(host.name, "host moved: " + " to ".join(kinds), new.address)
 
     def _event(self, leader: "RelayedLeader", event: events.Event) -> None:
         published = replace(event, examples=None) if isinstance(event, events.Stepped) else event
-        self._published[leader.machine.charter.generation].append(published)
+        self._published[leader.machine.config.generation].append(published)
         faults = self._run.faults
         if isinstance(event, events.Evicted) and faults.spares(self._run.workers[event.worker], leader):
             raise Violation("healthy", f"{event.worker} was evicted for another's fault: {event.reason}")

@@ -1,4 +1,4 @@
-"""host/supervisor.py and the threads of a host, around the real `Liaison`, `Uplink`, `Ways`, `Relay` and `Bundler`."""
+"""A stand-in for an agent's main loop. It runs the real coordinator client, connections, route selector and relay."""
 
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -13,66 +13,66 @@ from tests.simulation.relayed.sockets import Sockets
 from tests.simulation.relayed.worker import RelayedWorker
 from tests.simulation.store import Client
 from tests.simulation.world import DEADLINE, Process
+from unbroken.agent.connections import AgentConnections
+from unbroken.agent.coordinator_client import CoordinatorClient
+from unbroken.agent.fork_client import CandidateRole
+from unbroken.agent.relay import Relay
+from unbroken.checkpoint.records.logs import highest_term
+from unbroken.checkpoint.store import StoreError
+from unbroken.comm import messages as m
+from unbroken.comm.etcd import EtcdAway
+from unbroken.comm.timings import Stopwatch
 from unbroken.coordinator.election import Candidacy
 from unbroken.events import Event, Failed, Finished
-from unbroken.host.forker import Candidate
-from unbroken.host.liaison import Liaison
-from unbroken.host.relay import Relay
-from unbroken.host.uplink import Uplink
-from unbroken.saves.contract import StoreError
-from unbroken.saves.logs import highest_term
-from unbroken.wire import messages as m
-from unbroken.wire.clock import Stopwatch
-from unbroken.wire.etcd import EtcdAway
 
 if TYPE_CHECKING:
     from tests.simulation.run import RelayedRun
 
-_POLL, _BEAT = DEADLINE / 100, DEADLINE / 10
+_POLL, _HEARTBEAT = DEADLINE / 100, DEADLINE / 10
 _LAST_RELAYING = 0.3 * DEADLINE
 
 
 class RelayThread(Process):
-    """`RelayProcess` and its process. It stops with its host, and can also be starved by itself. It never retires."""
+    """A stand-in for a relay's process. It freezes and dies with its host, can be starved alone, and never retires."""
 
     status = None
 
     def __init__(self, host: "RelayedHost") -> None:
         super().__init__(host.world, f"{host.name}-relay", host.name)
-        self.sockets = Sockets(host.run, self, self._turn)
+        self.sockets = Sockets(host.run, self, self._poll_once)
         self.relay = Relay(self.sockets.listen(self.name), self.name, self.sockets, DEADLINE)
         self.address, self._due = self.name, 0.0
-        self._way: m.Way | None = None
-        self.sockets.stir()
+        self._route: m.Route | None = None
+        self.sockets.notify()
 
     @property
     def in_use(self) -> bool:
         return self.relay.in_use
 
-    def follow(self, way: m.Way | None) -> None:
-        if way != self._way:
-            self._way = way
-            self.world.after(0, self, self.relay.dial, way)
+    def follow(self, route: m.Route | None) -> None:
+        if route != self._route:
+            self._route = route
+            self.world.after(0, self, self.relay.dial, route)
 
     def tend(self, now: float, listed: bool) -> None:
         pass
 
-    def _turn(self) -> None:
+    def _poll_once(self) -> None:
         now = self.world.now
-        self.relay.turn(lambda: now)
+        self.relay.forward(lambda: now)
         if not now < self._due <= now + self.relay.wait + 0.001:
             self._due = now + self.relay.wait + 0.001
             self.world.after(self._due - now + 1e-9, self, self._expire, self._due)
 
     def _expire(self, due: float) -> None:
         if due == self._due:
-            self._turn()
+            self._poll_once()
 
 
 class _Candidate:
-    """`Child`, and `stand` of coordinator/shell.py."""
+    """A stand-in for the child process that stands for election, and becomes the coordinator if it wins."""
 
-    def __init__(self, host: "RelayedHost", role: Candidate) -> None:
+    def __init__(self, host: "RelayedHost", role: CandidateRole) -> None:
         self._said: list[bytes] = []
         self._leader: RelayedLeader | None = None
         host.world.after(host.world.about(0.05), host, self._stand, host, role.candidacy)
@@ -94,38 +94,42 @@ class _Candidate:
         generation = m.first_generation(max(term + 1 - host.forgets_terms, 1), host.world.random.getrandbits(32))
         leader = self._leader = RelayedLeader(host, generation, candidacy, self._said.append)
         host.forgets_terms = False
-        if not leader.tenure.win(candidacy.revision):
+        if not leader.lease.win(candidacy.revision):
             return leader.kill()
         run.world.paths["two coordinators at once"] += any(other.alive for other in run.leaders.values())
-        run.world.paths["a relay was elected"] += host.uplink.relaying
+        run.world.paths["a relay was elected"] += host.connections.relaying
         run.leaders[leader.name] = leader
         return leader.start()
 
 
-class _Liaison(Liaison):
+class _CoordinatorClient(CoordinatorClient):
     def __init__(self, host: "RelayedHost", candidacy: Candidacy) -> None:
         self._host, self._look_at = host, 0.0
         forker = SimpleNamespace(start=partial(_Candidate, host))
-        super().__init__(host.uplink, host._ballot, forker, candidacy, host.warn)
+        super().__init__(host.connections, host._ballot, forker, candidacy, host.warn)
 
     def seek(self) -> None:
-        """A round of the seeker's thread."""
-        manners = self._manners
-        if self._lost.is_set() and self._now >= max(self._look_at, self._lost_at + manners.first_look):
-            self._look_at = self._now + 0.04 * (1 + min(self.silence / 2, 5)) + manners.between_looks
+        """One round of the thread that polls etcd."""
+        backoff = self._backoff
+        if self._lost.is_set() and self._now >= max(self._look_at, self._lost_at + backoff.first_poll):
+            self._look_at = self._now + 0.04 * (1 + min(self.silence / 2, 5)) + backoff.poll_interval
             with suppress(EtcdAway):
-                self._consider(office := self._election.look(), self._is_dead(office))
+                self._consider(leadership := self._election.look(), self._is_dead(leadership))
 
-    def _start_seeker(self) -> SimpleNamespace:
+    def _stand(self, revision: int) -> None:
+        if self._host.may_stand:
+            super()._stand(revision)
+
+    def _start_etcd_poller(self) -> SimpleNamespace:
         return SimpleNamespace(bell=None)
 
     def _refuses(self, address: str) -> bool:
         return self._host._refuses(self._host.run.leaders[address])
 
-    def _take(self, address: str, message: m.Bulletin) -> tuple[Event, ...]:
-        before, news = self.seen, super()._take(address, message)
-        self._host.run.checks.told(self._host, before, self.seen, news)
-        return news
+    def _take(self, address: str, message: m.EventBatch) -> tuple[Event, ...]:
+        before, history = self.seen, super()._take(address, message)
+        self._host.run.checks.told(self._host, before, self.seen, history)
+        return history
 
 
 class RelayedHost(Host):
@@ -136,11 +140,13 @@ class RelayedHost(Host):
         self.thread: RelayThread | None = None
         self.ended = self.forgets_terms = False
         self.warn = partial(self.world.say, name)
-        self._sockets = Sockets(run, self, self._turn)
+        self._sockets = Sockets(run, self, self._poll_once)
         settings = SimpleNamespace(deadline=DEADLINE, workers=workers, fan_in=run.scenario.fan_in)
-        self.uplink = Uplink(name, self.world.random.random(), self._sockets, settings, self.warn, self._start_relay)
-        self._liaison = _Liaison(self, Candidacy(settings, None, run.facts, "", 0, 0, None, 0.5))
-        self._clock, self._beat = Stopwatch(DEADLINE), 0.0
+        self.connections = AgentConnections(
+            name, self.world.random.random(), self._sockets, settings, self.warn, self._start_relay
+        )
+        self._coordinator_client = _CoordinatorClient(self, Candidacy(settings, None, run.profile, "", 0, 0, None, 0.5))
+        self._clock, self._heartbeat_due = Stopwatch(DEADLINE), 0.0
         self._life = self._live()
 
     def freeze(self) -> None:
@@ -162,7 +168,7 @@ class RelayedHost(Host):
             super().kill(quietly)
 
     def stand(self, revision: int) -> None:
-        self.world.after(0, self, self._liaison._stand, revision)
+        self.world.after(0, self, self._coordinator_client._stand, revision)
 
     def _start_relay(self) -> RelayThread:
         self.world.note(self.name, "relay started")
@@ -173,39 +179,46 @@ class RelayedHost(Host):
         self.world.after(_POLL, self, self._tick)
         for slot in () if self.ended else self._slots:
             self._tend(slot)
-        self._turn()
+        self._poll_once()
 
-    def _turn(self) -> None:
-        now, liaison, uplink = self._clock.advance(self.world.now), self._liaison, self.uplink
-        if any(isinstance(event, Finished | Failed) for event in liaison.tend(now, {})):
-            self.ended, self._beat, liaison.may_stand = True, 0.0, False
-        liaison.seek()
-        if (way := uplink.way) != self.followed:
-            self.run.checks.moved(self, self.followed, way)
-            self.followed = way
+    def _poll_once(self) -> None:
+        now, coordinator_client, connections = (
+            self._clock.advance(self.world.now),
+            self._coordinator_client,
+            self.connections,
+        )
+        if any(isinstance(event, Finished | Failed) for event in coordinator_client.tend(now, {})):
+            self.ended, self._heartbeat_due, coordinator_client.may_stand = True, 0.0, False
+        coordinator_client.seek()
+        if (route := connections.route) != self.followed:
+            self.run.checks.moved(self, self.followed, route)
+            self.followed = route
             for worker in self.workers:
-                self.world.after(0, worker, worker.follow, way)
-        if now >= self._beat or uplink.impatient:
-            self._beat = now + _BEAT
-            uplink.send(m.Watch(self.name, "", self.run.facts.steps, len(self.workers), liaison.seen), now)
+                self.world.after(0, worker, worker.follow, route)
+        if now >= self._heartbeat_due or connections.heartbeat_due:
+            self._heartbeat_due = now + _HEARTBEAT
+            connections.send(
+                m.HostHeartbeat(self.name, "", self.run.profile.steps, len(self.workers), coordinator_client.seen), now
+            )
         if next(self._life, True):
             self.world.note(self.name, "host exited")
             self.kill()
 
     def _live(self) -> Iterator[None]:
-        liaison = self._liaison
+        """The agent's life up to its exit. It is advanced once in each round of the main loop."""
+        coordinator_client = self._coordinator_client
         yield from self._until(lambda: self.ended or self.stopping_since is not None, float("inf"))
-        self.uplink.may_relay = False
+        self.connections.may_relay = False
         if not self.ended:
-            yield from self._until(lambda: self.ended or not self.workers or liaison.silence > 2 * DEADLINE)
+            yield from self._until(lambda: self.ended or not self.workers or coordinator_client.silence > 2 * DEADLINE)
             yield from self._until(lambda: False, 0.1)
-        liaison.may_stand = False
+        coordinator_client.may_stand = False
         for worker in self.workers:
             worker.kill()
         for leader in self.leaders:
             leader.retire()
         yield from self._until(lambda: not any(c.running for c in self.leaders), 2 * DEADLINE if self.ended else 60)
-        yield from self._until(lambda: not self.uplink.in_use, _LAST_RELAYING)
+        yield from self._until(lambda: not self.connections.in_use, _LAST_RELAYING)
 
     def _until(self, done: Callable[[], bool], seconds: float = STOP_TIMEOUT) -> Iterator[None]:
         end = self._clock.now + seconds

@@ -1,4 +1,4 @@
-"""wire/sockets.py and wire/lines.py, over a model of TCP: in order, held up by a cut, and closed by a death."""
+"""Stand-ins for comm/sockets.py and comm/listener.py. As with TCP, a cut holds messages up, and their order is kept."""
 
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -8,8 +8,8 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from tests.simulation.world import DEADLINE, Process
-from unbroken.wire.lines import Route
-from unbroken.wire.sockets import Codec, pack
+from unbroken.comm.listener import RoutingId
+from unbroken.comm.sockets import Codec, pack
 
 if TYPE_CHECKING:
     from tests.simulation.run import RelayedRun
@@ -28,17 +28,17 @@ def _decode(kind: Any, data: bytes) -> Any:
 
 
 class Sockets:
-    """One process's `Network`. It calls `wake` when something has arrived."""
+    """A stand-in for one process's `Network`. It calls `wake` when something has arrived."""
 
     def __init__(self, run: "RelayedRun", owner: Process, wake: Callable[[], None]) -> None:
         self.run, self.world, self.owner = run, run.world, owner
         self.powered = True
-        self.lines: list[Line] = []
+        self.lines: list[Connection] = []
         self.router: Router | None = None
         self._wake, self._woken = wake, False
 
-    def line(self, address: str, incoming: Any) -> "Line":
-        self.lines.append(Line(self, address, incoming))
+    def line(self, address: str, incoming: Any) -> "Connection":
+        self.lines.append(Connection(self, address, incoming))
         return self.lines[-1]
 
     def listen(self, address: str) -> "Router":
@@ -52,7 +52,7 @@ class Sockets:
         for connection in self.router.connections.values() if self.router else ():
             connection.down.put(None)
 
-    def stir(self) -> None:
+    def notify(self) -> None:
         if not self._woken:
             self._woken = True
             self.world.after(0, self.owner, self._run)
@@ -63,7 +63,7 @@ class Sockets:
 
 
 class _Pipe:
-    """One direction of a connection. None is its end."""
+    """One direction of a connection. Sending None closes it."""
 
     def __init__(self, source: Sockets, target: Sockets, deliver: Callable[[bytes | None], None]) -> None:
         self.waiting: list[bytes | None] = []
@@ -90,17 +90,17 @@ class _Pipe:
         waiting, self.waiting = self.waiting, []
         for data in waiting:
             self._deliver(data)
-        target.stir()
+        target.notify()
 
 
 class _Connection:
-    def __init__(self, line: "Line", router: "Router") -> None:
+    def __init__(self, line: "Connection", router: "Router") -> None:
         self.route = router.admit(self)
         self.up = _Pipe(line.sockets, router.sockets, partial(router.arrive, self.route))
         self.down = _Pipe(router.sockets, line.sockets, partial(line.arrive, self))
 
 
-class Line:
+class Connection:
     def __init__(self, sockets: Sockets, address: str, incoming: Any) -> None:
         self.sockets, self.address, self.socket = sockets, address, self
         self._incoming = incoming
@@ -134,7 +134,7 @@ class Line:
         self.sockets.lines.remove(self)
 
     def reset(self) -> None:
-        """What was on its way is lost. The other end finds out when it can be reached."""
+        """Breaks the connection, and loses the messages in flight. The other end notices once it can be reached."""
         if connection := self._connection:
             connection.up.waiting.clear()
             connection.up.put(None)
@@ -164,50 +164,50 @@ class Line:
 
 
 class Router:
-    """`Lines`."""
+    """A stand-in for `Listener`."""
 
     def __init__(self, sockets: Sockets) -> None:
         self.sockets = sockets
-        self.connections: dict[Route, _Connection] = {}
+        self.connections: dict[RoutingId, _Connection] = {}
         self._admitted = 0
-        self._unread: deque[tuple[Route, bytes]] = deque()
-        self._known: dict[Route, None] = {}
-        self._closing: list[Route] = []
+        self._unread: deque[tuple[RoutingId, bytes]] = deque()
+        self._known: dict[RoutingId, None] = {}
+        self._closing: list[RoutingId] = []
 
     def __len__(self) -> int:
         return len(self._known)
 
-    def __contains__(self, route: Route) -> bool:
+    def __contains__(self, route: RoutingId) -> bool:
         return route in self._known
 
-    def __iter__(self) -> Iterator[Route]:
+    def __iter__(self) -> Iterator[RoutingId]:
         return iter(list(self._known))
 
-    def admit(self, connection: _Connection) -> Route:
+    def admit(self, connection: _Connection) -> RoutingId:
         self._admitted += 1
         self.connections[route := self._admitted.to_bytes(5, "big")] = connection
         return route
 
-    def arrive(self, route: Route, data: bytes | None) -> None:
+    def arrive(self, route: RoutingId, data: bytes | None) -> None:
         if data is not None:
             self._unread.append((route, data))
         elif self.connections.pop(route, None):
             self._closing.append(route)
 
-    def receive(self, most: int) -> Iterator[tuple[Route, bytes]]:
+    def receive(self, most: int) -> Iterator[tuple[RoutingId, bytes]]:
         for _ in range(min(most, len(self._unread))):
             self._known[self._unread[0][0]] = None
             yield self._unread.popleft()
         if self._unread:
-            self.sockets.stir()
+            self.sockets.notify()
 
-    def send(self, route: Route, data: bytes) -> None:
+    def send(self, route: RoutingId, data: bytes) -> None:
         if connection := self.connections.get(route):
             connection.down.put(data)
         else:
             self._closing.append(route)
 
-    def closed(self, now: float, harmless: bytes) -> list[Route]:
+    def closed(self, now: float, harmless: bytes) -> list[RoutingId]:
         if self._unread:
             return []
         closed, self._closing = self._closing, []

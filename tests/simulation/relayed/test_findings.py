@@ -1,4 +1,4 @@
-"""What the runs with relays found, with each fault struck by hand. Unlike a seed, that outlives a change of timing."""
+"""Bugs that the runs with relays found, each reduced to the few calls that show it."""
 
 from collections.abc import Callable
 
@@ -11,14 +11,15 @@ from tests.simulation.relayed.host import RelayedHost
 from tests.simulation.run import RelayedRun
 from tests.simulation.scenario import RELAYED
 from tests.simulation.world import DEADLINE
-from unbroken.host.ways import Ways
-from unbroken.wire import messages as m
+from unbroken.agent.routes import RouteSelector
+from unbroken.comm import messages as m
+from unbroken.comm.batching import UpstreamBatch
 
 
 def _under_way(index: int) -> tuple[RelayedRun, RelayedLeader]:
     """A run that has its relays, and no faults of its own."""
     run = RelayedRun(RELAYED[index], verbose=False)
-    run.faults._inflict = lambda _: None
+    run.faults._inject = lambda _: None
     _until(run, lambda: run.world.now > 0.8 * DEADLINE)
     (leader,) = run.leaders.values()
     return run, leader
@@ -35,20 +36,20 @@ def _evictions(run: RelayedRun) -> list[str]:
 
 
 def _leaf(run: RelayedRun) -> RelayedHost:
-    return next(host for host in run.hosts if host.uplink._ways.relays)
+    return next(host for host in run.hosts if host.connections._selector.relays)
 
 
 @pytest.mark.parametrize("index", range(3))
 def test_a_host_does_not_leave_the_coordinator_for_a_lesser_twin_of_its_own(index: int) -> None:
     run, leader = _under_way(index)
-    host, liaison = _leaf(run), _leaf(run)._liaison
+    host, coordinator_client = _leaf(run), _leaf(run)._coordinator_client
     run.etcd.empty()
     run.network.cuts.append(Cut(frozenset([leader.name]), frozenset(["etcd"])))
-    host.forgets_terms, liaison._candidacy = True, replace(liaison._candidacy, term=0)
+    host.forgets_terms, coordinator_client._candidacy = True, replace(coordinator_client._candidacy, term=0)
     run.world.random.getrandbits = lambda bits, draw=run.world.random.getrandbits: 0 if bits == 32 else draw(bits)
     host.stand(0)
     _until(run, lambda: len(run.leaders) == 2)
-    assert run.leaders["c1"].machine.charter.generation < leader.machine.charter.generation
+    assert run.leaders["c1"].machine.config.generation < leader.machine.config.generation
     run.network.cuts.append(Cut(frozenset(["etcd"]), frozenset(other.name for other in run.hosts)))
     _until(run, lambda: run.world.now > 4 * DEADLINE)
     assert _evictions(run) == [] and not run.world.paths["paused"]
@@ -56,24 +57,24 @@ def test_a_host_does_not_leave_the_coordinator_for_a_lesser_twin_of_its_own(inde
 
 def test_a_host_doubts_its_relay_sooner_when_the_other_has_found_a_new_coordinator() -> None:
     run, _ = _under_way(0)
-    uplink = _leaf(run).uplink
-    now, other = uplink._answered, uplink._ways.relays[1]
-    uplink._lines[other].receive = lambda: [m.Resend()]
-    list(uplink.receive(now))
-    assert uplink._ways.overdue(now + DEADLINE / 10 - uplink._answered)
+    connections = _leaf(run).connections
+    now, other = connections._answered, connections._selector.relays[1]
+    connections._lines[other].receive = lambda: [m.Resend()]
+    list(connections.receive(now))
+    assert connections._selector.overdue(now + DEADLINE / 10 - connections._answered)
 
 
 def test_a_host_greets_a_new_second_relay_at_once() -> None:
-    ways = Ways("host", 0, DEADLINE)
+    selector = RouteSelector("host", 0, DEADLINE)
     for now, relays in enumerate([("a:1", "b:1"), ("a:1", "c:1")]):
-        ways.choose(m.Directions(relays=relays), alone=False)
-        ways.answered(m.Way(ways.relays[0], 1), straight=False, silence=0)
-        assert sorted(ways.to_try(now, silence=0)) == list(relays)
+        selector.choose(m.RouteTable(relays=relays), alone=False)
+        selector.answered(m.Route(selector.relays[0], 1), direct=False, silence=0)
+        assert sorted(selector.to_try(now, silence=0)) == list(relays)
 
 
-def test_a_bundle_that_was_held_up_is_old_even_if_no_other_relay_has_spoken() -> None:
+def test_a_batch_that_was_held_up_is_old_even_if_no_other_relay_has_spoken() -> None:
     run, leader = _under_way(0)
-    board, later = leader.reception._switchboard, run.world.now + DEADLINE / 2
-    while leader.reception.take_messages(later, 256):
+    connections, later = leader.dispatcher._connections, run.world.now + DEADLINE / 2
+    while leader.dispatcher.take_messages(later, 256):
         pass
-    assert board._age(m.Bundle((), (), run.world.now)) == pytest.approx(DEADLINE / 2)
+    assert connections._age(UpstreamBatch((), (), run.world.now)) == pytest.approx(DEADLINE / 2)

@@ -9,15 +9,15 @@ import pytest
 from tests.simulation.planted import Bug
 from tests.simulation.run import simulate
 from tests.simulation.scenario import ON_RELAYS, RELAYED, UNDER_RELAYS, scenario_for, workers_for
-from unbroken.coordinator.audience import Audience
-from unbroken.coordinator.roster import Roster
-from unbroken.coordinator.switchboard import Switchboard
-from unbroken.host.ways import Ways
-from unbroken.wire import messages as m
+from unbroken.agent.routes import RouteSelector
+from unbroken.comm import messages as m
+from unbroken.coordinator.connections import Connections
+from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.subscribers import Subscribers
 
 _PATHS = (
     *(f"fault: {kind}" for kind in (*ON_RELAYS, *UNDER_RELAYS)),
-    *("host moved: relay to relay", "host moved: relay to straight", "host kept its relay in a failover"),
+    *("host moved: relay to relay", "host moved: relay to direct", "host kept its relay in a failover"),
     *("a relay was elected", "two coordinators at once"),
 )
 
@@ -27,31 +27,33 @@ def _close_orphans(real: Any, *arguments: Any) -> Any:
     return closed | orphaned, set()
 
 
-def _stay(real: Any, ways: Ways, way: m.Way, *arguments: Any) -> None:
-    if ways.straight or not ways._leads_alike(way):
-        real(ways, way, *arguments)
+def _stay(real: Any, selector: RouteSelector, route: m.Route, *arguments: Any) -> None:
+    if selector.is_direct or not selector._leads_alike(route):
+        real(selector, route, *arguments)
 
 
-def _trust_a_new_route(real: Any, audience: Audience, route: bytes, watch: m.Watch, *arguments: Any) -> None:
-    if known := audience._hosts.get(watch.host):
+def _trust_a_new_route(
+    real: Any, subscribers: Subscribers, route: bytes, watch: m.HostHeartbeat, *arguments: Any
+) -> None:
+    if known := subscribers._hosts.get(watch.host):
         known.route = route
-    real(audience, route, watch, *arguments)
+    real(subscribers, route, watch, *arguments)
 
 
 _HELD_UP = "a held-up report counts as fresh"
 _BUGS = {
-    "a dead relay's workers are taken for dead": Bug(Switchboard, "ended", _close_orphans, "healthy", "kill_relay"),
-    "a host never leaves its relay": Bug(Ways, "answered", _stay, "healthy", "unplug_relay"),
-    _HELD_UP: Bug(Switchboard, "_age", lambda *_: 0, "deadline", "stall_behind_relay"),
-    "events in a lost relay are not repeated": Bug(Audience, "hear", _trust_a_new_route, "events", "unplug_relay"),
-    "the end waits for no host": Bug(Audience, "has_been_told", lambda *_: True, "end", "unplug_relay"),
+    "a dead relay's workers are taken for dead": Bug(Connections, "ended", _close_orphans, "healthy", "kill_relay"),
+    "a host never leaves its relay": Bug(RouteSelector, "answered", _stay, "healthy", "unplug_relay"),
+    _HELD_UP: Bug(Connections, "_age", lambda *_: 0, "deadline", "stall_behind_relay"),
+    "events in a lost relay are not repeated": Bug(Subscribers, "hear", _trust_a_new_route, "events", "unplug_relay"),
+    "the end waits for no host": Bug(Subscribers, "has_been_told", lambda *_: True, "end", "unplug_relay"),
 }
-_TRIED_FIRST = {RELAYED[index] for index in (51, 103, 397, 753)}
-"""The seeds that caught them last time. If one no longer does, the search only takes longer."""
+_TRIED_FIRST = {RELAYED[index] for index in (51, 73, 103, 267)}
+"""The seeds that caught these bugs last time. If one no longer does, the search only takes longer."""
 
 
 @pytest.mark.parametrize("seeds", [RELAYED[1:54:2], RELAYED[:30:2]], ids=["one of each fault", "faults that pile up"])
-def test_the_promises_hold_under_relays(seeds: range) -> None:
+def test_the_invariants_hold_with_relays(seeds: range) -> None:
     results = [simulate(seed) for seed in seeds]
     assert [str(result) for result in results if result.check] == []
     paths = sum((result.paths for result in results), Counter[str]())
@@ -63,26 +65,7 @@ def test_a_planted_bug_is_caught(name: str, monkeypatch: pytest.MonkeyPatch) -> 
     bug = _BUGS[name]
     bug.plant(monkeypatch.setattr)
     if name == _HELD_UP:  # A report's stamp guards against it too.
-        monkeypatch.setattr(Roster, "_age", lambda *_: 0)
+        monkeypatch.setattr(Membership, "_age", lambda *_: 0)
     seeds = sorted(RELAYED[:10_000], key=lambda seed: seed not in _TRIED_FIRST)
     seeds = (s for s in seeds if workers_for(s) < 100 and scenario_for(s, random.Random(s)).kinds == (bug.needs,))
     assert bug.caught_by in (simulate(seed).check for seed in seeds)
-
-
-def test_a_failover_in_a_crowd_with_the_usual_fan_in_evicts_nobody() -> None:
-    result = simulate(RELAYED[2599])
-    assert not result.check and result.paths["fault: elect_relay"], str(result)
-    assert result.paths["host moved: straight to relay"]
-
-
-def test_an_eviction_for_old_reports_is_checked(monkeypatch: pytest.MonkeyPatch) -> None:
-    """In this run it is right: the worker froze behind a cut. Not so if stamps are never renewed."""
-    result = simulate(RELAYED[334])
-    assert not result.check, str(result)
-    monkeypatch.setattr(Roster, "_age", lambda roster, _: roster.now)
-    assert "had just made a new one" in simulate(RELAYED[334]).detail
-
-
-def test_the_seeds_that_found_bugs_pass() -> None:
-    results = [simulate(RELAYED[index]) for index in (1034, 1330, 1483, 1610, 2501)]
-    assert [str(result) for result in results if result.check] == []

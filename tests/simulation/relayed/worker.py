@@ -1,4 +1,4 @@
-"""worker/shell.py, around the real `Tether`."""
+"""A simulated worker that reaches the coordinator through the real `CoordinatorConnection`."""
 
 from typing import TYPE_CHECKING
 
@@ -7,8 +7,8 @@ import zmq
 from tests.simulation.relayed.sockets import Sockets
 from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE, Process
-from unbroken.wire import messages as m
-from unbroken.worker.tether import Tether
+from unbroken.comm import messages as m
+from unbroken.worker.coordinator_connection import CoordinatorConnection
 
 if TYPE_CHECKING:
     from tests.simulation.run import RelayedRun
@@ -17,15 +17,15 @@ if TYPE_CHECKING:
 class RelayedWorker(Worker):
     def __init__(self, run: "RelayedRun", name: str, host: str) -> None:
         self.reported_at: dict[int, float] = {}
-        """By serial: when each report was really made."""
+        """When each report was really made, by its serial."""
         super().__init__(run, name, host)
         self._sockets = Sockets(run, self, self._read)
-        self._tether = Tether(name, self._sockets, zmq.Poller(), DEADLINE)
+        self._connection = CoordinatorConnection(name, self._sockets, zmq.Poller(), DEADLINE)
 
-    def follow(self, way: m.Way | None) -> None:
-        if way:
-            self._tether.follow(way)
-            self.line = self._tether.line
+    def follow(self, route: m.Route | None) -> None:
+        if route:
+            self._connection.follow(route)
+            self.line = self._connection.connection
             self.report()
 
     def kill(self, quietly: bool = False) -> None:
@@ -37,18 +37,18 @@ class RelayedWorker(Worker):
         if self.line is not None and self.alive:
             report = self._report()
             self.reported_at[report.serial] = self.world.now
-            self._tether.send(report)
+            self._connection.send(report)
 
     def _read(self) -> None:
-        for message in self._tether.receive(self._now()):
+        for message in self._connection.receive(self._now()):
             if self.alive:
                 self.take(self.line, message)
-        if self._tether.asked:
+        if self._connection.report_requested:
             self.report()
 
-    def _beat(self) -> None:
+    def _heartbeat(self) -> None:
         self._read()
-        super()._beat()
+        super()._heartbeat()
 
-    def _crowd(self) -> int:
-        return max(self._tether.crowd, super()._crowd())
+    def _world_size(self) -> int:
+        return max(self._connection.world_size, super()._world_size())

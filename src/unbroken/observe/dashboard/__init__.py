@@ -1,1 +1,1 @@
-"""A read-only page and Prometheus metrics, made from a run's store alone."""
+"""A read-only web page and Prometheus metrics. Data flows store -> reader -> summary -> view -> page or metrics."""

@@ -13,9 +13,9 @@ from typing import Any
 
 import msgspec
 
-from unbroken.host.linux import die_with_parent
+from unbroken.agent.linux import die_with_parent
 from unbroken.observe.dashboard.metrics import metrics
-from unbroken.observe.dashboard.reader import Reader
+from unbroken.observe.dashboard.reader import StoreReader
 
 _FILES = {
     "/": ("page.html", "text/html"),
@@ -27,53 +27,55 @@ _HEADERS = {
     "X-Content-Type-Options": "nosniff",
     "Cache-Control": "no-store",
 }
-_MOST_VISITORS = 64
-_IDLE_SECONDS = 600.0
+_MAX_THREADS = 64
+_IDLE_SECONDS = 600.0  # As a sidecar, the server exits after this long without a request.
 
 
-class Server(ThreadingHTTPServer):
+class DashboardServer(ThreadingHTTPServer):
+    """Serves the run in `directory` on a socket that is already listening."""
+
     timeout = 10
 
     def __init__(self, listener: socket.socket, directory: str) -> None:
         super().__init__(listener.getsockname(), _Handler, bind_and_activate=False)
         self.socket.close()
-        self.socket, self.reader, self.visited = listener, Reader(directory), time.monotonic()
-        self.private = ipaddress.ip_address(listener.getsockname()[0]).is_loopback
+        self.socket, self.reader, self.last_request = listener, StoreReader(directory), time.monotonic()
+        self.loopback_only = ipaddress.ip_address(listener.getsockname()[0]).is_loopback
 
     def verify_request(self, *_: Any) -> bool:
-        """A flood must not use up the threads that the machine allows, since workers need them."""
-        return threading.active_count() < _MOST_VISITORS
+        """Drops connections in a flood, which could exhaust the machine's thread limit and starve the workers."""
+        return threading.active_count() < _MAX_THREADS
 
     def handle_error(self, *arguments: Any) -> None:
-        if not isinstance(sys.exception(), OSError):  # A visitor may hang up at any time.
+        if not isinstance(sys.exception(), OSError):  # A client may disconnect at any time.
             super().handle_error(*arguments)
 
 
 class _Handler(BaseHTTPRequestHandler):
-    server: Server
+    server: DashboardServer
     timeout = 10
 
     def do_GET(self) -> None:
         path, host = self.path.partition("?")[0], self.headers.get("Host", "")
-        self.server.visited = time.monotonic()
-        # A site on the internet can point its own name at loopback, and so have a visitor's browser read us.
-        if self.server.private and not re.fullmatch(r"(localhost|127\.[\d.]+|\[::1\])(:\d+)?", host):
-            self._answer("text/plain", b"Open this as localhost, or give --dashboard another address.\n", 403)
+        self.server.last_request = time.monotonic()
+        # Guards against DNS rebinding, in which a web site points its own name at loopback to read this server.
+        if self.server.loopback_only and not re.fullmatch(r"(localhost|127\.[\d.]+|\[::1\])(:\d+)?", host):
+            self._send("text/plain", b"Open this as localhost, or give --dashboard another address.\n", 403)
         elif path in _FILES:
-            name, kind = _FILES[path]
-            self._answer(kind, files("unbroken.observe.dashboard").joinpath(name).read_bytes())
+            name, content_type = _FILES[path]
+            self._send(content_type, files("unbroken.observe.dashboard").joinpath(name).read_bytes())
         elif path == "/view.json":
-            self._answer("application/json", self.server.reader.show(msgspec.json.encode))
+            self._send("application/json", self.server.reader.respond(msgspec.json.encode))
         elif path == "/metrics":
-            self._answer("text/plain; version=0.0.4", self.server.reader.show(metrics))
+            self._send("text/plain; version=0.0.4", self.server.reader.respond(metrics))
         else:
             self.send_error(HTTPStatus.NOT_FOUND)
 
-    def _answer(self, kind: str, body: bytes, status: int = 200) -> None:
+    def _send(self, content_type: str, body: bytes, status: int = 200) -> None:
         self.send_response(status)
-        for name, value in (_HEADERS | {"Content-Type": f"{kind}; charset=utf-8"}).items():
+        headers = _HEADERS | {"Content-Type": f"{content_type}; charset=utf-8", "Content-Length": str(len(body))}
+        for name, value in headers.items():
             self.send_header(name, value)
-        self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)
 
@@ -81,11 +83,11 @@ class _Handler(BaseHTTPRequestHandler):
         return "unbroken"
 
     def log_message(self, *_: Any) -> None:
-        """Standard error belongs to the run."""
+        """Logs nothing, since standard error is shared with the run."""
 
 
-if __name__ == "__main__":  # As observe/sidecars.py starts it.
+if __name__ == "__main__":  # Started by sidecars.py, with the agent's pid, the run's directory and a socket.
     die_with_parent(int(sys.argv[1]))
-    with Server(socket.socket(fileno=int(sys.argv[3])), sys.argv[2]) as server:
-        while time.monotonic() - server.visited < _IDLE_SECONDS or threading.active_count() > 2:
+    with DashboardServer(socket.socket(fileno=int(sys.argv[3])), sys.argv[2]) as server:
+        while time.monotonic() - server.last_request < _IDLE_SECONDS or threading.active_count() > 2:
             server.handle_request()

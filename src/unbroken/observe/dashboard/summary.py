@@ -1,4 +1,4 @@
-"""A history boiled down to what the page draws. Its size does not grow with the run's length."""
+"""Downsamples a run's history to what the page draws. The summary's size does not grow with the length of the run."""
 
 import math
 from collections import deque
@@ -10,37 +10,32 @@ import msgspec
 from unbroken import events
 from unbroken.observe.totals import Totals
 
-_SLICES = 600
+_MAX_POINTS = 600  # When the chart of the entire run has this many points, neighbours are merged.
 _RECENT_STEPS = 300
-_NOTES = 8
-_LOST = 2000
+_MAX_NOTES = 8
+_MAX_LOST_WORKERS = 2000
 
 
-class Slice(msgspec.Struct):
-    """One point of the charts: consecutive steps, and the events that came with them."""
+class ChartPoint(msgspec.Struct):
+    """One point of the charts. It aggregates `steps` consecutive steps, up to `step`, and the events among them."""
 
     step: int = 0
-    """The last of these steps."""
     steps: int = 0
-    loss: float = 0.0
-    """Summed, as `tokens` and `seconds` are."""
-    low: float = math.inf
+    loss: float = 0.0  # A sum over the steps, like `tokens` and `seconds`.
+    low: float = math.inf  # The lowest loss.
     high: float = -math.inf
     tokens: float = 0.0
     seconds: float = 0.0
-    workers: int = 0
-    """The fewest workers that any of these steps had."""
-    marks: dict[str, int] = {}
-    """How many events there were of each kind."""
-    held_out: float | None = None
-    """The last evaluation."""
+    workers: int = 0  # The minimum over the steps.
+    marks: dict[str, int] = {}  # Number of events of each kind.
+    eval_loss: float | None = None  # Of the last evaluation.
 
-    def absorb(self, later: "Slice") -> "Slice":
+    def merge(self, later: "ChartPoint") -> "ChartPoint":
         self.workers = min(self.workers, later.workers) if self.steps else later.workers
         self.step, self.steps, self.loss = later.step, self.steps + later.steps, self.loss + later.loss
         self.low, self.high = min(self.low, later.low), max(self.high, later.high)
         self.tokens, self.seconds = self.tokens + later.tokens, self.seconds + later.seconds
-        self.held_out = self.held_out if later.held_out is None else later.held_out
+        self.eval_loss = self.eval_loss if later.eval_loss is None else later.eval_loss
         for kind, count in later.marks.items():
             self.mark(kind, count)
         return self
@@ -50,46 +45,47 @@ class Slice(msgspec.Struct):
 
 
 class Note(msgspec.Struct, frozen=True):
+    """A row of the page's table of events."""
+
     time: float
     step: int
     kind: str
     text: str
-    more: int = 0
-    """How many further notes of this kind the same step had."""
+    more: int = 0  # Number of further events of this kind at the same step.
 
 
 class Summary:
+    """Takes a run's events in order, and keeps the totals, the charts' points and the latest notes."""
+
     def __init__(self) -> None:
         self.totals = Totals()
-        self.whole: list[Slice] = []
-        self.recent: deque[Slice] = deque(maxlen=_RECENT_STEPS)
-        self.notes: deque[Note] = deque(maxlen=_NOTES)
-        self.stages: dict[str, int] = {}
-        """Where the latest workers were, lost ones too."""
+        self.overall: list[ChartPoint] = []
+        self.recent: deque[ChartPoint] = deque(maxlen=_RECENT_STEPS)
+        self.notes: deque[Note] = deque(maxlen=_MAX_NOTES)
+        self.stages: dict[str, int] = {}  # Each worker's last stage, including recently lost workers.
         self.last: events.Stepped | None = None
-        self.held_out: float | None = None
-        self.evaluating = 0.0
-        """Seconds of the last step that had an evaluation."""
+        self.eval_loss: float | None = None
+        self.eval_seconds = 0.0  # Duration of the last step that included an evaluation.
         self.ended: events.Finished | events.Failed | None = None
-        self._width, self._elapsed = 1, 0.0
-        self._next = Slice()
+        self._width, self._elapsed = 1, 0.0  # Steps per point of `overall`, and seconds put in points so far.
+        self._next = ChartPoint()  # Collects the marks of the step in progress.
 
-    def take(self, event: events.Event) -> None:
+    def add(self, event: events.Event) -> None:
         failovers, workers = self.totals.failovers, self.totals.workers
-        if not self.totals.take(event):
+        if not self.totals.add(event):
             return
         match event:
             case events.Stepped():
-                self._step(event)
+                self._add_step(event)
             case events.Saved():
-                for own in self._holding(event.step):
-                    own.mark("saved")
+                for point in self._points_of(event.step):
+                    point.mark("saved")
             case events.Evaluated():
-                self.held_out = event.loss
-                for own in self._holding(event.step):
-                    own.held_out = event.loss
+                self.eval_loss = event.loss
+                for point in self._points_of(event.step):
+                    point.eval_loss = event.loss
             case events.LaidOut():
-                self._remember(event)
+                self._record_stages(event)
                 if self.totals.failovers > failovers:
                     self._note(event, "failover", f"a new coordinator, on {event.coordinator.host}")
                 if len(event.workers) != workers:
@@ -97,9 +93,9 @@ class Summary:
             case events.Evicted():
                 self._note(event, "evicted", f"{event.worker}: {event.reason}")
             case events.Paused():
-                self._note(event, "paused", f"it has {event.have} workers and needs {event.need}")
+                self._note(event, "paused", f"the run has {event.have} workers and needs {event.need}")
             case events.Restored():
-                self._note(event, "restored", f"the save of step {event.step}")
+                self._note(event, "restored", f"the checkpoint of step {event.step}")
             case events.Started():
                 self.ended = None
                 self._note(event, "started", f"from step {event.from_step}")
@@ -108,29 +104,29 @@ class Summary:
             case events.Finished() | events.Failed():
                 self.ended = event
 
-    def _step(self, event: events.Stepped) -> None:
+    def _add_step(self, event: events.Stepped) -> None:
         elapsed, loss = self.totals.elapsed, event.loss
         seconds, self._elapsed = elapsed - self._elapsed, elapsed
-        one = Slice(event.step, 1, loss, loss, loss, event.count, seconds, self.totals.workers, self._next.marks)
-        self.last, self._next = event, Slice()
-        self.evaluating = event.seconds if event.evaluated else self.evaluating
-        self.recent.append(one)
-        if len(self.whole) == _SLICES and self.whole[-1].steps >= self._width:
-            self.whole = [a.absorb(b) for a, b in zip(self.whole[::2], self.whole[1::2], strict=True)]
+        point = ChartPoint(event.step, 1, loss, loss, loss, event.count, seconds, self.totals.workers, self._next.marks)
+        self.last, self._next = event, ChartPoint()
+        self.eval_seconds = event.seconds if event.evaluated else self.eval_seconds
+        self.recent.append(point)
+        if len(self.overall) == _MAX_POINTS and self.overall[-1].steps >= self._width:
+            self.overall = [a.merge(b) for a, b in zip(self.overall[::2], self.overall[1::2], strict=True)]
             self._width *= 2
-        if not self.whole or self.whole[-1].steps >= self._width:
-            self.whole.append(Slice())
-        self.whole[-1].absorb(one)
+        if not self.overall or self.overall[-1].steps >= self._width:
+            self.overall.append(ChartPoint())
+        self.overall[-1].merge(point)
 
-    def _holding(self, step: int) -> Iterator[Slice]:
-        """A save is sealed some steps after its own."""
-        for slices in (self.whole, self.recent):
-            yield from islice((own for own in reversed(slices) if own.step - own.steps < step), 1)
+    def _points_of(self, step: int) -> Iterator[ChartPoint]:
+        """The point of each chart that contains `step`. It may not be the last: checkpoints are committed late."""
+        for points in (self.overall, self.recent):
+            yield from islice((point for point in reversed(points) if point.step - point.steps < step), 1)
 
-    def _remember(self, layout: events.LaidOut) -> None:
-        now = {worker.id: worker.stage for worker in layout.workers}
-        lost = [(worker, stage) for worker, stage in self.stages.items() if worker not in now]
-        self.stages = dict(lost[-_LOST:]) | now
+    def _record_stages(self, layout: events.LaidOut) -> None:
+        current = {worker.id: worker.stage for worker in layout.workers}
+        lost = [(worker, stage) for worker, stage in self.stages.items() if worker not in current]
+        self.stages = dict(lost[-_MAX_LOST_WORKERS:]) | current
 
     def _note(self, event: events.Event, kind: str, text: str) -> None:
         self._next.mark(kind)

@@ -1,149 +1,144 @@
-"""What the page and the metrics show: the run's health, from its status, and the summary of its history."""
+"""The data that the page and the metrics show: the run's health and workers, and the summary of its history."""
 
+import math
+import time
 from collections.abc import Iterator
 from typing import Literal
 
 import msgspec
 
-from unbroken.events import Failed, Finished
-from unbroken.observe.dashboard.summary import Note, Slice, Summary
+from unbroken.checkpoint.records.run import RunState, Status
+from unbroken.events import Failed
+from unbroken.observe.dashboard.summary import ChartPoint, Note, Summary
 from unbroken.observe.totals import Totals, Use
-from unbroken.saves.record import RunState, Status
 
 Health = Literal[RunState, "stalled", "stale", "unknown"]
-Standing = Literal["working", "slow", "joining", "evicted"]
+"""Stalled: no step completes. Stale: the status is not being written. Unknown: the store cannot be read."""
+WorkerState = Literal["working", "slow", "joining", "evicted"]
 
-_STALE_SECONDS = 15.0
-"""A live coordinator writes its status every second, and a dead one is replaced within a deadline or two."""
+_STALE_SECONDS = 15.0  # A live coordinator writes every second, and a dead one is replaced within two deadlines.
 _STALL_STEPS, _STALL_SECONDS, _RECOVERY_SECONDS = 5, 60.0, 600.0
-"""A run is stalled after so many steps' time with no step, but no sooner than this. A large save loads slowly."""
-_PACE_STEPS = 20
+"""A run is stalled after 5 step times without a step, and at least 60 s, or 600 s while it may load a checkpoint."""
+_PACE_STEPS = 20  # Throughput is averaged over this many steps.
 
 
-class Cell(msgspec.Struct, frozen=True):
+class WorkerView(msgspec.Struct, frozen=True):
     id: str
     stage: int | None
-    standing: Standing
-    why: str = ""
+    state: WorkerState
+    detail: str = ""
 
 
 class View(msgspec.Struct, frozen=True):
+    """The contents of view.json. Durations are in seconds."""
+
     name: str
     time: float
     health: Health
     detail: str
-    silence: float | None
-    """Seconds since the run wrote its status."""
+    status_age: float | None
     since_step: float | None
     step: int
     steps: int
     saved: int
     loss: float | None
     grad_norm: float | None
-    held_out: float | None
-    pace: Slice
-    """The last few steps."""
+    eval_loss: float | None
+    pace: ChartPoint  # The last few steps.
     totals: Totals
-    seconds: dict[Use, float]
-    """`totals.seconds`, and the time that has been lost since the last event."""
-    workers: list[Cell]
-    layers: dict[int, tuple[int, ...]]
+    seconds: dict[Use, float]  # `totals.seconds`, plus the time lost since the last event.
+    workers: list[WorkerView]
+    layers: dict[int, tuple[int, ...]]  # By stage.
     coordinator: str
-    whole: list[Slice]
-    recent: list[Slice]
+    overall: list[ChartPoint]
+    recent: list[ChartPoint]
     notes: list[Note]
-    unread: int
-    """How many segments of the history are still to be read."""
-    trouble: str
-    """Why the store cannot be read."""
+    unread: int  # Segments of the history that are still to be read.
+    error: str  # Why the store cannot be read. Empty if it can.
 
 
-def view(
-    name: str, summary: Summary, status: Status | None, silence: float, now: float, unread: int, trouble: str
-) -> View:
+def view(name: str, summary: Summary, status: Status | None, status_age: float, unread: int, error: str) -> View:
+    """Combines the run's status file, written `status_age` seconds ago, with the summary of its history."""
     totals, last, layout = summary.totals, summary.last, status.layout if status else None
-    # By the coordinator's clock, since ours may differ.
-    present = status.time + silence if status else now
-    since_step = max(present - last.time, 0.0) if last and not unread else None
-    idle = 0.0 if unread or trouble else present - (totals.booked or present)
-    health, detail = _health(summary, status, silence, idle, trouble)
-    pace, seconds = Slice(), dict(totals.seconds)
-    for one in list(summary.recent)[-_PACE_STEPS:]:
-        pace.absorb(one)
+    now = status.time + status_age if status else time.time()  # By the coordinator's clock, which stamps the events.
+    since_step = max(now - last.time, 0.0) if last and not unread else None
+    idle = 0.0 if unread or error else now - (totals.booked or now)
+    health, detail = _health(summary, status, status_age, idle, error)
+    pace, seconds = ChartPoint(), dict(totals.seconds)
+    for point in list(summary.recent)[-_PACE_STEPS:]:
+        pace.merge(point)
     if health in ("starting", "recovering", "paused", "stalled", "stale") and idle > 0:
         use: Use = "down" if health == "stale" else "faults" if totals.use == "training" else totals.use
         seconds[use] = seconds.get(use, 0.0) + idle
-    step = status.step if status and (unread or health != "stale") else totals.step
+    step = (status.step or totals.saved) if status and (unread or health != "stale") else totals.step
     return View(
         name=name,
-        time=present,
+        time=now,
         health=health,
         detail=detail,
-        silence=silence if status else None,
+        status_age=status_age if status else None,
         since_step=since_step,
         step=step,
         steps=status.steps if status else totals.steps,
         saved=status.saved if status and (status.saved or unread) else totals.saved,
         loss=_loss(step, summary, status),
         grad_norm=last.grad_norm if last and not unread else None,
-        held_out=None if unread else summary.held_out,
+        eval_loss=None if unread else summary.eval_loss,
         pace=pace,
         totals=totals,
         seconds=seconds,
-        workers=list(_cells(status, summary)) if status else [],
+        workers=list(_workers(status, summary)) if status else [],
         layers={worker.stage: worker.layers for worker in layout.workers} if layout else {},
         coordinator=status.host if status else "",
-        whole=summary.whole,
+        overall=summary.overall,
         recent=list(summary.recent),
         notes=list(reversed(summary.notes)),
         unread=unread,
-        trouble=trouble,
+        error=error,
     )
 
 
 def _loss(step: int, summary: Summary, status: Status | None) -> float | None:
-    """Of that very step. The history may be ahead of the status, or behind it."""
+    """The loss of exactly this step. The history may be ahead of the status, or behind it."""
     if status and status.step == step and status.loss is not None:
         return status.loss
     if summary.last and summary.last.step == step:
         return summary.last.loss
-    return next((one.loss for one in reversed(summary.recent) if one.step == step), None)
+    return next((point.loss for point in reversed(summary.recent) if point.step == step), None)
 
 
-def _health(summary: Summary, status: Status | None, silence: float, idle: float, trouble: str) -> tuple[Health, str]:
+def _health(summary: Summary, status: Status | None, status_age: float, idle: float, error: str) -> tuple[Health, str]:
+    """The run's health and an explanation. `idle` is the number of seconds since the run last made progress."""
     state: Health
     if status:
         state, detail = status.state, status.detail
-    elif isinstance(summary.ended, Finished | Failed):  # A reference writes no status.
+    elif summary.ended:  # A reference run writes no status.
         return ("failed", summary.ended.message) if isinstance(summary.ended, Failed) else ("finished", "")
     else:
         state, detail = "training" if summary.last else "starting", ""
     if status and not status.live:
         return state, detail
-    if trouble and (not status or silence > _STALE_SECONDS):
-        return "unknown", trouble
-    if status and silence > _STALE_SECONDS:
-        return "stale", "Its store is slow or away, or it was killed and the same command resumes it."
+    if error and (not status or status_age > _STALE_SECONDS):
+        return "unknown", error
+    if status and status_age > _STALE_SECONDS:
+        return "stale", "The store is slow or unreachable, or the run was killed. The same command resumes it."
     least = _STALL_SECONDS if state == summary.totals.use == "training" else _RECOVERY_SECONDS
-    if (
-        summary.last
-        and state != "paused"
-        and idle > max(least, _STALL_STEPS * summary.last.seconds, 2 * summary.evaluating)
-    ):
-        return "stalled", "It finishes no step. Look at the events below, and at what the hosts print."
+    limit = max(least, _STALL_STEPS * summary.last.seconds, 2 * summary.eval_seconds) if summary.last else math.inf
+    if state != "paused" and idle > limit:
+        return "stalled", "No step is completing. Check the events below and the hosts' output."
     return state, detail
 
 
-def _cells(status: Status, summary: Summary) -> Iterator[Cell]:
+def _workers(status: Status, summary: Summary) -> Iterator[WorkerView]:
     placed = {worker.id: worker.stage for worker in status.layout.workers} if status.layout else {}
     joining = set(status.joining)
     for worker in sorted(placed.keys() | joining | status.missing.keys()):
         stage = placed.get(worker, summary.stages.get(worker))
         if worker in status.slow and (worker in joining or worker not in status.missing):
-            yield Cell(worker, stage, "slow", f"at {status.slow[worker]:.0%} of the usual speed")
+            yield WorkerView(worker, stage, "slow", f"at {status.slow[worker]:.0%} of the usual speed")
         elif worker in joining:
-            yield Cell(worker, None, "joining", "catching up, or spare")
+            yield WorkerView(worker, None, "joining", "catching up, or spare")
         elif worker in status.missing:
-            yield Cell(worker, stage, "evicted", status.missing[worker][:500])
+            yield WorkerView(worker, stage, "evicted", status.missing[worker][:500])
         else:
-            yield Cell(worker, stage, "working")
+            yield WorkerView(worker, stage, "working")

@@ -1,0 +1,1 @@
+"""The code behind local.py, cluster.py, storm.py and report.py."""

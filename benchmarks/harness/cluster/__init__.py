@@ -1,0 +1,1 @@
+"""Measurements on separate hosts: the code behind cluster.py."""

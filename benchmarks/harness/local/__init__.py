@@ -1,0 +1,1 @@
+"""Measurements on one machine: the sub-commands of local.py, and `storm.py scale`."""

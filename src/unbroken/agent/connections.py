@@ -1,0 +1,162 @@
+"""An agent's sockets towards the coordinator, direct or through relays, and the relay that it may run for others."""
+
+from collections.abc import Callable, Iterator
+
+import msgspec
+import zmq
+
+from unbroken.agent.relay import RelayProcess
+from unbroken.agent.routes import RouteSelector
+from unbroken.comm import messages as m
+from unbroken.comm.settings import Settings
+from unbroken.comm.sockets import Connection, Network
+
+_HEAD_START = 0.12
+"""If the second relay reports a new coordinator, the current one is suspected sooner, by this share of the deadline."""
+
+
+class AgentConnections:
+    """Sends the agent's heartbeats, and keeps a socket open to each address that its `RouteSelector` may need."""
+
+    def __init__(
+        self,
+        host: str,
+        jitter: float,
+        network: Network,
+        settings: Settings,
+        warn: Callable[[str], None],
+        start_relay: Callable[[], RelayProcess],
+    ) -> None:
+        self.jitter = jitter  # In [0, 1). It keeps a large run's hosts from all acting at once.
+        self.poller = zmq.Poller()
+        self.coordinator = ""  # The address of the direct connection. Empty while relays carry everything.
+        self.own_coordinator = ""  # The address of the last coordinator that this host started.
+        self.may_relay = True
+        self.heartbeat_due = False  # Whether the next heartbeat should be sent at once.
+        self._network, self._settings, self._warn, self._start_relay = network, settings, warn, start_relay
+        self._selector = RouteSelector(host, jitter, settings.deadline)
+        self._lines: dict[str, Connection[m.ToHost]] = {}
+        self._relay: RelayProcess | None = None
+        self._overdue = False
+        self._answered = 0.0
+        """When the current route last answered a heartbeat. Events do not count: they prove only the way down."""
+
+    @property
+    def route(self) -> m.Route | None:
+        """The route that this host's workers should use. None until a coordinator has accepted the host."""
+        return self._selector.taken
+
+    @property
+    def relays(self) -> tuple[str, ...]:
+        return self._selector.known.relays
+
+    @property
+    def relaying(self) -> bool:
+        return self._relay is not None and self._relay.address in self.relays
+
+    @property
+    def in_use(self) -> bool:
+        """Whether other hosts are using this host's relay."""
+        return self._relay is not None and self._relay.in_use
+
+    @property
+    def coordinating(self) -> bool:
+        return self.own_coordinator == self.coordinator != ""
+
+    def connect(self, coordinator: str) -> None:
+        self.coordinator, self.heartbeat_due = coordinator, True
+        self._update_sockets()
+
+    def send(self, heartbeat: m.HostHeartbeat, now: float) -> None:
+        selector, self.heartbeat_due = self._selector, False
+        heartbeat = msgspec.structs.replace(heartbeat, relay=self._relay_offer(), ways=selector.known.edition)
+        targets = {self.coordinator, selector.address, *selector.to_try(now, now - self._answered)}
+        for address in sorted(targets & self._lines.keys()):
+            self._lines[address].send(heartbeat)
+
+    def receive(self, now: float) -> Iterator[tuple[str, m.EventBatch | m.Refusal]]:
+        if self._relay:
+            self._tend_relay(self._relay, now)
+        for address, connection in list(self._lines.items()):
+            for message in connection.receive() if address in self._lines else ():
+                if isinstance(message, m.Resend):
+                    self.heartbeat_due = True
+                    if address in self._selector.relays and self.route and address != self.route.address:
+                        self._answered = min(self._answered, now - _HEAD_START * self._settings.deadline)
+                elif address in self._lines:
+                    yield address, message
+
+    def answered(self, address: str, batch: m.EventBatch, now: float) -> bool:
+        """Updates the route from a batch that arrived from `address`. False if the batch is outdated."""
+        selector = self._selector
+        route, direct = m.Route(address, batch.after.generation), address == self.coordinator
+        if selector.is_outdated(route, direct):
+            return False
+        if not batch.catching_up:
+            return True
+        if batch.ways:
+            selector.choose(batch.ways, self._needs_direct_route(batch.ways))
+            self.heartbeat_due |= bool(selector.relays)
+        selector.answered(route, direct, now - (self._answered or now))
+        self._answered = now if selector.taken == route else self._answered or now
+        if selector.taken == route and not direct and not selector.stranded(0):
+            self.coordinator = ""
+        if batch.start_relay and self._relay is None and self.may_relay:
+            self._relay, self.heartbeat_due = self._start_relay(), True
+        if self._relay:
+            self._relay.follow(selector.taken if selector.is_direct else self._route_for_stragglers(route))
+        self._update_sockets()
+        return True
+
+    def dropped(self) -> bool:
+        """Whether the direct connection has closed since the last call."""
+        dropped = [address for address, connection in self._lines.items() if connection.dropped()]
+        for address in dropped:
+            self._selector.dropped(address)
+        return self.coordinator in dropped
+
+    def is_lost(self, now: float, lost_if_direct: bool) -> bool:
+        """Whether to look up the coordinator in etcd. A host behind relays leaves that to them while they answer."""
+        selector, silence = self._selector, now - self._answered
+        was, self._overdue = self._overdue, selector.overdue(silence)
+        self.heartbeat_due |= self._overdue and not was
+        if selector.is_direct:
+            return lost_if_direct
+        if selector.stranded(silence) and not self.coordinator:
+            self.connect(selector.known.coordinator)
+        return selector.stranded(silence)
+
+    def _relay_offer(self) -> str | None:
+        """This host's relay address. Empty if it has no relay but could start one, and None if it will not."""
+        if self.coordinating or not self.may_relay:
+            return None
+        return self._relay.address if self._relay else ""
+
+    def _needs_direct_route(self, table: m.RouteTable) -> bool:
+        """The hosts that will elect the next coordinator connect directly, so that they notice its loss first."""
+        relaying = self._relay is not None and self._relay.address in table.relays
+        return relaying or table.coordinator == self.own_coordinator or not self._settings.workers
+
+    def _route_for_stragglers(self, route: m.Route) -> m.Route | None:
+        """A relay that has been replaced keeps serving the hosts that have not heard of the change."""
+        return m.Route(self._selector.known.coordinator, route.generation) if self.in_use else None
+
+    def _tend_relay(self, relay: RelayProcess, now: float) -> None:
+        offered = relay.address
+        relay.tend(now, listed=self.relaying)
+        self.heartbeat_due |= relay.address != offered
+        if relay.status is not None:
+            self._relay, self.heartbeat_due = None, True
+        if relay.status:
+            self.may_relay = False
+            self._warn(f"This host's relay ended with status {relay.status}, so another host will relay in its place.")
+
+    def _update_sockets(self) -> None:
+        selector = self._selector
+        wanted = {self.coordinator, *selector.relays, "" if selector.is_direct else selector.address} - {""}
+        for address in sorted(self._lines.keys() - wanted):
+            self.poller.unregister((connection := self._lines.pop(address)).socket)
+            connection.close()
+        for address in sorted(wanted - self._lines.keys()):
+            connection = self._lines[address] = self._network.line(address, m.ToHost)
+            self.poller.register(connection.socket, zmq.POLLIN)

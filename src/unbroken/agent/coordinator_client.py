@@ -1,0 +1,251 @@
+"""Finds the coordinator through etcd, receives the run's events from it, and starts a candidate if it is gone.
+
+A coordinator's *claim* is its entry in etcd. A host that hears nothing marks the claim as *doubted*, and a live
+coordinator clears the mark. A coordinator marks its own claim as *weak* if it is paused or has lost most workers.
+"""
+
+import random
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+
+import msgspec
+import zmq
+
+from unbroken.agent.connections import AgentConnections
+from unbroken.agent.election_backoff import ElectionBackoff, backoff
+from unbroken.agent.fork_client import CandidateRole, Child, ForkClient
+from unbroken.agent.startup_checks import refuses_connections
+from unbroken.comm import messages as m
+from unbroken.comm import timings
+from unbroken.comm.etcd import EtcdAway
+from unbroken.comm.system import Inbox
+from unbroken.coordinator.election import Candidacy, Claim, Election, Leadership
+from unbroken.errors import Refused
+from unbroken.events import Event
+
+# As multiples of the deadline.
+_WEAK_DOUBT_LIMIT = 0.7
+"""After this much silence a weak claim is not doubted, since the coming challenge needs the entry unchanged."""
+_LOCAL_SILENCE_LIMIT = 0.6  # After this much silence, a coordinator on this same host is replaced.
+_BACKOFF_RESET = 12  # After this long without challenging a live coordinator, the challenge backoff resets.
+
+_KEEPALIVE_SECONDS = 20
+"""Between idle polls of etcd in a large run. On some networks, a path that is idle for 30 s takes seconds to reopen."""
+_CANDIDATE_INTERVAL = 0.5  # Seconds between two candidates of one host, which gives the first time to win.
+
+
+class CoordinatorClient:
+    """The agent's view of the coordinator. A background thread polls etcd while the coordinator is lost."""
+
+    def __init__(
+        self,
+        connections: AgentConnections,
+        election: Election,
+        fork_client: ForkClient,
+        candidacy: Candidacy,
+        warn: Callable[[str], None],
+    ) -> None:
+        self.connections = connections
+        self.seen = m.SequenceNumber(0, 0)  # This host's position in the coordinator's stream of events.
+        self.candidates: list[Child] = []
+        """This host's live candidates. All but the last have been replaced, and will notice that when they wake."""
+        self.may_stand = True
+        self._election, self._fork_client, self._warn = election, fork_client, warn
+        self._candidacy = candidacy
+        self._deadline = candidacy.settings.deadline
+        self._connected_to = ""  # The address that last answered, until its connection closes.
+        self._now = self._heard = self._lost_at = 0.0
+        self._stand_at = self._challenge_at = 0.0
+        """The earliest times at which this host may stand again: at all, and against a live but weak coordinator."""
+        self._challenge_backoff = 0.0
+        self._doubted_revision, self._doubted_since = 0, 0.0
+        self._lost = threading.Event()
+        self._lost.set()
+        self._inbox = self._start_etcd_poller()
+
+    @property
+    def silence(self) -> float:
+        """Seconds since the coordinator was last heard."""
+        return self._now - self._heard
+
+    @property
+    def _doubt_timeout(self) -> float:
+        return timings.doubt_seconds(self._deadline, self._candidacy.hosts)
+
+    @property
+    def _backoff(self) -> ElectionBackoff:
+        jitter = 0 if self.connections.relaying or self.connections.coordinating else self.connections.jitter
+        return backoff(self._candidacy.hosts, jitter, self._candidacy.settings.workers > 0, self._deadline)
+
+    @property
+    def _backoff_elapsed(self) -> bool:
+        return self._now - self._lost_at >= self._backoff.candidacy_delay
+
+    def tend(self, now: float, ready: dict[object, int]) -> list[Event]:
+        """Handles what the last poll found `ready`, and returns the run's new events."""
+        self._now = now
+        self._tend_candidates()
+        if self._inbox.bell in ready:
+            self._inbox.run()
+        connections = self.connections
+        events = [event for address, message in connections.receive(now) for event in self._take(address, message)]
+        if dropped := connections.dropped():
+            self._connected_to = ""
+        if connections.is_lost(now, dropped or self.silence > self._doubt_timeout) and not self._lost.is_set():
+            self._lost_at = now
+            self._lost.set()
+        return events
+
+    def mark_run_started(self) -> None:
+        self._candidacy = msgspec.structs.replace(self._candidacy, started=None)
+
+    def _take(self, address: str, message: m.EventBatch | m.Refusal) -> tuple[Event, ...]:
+        """Returns a batch's unseen events. A batch that does not follow on from the last one is ignored."""
+        if isinstance(message, m.Refusal):
+            raise Refused(message.message)
+        if not self.connections.answered(address, message, self._now):
+            return ()
+        self._heard, self._connected_to = self._now, address
+        self._record_hosts(message.hosts)
+        self._lost.clear()
+        if message.after != self.seen and not message.catching_up:
+            return ()
+        same = message.after.generation == self.seen.generation
+        known = max(self.seen.number - message.after.number, 0) if same else 0
+        self.seen = m.SequenceNumber(message.after.generation, message.after.number + max(len(message.events), known))
+        return message.events[known:]
+
+    def _tend_candidates(self) -> None:
+        """Reads from this host's candidates. Each sends its claim when it wins, and an empty address if it resigns."""
+        for child in list(self.candidates):
+            while data := child.listen():
+                claim = msgspec.msgpack.decode(data, type=Claim)
+                self._record_term(claim)
+                if claim.address and self._follows_newer(claim):
+                    child.kill()  # If this host switched to the older one, only etcd could lead it back.
+                elif claim.address:
+                    self.connections.own_coordinator = claim.address
+                    self._connect(claim.address)
+                elif claim.weak:
+                    self._warn("This host cannot write to the store, so another host will run the coordinator.")
+                    self._stand_at = self._now + 2 * self._doubt_timeout
+            if child.poll() is not None:
+                self.candidates.remove(child)
+
+    def _follows_newer(self, claim: Claim) -> bool:
+        """Whether this host follows a newer coordinator than `claim`. Two candidates can both win if etcd is wiped."""
+        route = self.connections.route
+        return route is not None and route.generation > claim.generation and not self._lost.is_set()
+
+    def _start_etcd_poller(self) -> Inbox:
+        inbox = Inbox()
+        self.connections.poller.register(inbox.bell, zmq.POLLIN)
+        threading.Thread(target=self._poll_etcd_while_lost, args=(inbox,), name="etcd-poller", daemon=True).start()
+        return inbox
+
+    def _poll_etcd_while_lost(self, inbox: Inbox) -> None:
+        away_since, warned = None, False
+        while True:
+            self._wait_until_lost()
+            if self._now - self._lost_at < self._backoff.first_poll:
+                time.sleep(0.02)
+                continue
+            try:
+                began, leadership = time.monotonic(), self._election.look()
+                latency = time.monotonic() - began
+                inbox.post(partial(self._consider, leadership, self._is_dead(leadership)))
+                # A starting host does not yet know the run's size, so it polls less often if etcd is slow.
+                time.sleep(0 if self.connections.route else min(4 * latency, 1))
+                away_since, warned = None, False
+            except EtcdAway as error:
+                away_since = away_since or time.monotonic()
+                if not warned and time.monotonic() - away_since > self._deadline:
+                    warned = True
+                    self._warn(f"This host has no coordinator, and cannot elect one. {error}")
+            time.sleep(random.uniform(0.02, 0.06) * (1 + min(self.silence / 2, 5)) + self._backoff.poll_interval)
+
+    def _wait_until_lost(self) -> None:
+        while not self._lost.wait(random.uniform(0.5, 1) * _KEEPALIVE_SECONDS):
+            if timings.timeout_scale(self._candidacy.hosts) > 1:
+                with suppress(EtcdAway):
+                    self._election.look()
+
+    def _is_dead(self, leadership: Leadership) -> bool:
+        return self._backoff_elapsed and (self._has_died(leadership) or self._stays_in_doubt(leadership))
+
+    def _has_died(self, leadership: Leadership) -> bool:
+        """Whether the coordinator's port refuses connections. An open connection spares this possibly slow probe."""
+        claim = leadership.claim
+        return claim is not None and claim.address != self._connected_to and self._refuses(claim.address)
+
+    def _refuses(self, address: str) -> bool:
+        """A method, so that the simulation can answer it without a network."""
+        return refuses_connections(address)
+
+    def _stays_in_doubt(self, leadership: Leadership) -> bool:
+        """Marks a silent coordinator's claim as doubted. True once the coordinator has failed to clear that in time."""
+        claim = leadership.claim
+        if claim is None or claim.address != self.connections.coordinator or self.silence < self._doubt_timeout:
+            return False
+        if claim.weak and not claim.doubted and self.silence > _WEAK_DOUBT_LIMIT * self._deadline:
+            return False
+        if not claim.doubted:
+            self._election.doubt(claim, leadership.revision)
+        # A wiped etcd restarts its revisions, so the doubt that this host recorded may be an earlier one.
+        if not claim.doubted or leadership.revision != self._doubted_revision or self._doubted_since < self._heard:
+            self._doubted_revision = leadership.revision if claim.doubted else 0
+            self._doubted_since = self._now
+        return self._now - self._doubted_since > self._doubt_timeout
+
+    def _consider(self, leadership: Leadership, dead: bool) -> None:
+        """Connects to the coordinator that etcd names, or stands for election against it."""
+        if not self._lost.is_set():
+            return None
+        claim = leadership.claim
+        if claim is not None:
+            self._record_term(claim)
+            if not self.connections.route:
+                self._record_hosts(claim.hosts)
+            if not dead and claim.address != self.connections.coordinator:
+                return self._connect(claim.address)
+        frozen = self.connections.coordinating and self.silence > _LOCAL_SILENCE_LIMIT * self._deadline
+        if claim is None or dead or frozen:
+            self._stand(leadership.revision)
+        elif claim.weak and self.silence > self._deadline and self._now >= self._challenge_at:
+            # Back off, or two hosts that cannot reach each other would keep taking the leadership from each other.
+            reset = self._now - self._challenge_at > _BACKOFF_RESET * self._deadline
+            doubled = 0.0 if reset else 2 * self._challenge_backoff
+            self._challenge_backoff = min(max(doubled, self._deadline), 4 * self._deadline)
+            self._challenge_at = self._now + self._challenge_backoff
+            self._stand(leadership.revision)
+        return None
+
+    def _stand(self, revision: int) -> None:
+        """Starts a candidate process, which tries to replace the etcd entry at `revision`."""
+        if not (self.may_stand and self._backoff_elapsed) or self._now < self._stand_at:
+            return
+        self._stand_at = self._now + _CANDIDATE_INTERVAL
+        candidacy = msgspec.structs.replace(
+            self._candidacy,
+            revision=revision,
+            vacancy=self.silence,
+            relays=self.connections.relays,
+            made=time.monotonic(),
+        )
+        self.candidates.append(self._fork_client.start(CandidateRole(candidacy)))
+
+    def _record_term(self, claim: Claim) -> None:
+        term = max(self._candidacy.term, m.term_of(claim.generation))
+        self._candidacy = msgspec.structs.replace(self._candidacy, term=term)
+
+    def _record_hosts(self, hosts: int) -> None:
+        if hosts != self._candidacy.hosts:
+            self._candidacy = msgspec.structs.replace(self._candidacy, hosts=hosts)
+
+    def _connect(self, address: str) -> None:
+        if address != self.connections.coordinator:
+            self.connections.connect(address)
+            self._connected_to, self._heard, self._lost_at = "", self._now, self._now

@@ -1,0 +1,31 @@
+"""Election backoff: how long a host in a large run waits after it has lost the coordinator.
+
+If a thousand hosts polled etcd and stood for election at once, the winner could not renew its lease. So the relays and
+a few other hosts hold the election, and the rest poll for its result at staggered times.
+"""
+
+from dataclasses import dataclass
+
+_SMALL_RUN = 100  # No election backoff for up to this many hosts.
+_EARLY_CANDIDATES = 8
+_POLLS_PER_SECOND = 400  # By all the other hosts together.
+_ELECTION_SECONDS = 0.5
+
+
+@dataclass(frozen=True)
+class ElectionBackoff:
+    """Delays, in seconds."""
+
+    first_poll: float = 0.0  # From the loss of the coordinator until the host first polls etcd.
+    poll_interval: float = 0.0
+    candidacy_delay: float = 0.0  # From the loss until the host may doubt the coordinator, or stand for election.
+
+
+def backoff(hosts: int, jitter: float, has_workers: bool, deadline: float) -> ElectionBackoff:
+    """`jitter` is in [0, 1). A host without workers goes first, since a large run's coordinator slows workers down."""
+    if hosts <= _SMALL_RUN or not has_workers:
+        return ElectionBackoff()
+    if jitter * hosts < _EARLY_CANDIDATES:
+        return ElectionBackoff(_ELECTION_SECONDS, 0.1, _ELECTION_SECONDS)
+    interval = hosts / _POLLS_PER_SECOND
+    return ElectionBackoff(2 * _ELECTION_SECONDS + jitter * interval, interval, deadline)

@@ -1,0 +1,126 @@
+"""Passes the run's events to the display, and recovers from the store the events that this host missed."""
+
+import queue
+import threading
+import time
+from collections.abc import Callable
+from contextlib import closing, suppress
+
+from unbroken.checkpoint.catalog import newest_checkpoint
+from unbroken.checkpoint.records.logs import read_backwards, read_steps
+from unbroken.checkpoint.records.run import read_status
+from unbroken.checkpoint.store import Store
+from unbroken.checkpoint.store.timeouts import CancellableStore, ReadThreads
+from unbroken.comm.etcd import EtcdAway
+from unbroken.comm.settings import Settings
+from unbroken.errors import UnbrokenError
+from unbroken.events import Evaluated, Event, Finished, Restored, Saved, Stepped, Warned, is_overtaken
+
+_SILENT_DEADLINES = 2  # If etcd were up, a coordinator would be elected within this many deadlines.
+_TRIES = 6  # Half a second apart. A step reaches the store within a second or two of being reported.
+_STORE_TIMEOUT = 5.0  # Seconds. All later events wait for the store, and so does the agent's exit.
+
+
+class EventFeed:
+    """Calls `show` on a thread of its own, so that a blocked terminal cannot stall the agent."""
+
+    def __init__(self, store: Store, show: Callable[[Event], None]) -> None:
+        self._store, self._readers, self._show = store, ReadThreads(), show
+        self._events: queue.SimpleQueue[Event | None] = queue.SimpleQueue()
+        self._step: int | None = None
+        self._saved: Saved | None = None
+        self._evaluated = -1
+        self._thread = threading.Thread(target=self._run, name="feed", daemon=True)
+        self._thread.start()
+
+    def put(self, event: Event) -> None:
+        self._events.put(event)
+
+    def warn(self, message: str) -> None:
+        self.put(Warned(time.time(), message))
+
+    def close(self) -> None:
+        self._events.put(None)
+        self._thread.join()
+
+    def _run(self) -> None:
+        while event := self._events.get():
+            if is_overtaken(event, self._saved):
+                continue
+            if isinstance(event, Saved):
+                self._saved = event
+            if isinstance(event, Stepped | Evaluated | Restored | Finished):
+                if self._step is not None:
+                    last_missed = event.step - 1 if isinstance(event, Stepped) else event.step
+                    self._fill_steps(range(self._step + 1, last_missed + 1))
+                self._step = max(self._step or 0, event.step)
+            if isinstance(event, Finished) and 0 <= self._evaluated < event.step:
+                self._fill_last_evaluation(event.step)
+            self._emit(event)
+
+    def _emit(self, event: Event) -> None:
+        if isinstance(event, Evaluated):
+            self._evaluated = max(self._evaluated, event.step)
+        elif isinstance(event, Stepped) and event.evaluated and event.evaluated.step > self._evaluated:
+            self._emit(event.evaluated)
+        self._show(event.brief() if isinstance(event, Stepped) else event)
+
+    def _fill_last_evaluation(self, step: int) -> None:
+        """No step event carries the final evaluation. It reaches the store before the final checkpoint does."""
+        with suppress(UnbrokenError), closing(CancellableStore(self._store, self._readers, _STORE_TIMEOUT)) as store:
+            if event := next((e for e in read_backwards(store) if isinstance(e, Evaluated) and e.step == step), None):
+                self._emit(event)
+
+    def _fill_steps(self, missed: range) -> None:
+        """Shows the steps that were reported while this host was disconnected."""
+        if not missed:
+            return
+        found: list[Stepped] = []
+        with closing(CancellableStore(self._store, self._readers, _STORE_TIMEOUT)) as store:
+            for _ in range(_TRIES):
+                with suppress(UnbrokenError):
+                    found = read_steps(store, missed)
+                if len(found) == len(missed):
+                    break
+                time.sleep(0.5)
+        for event in found:
+            self._emit(event)
+
+
+class FinishWatcher:
+    """Sets `event` if the store shows that the run has finished.
+
+    A `run` stops its etcd when it finishes, so a host that joined late, or was frozen, has no other way to find out.
+    """
+
+    def __init__(self, store: Store, settings: Settings, steps: int) -> None:
+        self.event: Finished | None = None
+        self._store, self._settings, self._steps = store, settings, steps
+
+    def run_unless_finished(self, attempt: Callable[[], None]) -> None:
+        """Calls `attempt`, and ignores an unreachable etcd if the run has finished."""
+        try:
+            attempt()
+        except EtcdAway:
+            self._check_store()
+            if self.event is None:
+                raise
+
+    def watch(self, silence: Callable[[], float]) -> None:
+        """Checks the store whenever the coordinator is silent. It uses a thread, since the store may hang."""
+
+        def check_while_silent() -> None:
+            while self.event is None:
+                time.sleep(self._settings.deadline)
+                if silence() > _SILENT_DEADLINES * self._settings.deadline:
+                    self._check_store()
+
+        threading.Thread(target=check_while_silent, name="finish-watcher", daemon=True).start()
+
+    def _check_store(self) -> None:
+        with suppress(UnbrokenError):
+            status = read_status(self._store)
+            if status and status.state == "finished" and self._settings.from_save is None:
+                checkpoint = newest_checkpoint(self._store)
+                if checkpoint and checkpoint.step == self._steps:
+                    self.event = Finished(time.time(), checkpoint.step, checkpoint.hash)

@@ -1,0 +1,252 @@
+"""The agent's side of the fork server, which has imported PyTorch and so starts a process in 25 ms, not seconds.
+
+A role says what the new process is to do. Its tag becomes the process's name. The job is loaded after the fork, since
+open files, threads and accelerators cannot be shared.
+"""
+
+import os
+import signal
+import socket
+import subprocess
+import sys
+from contextlib import suppress
+from functools import partial
+from typing import Generic, TypeVar, cast
+
+import msgspec
+import psutil
+
+from unbroken.agent.linux import die_with_parent, read_whole
+from unbroken.comm.settings import Credentials, Settings
+from unbroken.coordinator.election import Candidacy
+from unbroken.device.arithmetic import Arithmetic, environment
+from unbroken.errors import Refused, UnbrokenError, error_for
+from unbroken.preflight.fingerprint import PreflightResult
+
+T = TypeVar("T")
+
+_FORK_TIMEOUT = 10.0  # Seconds. A warmed-up fork server that takes longer is assumed frozen, and replaced.
+_SERVER_CODE = "import gc; gc.disable(); from {} import main; main()"
+"""Garbage collection would take a fifth of the import time. `warm_up` turns it on again."""
+
+
+class PreflightRole(msgspec.Struct, frozen=True, tag="ub-preflight"):
+    """Profiles and checks the job, and answers with an `Answer[PreflightResult]`."""
+
+    settings: Settings
+
+
+class DataCheckRole(msgspec.Struct, frozen=True, tag="ub-data-check"):
+    """Checks the data set before a resume. See preflight_runner/data_check.py."""
+
+    settings: Settings
+
+
+class WorkerRole(msgspec.Struct, frozen=True, tag="ub-worker"):
+    """Trains."""
+
+    settings: Settings
+    credentials: Credentials
+    preflight: PreflightResult
+    name: str  # Ends in the number of earlier starts in the worker's slot.
+
+    @property
+    def restarted(self) -> bool:
+        return not self.name.endswith("-0")
+
+
+class CheckerRole(msgspec.Struct, frozen=True, tag="ub-checker"):
+    """Recomputes the workers' spot-check samples."""
+
+    settings: Settings
+    preflight: PreflightResult
+    sources: dict[str, bytes]  # See spot_checks/source_snapshot.py.
+
+
+class CandidateRole(msgspec.Struct, frozen=True, tag="ub-candidate"):
+    """Becomes the coordinator if it wins the election."""
+
+    candidacy: Candidacy
+
+
+class RelayRole(msgspec.Struct, frozen=True, tag="ub-relayer"):
+    """Batches other hosts' messages to the coordinator."""
+
+    settings: Settings
+    credentials: Credentials
+
+
+Role = PreflightRole | DataCheckRole | WorkerRole | CheckerRole | CandidateRole | RelayRole
+
+
+class Answer(msgspec.Struct, Generic[T], frozen=True):
+    """What a child process sends back: a value, or the exit status and message of the error that stopped it."""
+
+    value: T | None = None
+    error: tuple[int, str] | None = None
+
+    def result(self) -> T:
+        if self.error:
+            raise error_for(*self.error)
+        return cast(T, self.value)
+
+
+class DataNotReproducible(Refused):
+    """A host's first workers loaded different examples from those that its preflight saw. A restart would not help."""
+
+    worker_status = os.EX_DATAERR  # A worker exits with this status, and its agent then raises the same error.
+
+    def __init__(self) -> None:
+        super().__init__(
+            "The data set cannot be made exact: when the job was loaded again, it had other examples. Give its random "
+            "generator a seed, or use the global ones of torch, numpy or random. Then start in a new --dir."
+        )
+
+
+class Child:
+    """A process that the agent has started, and a private socket to it."""
+
+    def __init__(self, pid: int, link: socket.socket) -> None:
+        self.pid = pid
+        self.status: int | None = None  # Once it has ended: its exit status, or minus the signal's number.
+        self.link = link
+        link.setblocking(False)
+
+    @property
+    def frozen(self) -> bool:
+        with suppress(psutil.Error):
+            return psutil.Process(self.pid).status() in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)
+        return False
+
+    @property
+    def has_ended(self) -> bool:
+        """Whether the process has exited. Unlike `poll`, this leaves its socket open."""
+        peek = os.WEXITED | os.WNOHANG | os.WNOWAIT
+        return self.status is not None or os.waitid(os.P_PID, self.pid, peek) is not None
+
+    @property
+    def has_hung_up(self) -> bool:
+        """Whether the process has closed its socket, and everything that it sent has been read."""
+        with suppress(BlockingIOError, ConnectionResetError):  # A reset is reported once, ahead of unread messages.
+            return self.status is not None or not self.link.recv(1, socket.MSG_PEEK)
+        return False
+
+    def tell(self, data: bytes) -> None:
+        with suppress(OSError):
+            self.link.send(data)
+
+    def listen(self, limit: int = 1 << 14) -> bytes:
+        with suppress(OSError):
+            return self.link.recv(limit)
+        return b""
+
+    def hang_up(self) -> None:
+        """Closes our end for writing, which asks the process to finish its work and exit."""
+        with suppress(OSError):
+            self.link.shutdown(socket.SHUT_WR)
+
+    def kill(self) -> None:
+        if self.status is None:  # Until the process is reaped, its pid cannot be reused.
+            os.kill(self.pid, signal.SIGKILL)
+
+    def poll(self) -> int | None:
+        return self._reap(os.WNOHANG)
+
+    def wait(self) -> None:
+        self._reap(0)
+
+    def _reap(self, options: int) -> int | None:
+        if self.status is None and (ended := os.waitpid(self.pid, options))[0]:
+            self.status = os.waitstatus_to_exitcode(ended[1])
+            self.link.close()
+        return self.status
+
+
+class ForkClient:
+    """Starts processes through the fork server. Use it from the main thread only.
+
+    The processes are re-parented to the caller, which must therefore call `adopt_orphans` first.
+    """
+
+    def __init__(
+        self, arithmetic: Arithmetic, server: str = "unbroken.agent.fork_server", log: int | None = None
+    ) -> None:
+        """`server` is the fork server's module. Its processes print to the descriptor `log`, if one is given."""
+        self._environment, self._code, self._log = warm_environment(arithmetic), _SERVER_CODE.format(server), log
+        self._process: subprocess.Popen[bytes] | psutil.Process
+        self._children: list[Child] = []
+        self._socket: socket.socket
+        self._warm = False
+        self._start()
+
+    def start(self, role: msgspec.Struct, *descriptors: int) -> Child:
+        """Starts a process that inherits `descriptors`. The first call waits for the fork server's imports."""
+        ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with theirs, open(os.memfd_create("unbroken-role"), "wb", buffering=0) as request:
+            request.write(msgspec.msgpack.encode(role))
+            for _ in range(2):
+                if pid := self._request_fork([request.fileno(), theirs.fileno(), *descriptors]):
+                    self._children = [*(c for c in self._children if c.status is None), Child(pid, ours)]
+                    return self._children[-1]
+                self._stop()
+                self._start()
+        raise UnbrokenError("Could not start a process. Is PyTorch installed, and is there memory left?")
+
+    def run(self, role: PreflightRole | DataCheckRole) -> bytes:
+        """Runs a process to its end, and returns the answer that it wrote."""
+        with open(os.memfd_create("unbroken-answer"), "rb") as answer:
+            self.start(role, answer.fileno()).wait()
+            return read_whole(answer.fileno())
+
+    def close(self) -> None:
+        """Kills the fork server and every process that it started."""
+        self._stop()
+        for child in self._children:
+            child.kill()
+            child.wait()
+
+    def _stop(self) -> None:
+        self._process.kill()
+        self._process.wait()
+        self._socket.close()
+
+    def _request_fork(self, descriptors: list[int]) -> int:
+        """Returns the new process's pid, or 0 if the fork server failed."""
+        try:
+            socket.send_fds(self._socket, [b"?"], descriptors)
+            self._socket.settimeout(_FORK_TIMEOUT if self._warm else None)
+            pid, self._warm = int(self._socket.recv(32) or 0), True
+            return pid
+        except OSError:
+            return 0
+
+    def _start(self) -> None:
+        self._warm = False
+        self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with theirs:
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-c", self._code, str(theirs.fileno())],
+                env=self._environment,
+                pass_fds=[theirs.fileno()],
+                stdin=subprocess.DEVNULL,
+                stdout=self._log or 2,  # Standard output is reserved for events, so the job prints to standard error.
+                stderr=self._log,
+                preexec_fn=partial(detach, os.getpid()),
+            )
+
+
+def warm_environment(arithmetic: Arithmetic) -> dict[str, str]:
+    """The environment variables that a process needs before it imports PyTorch."""
+    # Keep freed activations in the heap. If they went back to the system, every step would page-fault them in again.
+    tuning = {"MALLOC_TRIM_THRESHOLD_": str(2 << 30), "MALLOC_MMAP_THRESHOLD_": str(32 << 20)}
+    tuning["MALLOC_ARENA_MAX"] = "1"  # An arena for each thread would reserve 64 MiB, and hoard what it frees.
+    tuning["GLIBC_TUNABLES"] = "glibc.malloc.hugetlb=1"  # Huge pages, since activations far exceed the TLB's reach.
+    inherited = {name: value for name, value in os.environ.items() if name != "UNBROKEN_TOKEN"}
+    return tuning | inherited | environment(arithmetic)
+
+
+def detach(parent: int) -> None:
+    """Makes this process die with `parent`, and ignore SIGINT and SIGTERM: the agent decides how the run stops."""
+    die_with_parent(parent)
+    for stop in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(stop, signal.SIG_IGN)

@@ -1,0 +1,124 @@
+"""The fork server: imports PyTorch once, then forks a process for each role that fork_client.py sends. No threads."""
+
+import gc
+import os
+import socket
+import sys
+import traceback
+import warnings
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Any, NoReturn
+
+import msgspec
+import torch
+
+from unbroken.agent import fork_client
+from unbroken.agent.fork_client import Answer, DataNotReproducible, Role
+from unbroken.agent.linux import fork_for, read_whole
+from unbroken.agent.preflight_runner.data_check import changed_data
+from unbroken.agent.preflight_runner.runner import open_profiled, preflight
+from unbroken.agent.relay import relay_for_others
+from unbroken.agent.spot_checks.checker import check_samples
+from unbroken.agent.spot_checks.source_snapshot import import_from
+from unbroken.comm.settings import Settings
+from unbroken.comm.system import set_urgent
+from unbroken.comm.timings import FIRST_CALL
+from unbroken.coordinator.server import stand
+from unbroken.errors import UnbrokenError
+from unbroken.numerics.split_backward import backward
+from unbroken.worker.process import work
+
+_CHECKER_SHARE = 0.05
+"""The fraction of a worker's memory that a checker may use for layers. By default, workers leave 15% free."""
+
+
+def main() -> None:
+    agent = os.getppid()
+    warm_up()
+    serve(agent, socket.socket(fileno=int(sys.argv[1])), Role, run_role)
+
+
+def serve(
+    parent: int, requests: socket.socket, roles: Any, run: Callable[..., int | None], new_session: bool = False
+) -> None:
+    """Forks a child of `parent` for each request. The child calls `run`, which may return an exit status.
+
+    A request holds the arguments of `run`: a role of type `roles`, a socket to `parent`, and any further descriptors.
+    """
+    sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
+    while descriptors := socket.recv_fds(requests, 1, 8)[1]:
+        request, *rest = descriptors
+        role = msgspec.msgpack.decode(read_whole(request), type=roles)
+        os.close(request)
+        set_urgent(isinstance(role, fork_client.CandidateRole | fork_client.RelayRole))
+        try:
+            if fork_for(parent):
+                if new_session:
+                    os.setsid()
+                requests.send(str(os.getpid()).encode())
+                requests.close()
+                _child_main(partial(run, role, socket.socket(fileno=rest[0]), rest[1:]))
+        except ChildProcessError:
+            requests.send(b"0")  # Zero, in place of a pid, reports the failure.
+        for descriptor in rest:
+            os.close(descriptor)
+        set_urgent(True)
+
+
+def warm_up() -> None:
+    """Triggers the imports that PyTorch leaves until the first backward pass and the first update."""
+    with warnings.catch_warnings(action="ignore"):
+        weight = torch.nn.Parameter(torch.ones(2))
+        backward([weight * 2], [torch.ones(2)])
+        torch.optim.AdamW([weight]).step()
+    gc.freeze()  # Otherwise each child's collector would copy every page.
+    gc.enable()
+
+
+def _child_main(run: Callable[[], int | None]) -> NoReturn:
+    status = 1
+    try:
+        status = run() or 0
+    except DataNotReproducible:
+        status = DataNotReproducible.worker_status
+    except UnbrokenError as error:
+        print(error, file=sys.stderr)
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        os._exit(status)
+
+
+def run_role(role: Role, agent: socket.socket, descriptors: list[int]) -> None:
+    Path("/proc/self/comm").write_text(str(role.__struct_config__.tag))
+    match role:
+        case fork_client.PreflightRole(settings):
+            try:
+                result = Answer(preflight(settings.job, _call_timeout(settings), settings.memory))
+            except UnbrokenError as error:
+                result = Answer(error=(error.status, str(error)))
+            with open(descriptors[0], "wb") as answer:
+                answer.write(msgspec.msgpack.encode(result))
+        case fork_client.DataCheckRole(settings):
+            os.write(descriptors[0], changed_data(settings, _call_timeout(settings)).encode())
+        case fork_client.WorkerRole():
+            settings = role.settings
+            job = open_profiled(settings.job, role.preflight, _call_timeout(settings), settings.memory, role.restarted)
+            work(job, role.preflight, settings, role.credentials, role.name, role.restarted, agent, descriptors[0])
+        case fork_client.CheckerRole(settings, profiled, sources):
+            profiled = import_from(sources, profiled)
+            load = partial(
+                open_profiled, settings.job, profiled, _call_timeout(settings), settings.memory, restarted=True
+            )
+            check_samples(load, profiled.profile, int(_CHECKER_SHARE * settings.memory), agent)
+        case fork_client.CandidateRole():
+            stand(role.candidacy, agent)
+        case fork_client.RelayRole():
+            relay_for_others(role.settings, role.credentials, agent)
+
+
+def _call_timeout(settings: Settings) -> float:
+    """Seconds that one call may take in the preflight, where any call may be a first call."""
+    return FIRST_CALL * max(settings.deadline, settings.call_timeout or 0) + 30

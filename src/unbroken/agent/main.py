@@ -1,0 +1,144 @@
+"""Starts an agent, for `unbroken run` and `unbroken join`: makes the start-up checks, then runs the supervisor."""
+
+import random
+import tempfile
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from functools import partial
+
+import zmq
+from msgspec.structs import replace
+
+from unbroken import events
+from unbroken.agent import startup_checks as checks
+from unbroken.agent.connections import AgentConnections
+from unbroken.agent.coordinator_client import CoordinatorClient
+from unbroken.agent.etcd_server import EtcdServer
+from unbroken.agent.event_feed import EventFeed, FinishWatcher
+from unbroken.agent.fork_client import CheckerRole, ForkClient, RelayRole, WorkerRole
+from unbroken.agent.linux import adopt_orphans, allow_many_descriptors
+from unbroken.agent.relay import RelayProcess
+from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
+from unbroken.agent.spot_checks.source_snapshot import read_sources
+from unbroken.agent.supervisor import StopSignals, Supervisor
+from unbroken.agent.worker_processes import WorkerProcesses
+from unbroken.checkpoint.catalog import check_checkpoint_exists, saved_steps, set_aside
+from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
+from unbroken.checkpoint.records.logs import highest_term
+from unbroken.checkpoint.records.run import register_run
+from unbroken.checkpoint.store import Store, open_store
+from unbroken.comm.etcd import Etcd, EtcdAway
+from unbroken.comm.settings import Credentials, Settings
+from unbroken.comm.sockets import Keys, Network
+from unbroken.comm.system import set_urgent
+from unbroken.coordinator.election import Candidacy, Election
+from unbroken.errors import Refused
+from unbroken.plan.planner import Planner
+from unbroken.preflight.profile import JobProfile
+
+_SETTLE_SECONDS = 0.5  # How long a new cluster waits for more hosts before its first layout.
+
+
+def run_agent(
+    settings: Settings,
+    token: str,
+    show: Callable[[events.Event], None],
+    fork_client_type: type[ForkClient] = ForkClient,
+    dashboard: str | None = None,
+) -> int:
+    """Returns the exit status. With no `settings.etcd` this is `run`, which starts its own etcd on loopback."""
+    signals, local = StopSignals(), not settings.etcd
+    with ExitStack() as stack:
+        adopt_orphans()
+        allow_many_descriptors()
+        fork_client = fork_client_type(settings.job.arithmetic)
+        stack.callback(fork_client.close)
+        if server := EtcdServer() if local else None:
+            stack.callback(server.stop)
+            settings = replace(settings, etcd=server.endpoint, bind="127.0.0.1", advertise="127.0.0.1")
+        settings = replace(settings, folder=stack.enter_context(tempfile.TemporaryDirectory(prefix="unbroken-")))
+        etcd = Etcd(settings.etcd, timeout=max(0.5, settings.deadline / 5))
+        store = open_store(settings.directory)
+        feed = EventFeed(store, show)
+        stack.callback(feed.close)
+        # Check the job, then the run directory.
+        preflight = checks.preflight_job(fork_client, settings)
+        checker = CheckerRole(settings, preflight, read_sources(preflight))
+        Planner(preflight.profile, settings.layout_config).check(settings.memory)
+        retry = partial(checks.retry_until_available, deadline=settings.deadline, warn=feed.warn)
+        checks.claim_directory(store, settings.directory, stack, alone=local)
+        if not local and retry(lambda: checks.is_unmounted(store, etcd, token, settings)):
+            retry(lambda: checks.require_run(store, settings.directory))
+        retry(lambda: refuse_if_in_doubt(store, settings.from_save))
+        changed_data = partial(checks.changed_data, fork_client, store, settings, alone=local)
+        run = retry(lambda: register_run(store, preflight, settings.workers > 0, changed_data))
+        started = retry(lambda: _started_event(settings, preflight.profile.steps, store, dashboard))
+        # Check the token and the network.
+        credentials, keys = Credentials(run.id, token), Keys(token, run.id)
+        election = Election(etcd, run.id, keys)
+        finish = FinishWatcher(store, settings, preflight.profile.steps)
+        if not local:
+            retry(lambda: finish.run_unless_finished(lambda: checks.refuse_wrong_token(election, settings.deadline)))
+            if finish.event:
+                feed.put(started)
+                feed.put(finish.event)
+                return 0
+            settings = retry(lambda: _with_addresses(settings))
+        checks.check_ports(settings)
+        set_urgent(True)
+        network = Network(keys, settings)
+        network.listen(zmq.PULL)[0].close()  # Refuses a bad --bind once, rather than in each worker.
+        feed.put(started)
+        _warn_of_risks(settings, etcd, feed, local)
+        term = retry(lambda: highest_term(store))
+        candidacy = _candidacy(settings, credentials, preflight.profile, term, started, local)
+        workers = WorkerProcesses(settings, fork_client, partial(WorkerRole, settings, credentials, preflight))
+        start_relay = partial(RelayProcess, fork_client, RelayRole(settings, credentials))
+        connections = AgentConnections(workers.name, random.random(), network, settings, feed.warn, start_relay)
+        client = CoordinatorClient(connections, election, fork_client, candidacy, feed.warn)
+        checkers = CheckDispatcher(partial(fork_client.start, checker), connections.poller, settings, feed.warn)
+        if not local:
+            finish.watch(lambda: client.silence)
+        signals.graceful = True
+        return Supervisor(candidacy, workers, checkers, client, feed, signals, server, finish).run()
+
+
+def _started_event(settings: Settings, steps: int, store: Store, dashboard: str | None) -> events.Started:
+    """The `started` event. Refuses a starting step that has no checkpoint, or is beyond the job's end."""
+    checkpoints = saved_steps(store)
+    if settings.from_save is not None:
+        check_checkpoint_exists(checkpoints + [manifest.step for manifest in set_aside(store)], settings.from_save)
+    from_step = max(checkpoints, default=0) if settings.from_save is None else settings.from_save
+    if from_step > steps:
+        raise Refused(f"The run is saved at step {from_step}, beyond the job's {steps} steps. steps can only rise.")
+    return events.Started(time.time(), settings.etcd, from_step, dashboard, steps, settings.from_save is not None)
+
+
+def _candidacy(
+    settings: Settings, credentials: Credentials, profile: JobProfile, term: int, started: events.Started, local: bool
+) -> Candidacy:
+    common = f"{settings.deadline} {settings.exchange}"  # The coordinator refuses a host that differs in these.
+    settle = 0 if local else _SETTLE_SECONDS
+    return Candidacy(
+        settings, credentials, profile, common, revision=0, term=term, started=started, settle=settle, owns_etcd=local
+    )
+
+
+def _with_addresses(settings: Settings) -> Settings:
+    """Fills in whichever of --bind and --advertise was left out."""
+    if settings.advertise:
+        return replace(settings, bind=settings.bind or "0.0.0.0")
+    address = settings.bind if settings.bind not in ("", "0.0.0.0") else checks.find_address(settings.etcd)
+    return replace(settings, bind=settings.bind or address, advertise=address)
+
+
+def _warn_of_risks(settings: Settings, etcd: Etcd, feed: EventFeed, local: bool) -> None:
+    if settings.exchange != "zeromq":
+        feed.warn(
+            f"--exchange {settings.exchange} sends activations and gradients without encryption or authentication. "
+            "Use it only on a network that you trust, or use --exchange zeromq (see SECURITY.md)."
+        )
+    with suppress(EtcdAway):
+        if not local and (version := etcd.version()) in ("3.5.0", "3.5.1", "3.5.2"):
+            feed.warn(f"etcd {version} can lose writes in a crash. That costs an election here, but do upgrade it.")

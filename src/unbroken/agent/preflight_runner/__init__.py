@@ -1,0 +1,8 @@
+"""Runs the checks of the preflight package in short-lived processes, which isolate the user's code.
+
+runner             `preflight` profiles a job; `open_profiled` loads it in a worker and checks that it is unchanged
+plain_loop_check   compares the layers run in isolation with a plain PyTorch loop
+data_check         before a resume, checks that the data set still yields the batches that the run trained on
+code_pages         records which library code the layers run, so that workers can map it in advance
+subprocesses       runs a generator in a forked process, with a timeout
+"""

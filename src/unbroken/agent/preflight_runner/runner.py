@@ -1,0 +1,157 @@
+"""Profiles a job in short-lived processes, so that no layer can depend on another and no process holds two at once.
+
+Small layers from the same builder share a process, one after another, since a new process's page faults would cost more
+than they do. plain_loop_check.py then checks that the layers compute in isolation what they do in a plain loop.
+"""
+
+import gc
+import math
+import resource
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import partial
+from itertools import islice
+from typing import Any
+
+import msgspec
+import psutil
+
+from unbroken.agent.fork_client import DataNotReproducible
+from unbroken.agent.preflight_runner.code_pages import BLOCK, Block, map_code, resident_code
+from unbroken.agent.preflight_runner.plain_loop_check import PlainLoopCheck
+from unbroken.agent.preflight_runner.subprocesses import CallLog, NoAnswer, in_child, limit_growth
+from unbroken.comm import frames
+from unbroken.errors import JobFailed, Refused
+from unbroken.job import Job
+from unbroken.numerics.batches import data_order, held_out
+from unbroken.numerics.calls import open_job
+from unbroken.numerics.job_file import JobFile
+from unbroken.numerics.model import Model, empty_model
+from unbroken.preflight.checks.comparison import allowed_uses, compare_with_probes, layer_groups
+from unbroken.preflight.checks.dataset import SAMPLING_SECONDS, check_examples, sample_examples
+from unbroken.preflight.checks.layers import check_no_modes
+from unbroken.preflight.checks.lr_schedules import check_learning_rate, check_rate_after_passes, learning_rates
+from unbroken.preflight.fingerprint import PreflightResult, bits_differences, example_of, job_differences
+from unbroken.preflight.profiling.assembly import assemble, source_digest
+from unbroken.preflight.profiling.probe import LayerProbe, builder_signature, probe_layer
+
+_RUNTIME_BYTES = 40 << 20  # What a worker's sockets, threads and kernels add to a process that has loaded the job.
+_RESERVED_BYTES = 96 << 20  # The same plus the threads' stacks, which are mapped but hardly touched.
+_MAX_GROWTH = 0.125  # A process that has grown by this fraction of a worker's memory probes no further layer.
+_RECHECK_ONE_IN = 8  # A restarted worker reloads one in this many of the examples that the preflight hashed.
+_WINDOW_DIVISOR = 3  # The plain loop holds as many layers at once as fit in a third of a worker's free memory.
+
+
+class _Probed(msgspec.Struct, frozen=True):
+    probe: LayerProbe
+    samples: list[tuple[frames.Forms, list[bytes]]]
+    libraries: int  # Bytes of mapped files, mostly PyTorch's code, that are in memory after running the layer.
+    code: frozenset[Block]  # Empty if an earlier layer was of the same kind.
+
+
+def preflight(file: JobFile, call_timeout: float, memory: int) -> PreflightResult:
+    """Profiles and checks a job. `call_timeout` is in seconds, and `memory` is one worker's limit in bytes."""
+    log, threads = CallLog(), file.arithmetic.threads
+    model = empty_model(open_job(file, threads=False), log.announce)
+    check_no_modes()
+    loaded = psutil.Process().memory_info()
+    loop_check = PlainLoopCheck(empty_model(model.job), threads, call_timeout, 2 * memory + _RESERVED_BYTES)
+    room = (memory - max(loaded.rss, _reserved(memory, loaded.data, loaded.vms))) // _WINDOW_DIVISOR
+    probes: list[LayerProbe] = []
+    last, code, most_code, libraries = None, frozenset[Block](), 0, loaded.shared
+    while len(probes) < len(model.job.layers):
+        similar = partial(_probe_similar, model, probes, last, memory)
+        try:
+            for last in in_child(lambda: f"layer {len(probes)}", similar, _Probed, threads, call_timeout, log):
+                probes.append(last.probe)
+                libraries = max(libraries, last.libraries)
+                code, most_code = code | last.code, max(most_code, len(last.code))
+        except JobFailed as error:
+            if probes and not isinstance(error, NoAnswer):  # The layer may depend on an earlier one.
+                *others, final = layer_groups(model.job, probes, room)  # The layer that failed has no size yet.
+                loop_check.compare([*others, [*final, len(probes)]])
+            raise
+    (kernels,) = in_child(lambda: "PyTorch", lambda: [model.device.probe_kernels()], Any, threads, call_timeout, log)
+    examples = _hash_examples(model, threads, log)
+    plain = loop_check.compare(layer_groups(model.job, probes, room))
+    compare_with_probes(model.job, probes, plain)
+    check_learning_rate(model, rates := learning_rates(model))
+    check_rate_after_passes(rates, [record.rate for record in plain])
+    resident = loaded.rss - loaded.shared + _RUNTIME_BYTES + libraries + (len(code) - most_code) * BLOCK
+    footprint = max(resident, _reserved(memory, loaded.data, loaded.vms))
+    profiled = assemble(model, file, probes, kernels, examples, rates, footprint)
+    profile = msgspec.structs.replace(profiled.profile, allowed_uses=allowed_uses(probes, plain))
+    return msgspec.structs.replace(profiled, profile=profile, code=code, call_times=log.close())
+
+
+def _probe_similar(model: Model, probes: list[LayerProbe], before: _Probed | None, memory: int) -> Iterator[_Probed]:
+    """Probes the next layer, and any that follow it from the same builder, and appends them to `probes`."""
+    limit_growth(2 * memory + _RESERVED_BYTES)  # A layer that is far too big must not take the host down.
+    gc.freeze()  # So that garbage collection scans only what the layers leave behind.
+    builders, process, begin = model.job.layers, psutil.Process(), len(probes)
+    most = _private_bytes(process) + _MAX_GROWTH * memory
+    device = model.device.torch_device
+    first, second = [frames.unpack(*sample, device) for sample in before.samples] if before else ((), ())
+    for index in range(begin, len(builders)):
+        if builder_signature(builders[index]) != builder_signature(builders[begin]) or _private_bytes(process) > most:
+            return
+        model.keep(())
+        gc.collect()
+        probe, (first, second) = probe_layer(model, index, (first, second), probes)
+        samples = [(forms, [bytes(frame) for frame in data]) for forms, data in map(frames.pack, (first, second))]
+        known = any(other.signature == probe.signature for other in probes)
+        code = frozenset() if known else resident_code()
+        yield _Probed(probe, samples, process.memory_info().shared, code)
+        probes.append(probe)
+
+
+def _hash_examples(model: Model, threads: int, log: CallLog) -> dict[int, str]:
+    """Hashes sampled examples, and checks them in a second process. A hang or crash is left for training to report."""
+
+    def check() -> Iterator[None]:
+        check_examples(empty_model(model.job), examples)
+        yield None
+
+    examples: dict[int, str] = {}
+    child = partial(in_child, lambda: "the data set", threads=threads, timeout=8 * SAMPLING_SECONDS)
+    with suppress(JobFailed):
+        examples.update(child(partial(sample_examples, model), tuple[int, str], log=log))  # Kept up to any failure.
+    with suppress(JobFailed):
+        list(child(check, Any))
+    return examples
+
+
+def _private_bytes(process: psutil.Process) -> int:
+    used = process.memory_info()
+    return int(used.rss - used.shared)
+
+
+def open_profiled(file: JobFile, profiled: PreflightResult, call_timeout: float, memory: int, restarted: bool) -> Job:
+    """Loads the job for a worker, and refuses it if it has changed. A worker may start weeks after the preflight."""
+    if any(source_digest(path) != digest for path, digest in profiled.sources.items()):
+        now = preflight(file, call_timeout, memory)
+        if differences := [*job_differences(profiled.job, now.job), *bits_differences(profiled.bits, now.bits)]:
+            raise Refused(f"A worker cannot start, because the job's files have changed: {differences[0]}.")
+    job = open_job(file)
+    if (data_order(job), held_out(job)) != (profiled.profile.order, profiled.profile.held_out):
+        raise Refused("A worker cannot start, because the data set is no longer as long as it was.")
+    known = profiled.bits.examples
+    count = math.ceil(len(known) / _RECHECK_ONE_IN) if restarted else min(len(known), 1)
+    for index, hashed in islice(sample_examples(empty_model(job)), count):
+        if known.get(index, hashed) != hashed:
+            if not restarted:
+                raise DataNotReproducible
+            example, of = example_of(index)
+            raise Refused(f"A worker cannot start, because example {example} of {of} has changed. Put it back.")
+    map_code(profiled.code)
+    return job
+
+
+def _reserved(memory: int, data: int, addresses: int) -> int:
+    """How many bytes of `memory` the process's rlimits put out of reach. Rlimits also count untouched mappings."""
+    limits = (
+        (resource.getrlimit(resource.RLIMIT_DATA)[0], data),
+        (resource.getrlimit(resource.RLIMIT_AS)[0], addresses),
+    )
+    rooms = [limit - mapped - _RESERVED_BYTES for limit, mapped in limits if limit != resource.RLIM_INFINITY]
+    return memory - min([memory, *rooms])

@@ -1,0 +1,107 @@
+"""`unbroken reference`: trains in this one process, and writes the same records as a distributed run."""
+
+import math
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from functools import partial
+from typing import cast
+
+from unbroken import events
+from unbroken.agent.fork_server import warm_up
+from unbroken.agent.preflight_runner.runner import open_profiled, preflight
+from unbroken.agent.preflight_runner.subprocesses import NoAnswer, in_child
+from unbroken.agent.startup_checks import claim_directory, memory_share
+from unbroken.checkpoint import catalog
+from unbroken.checkpoint.manifest import Manifest, folder, manifest_path
+from unbroken.checkpoint.records.logs import Evidence, evidence_log, highest_term, history_log, read_recorded_results
+from unbroken.checkpoint.records.run import register_run
+from unbroken.checkpoint.shards import serialise, write_shard
+from unbroken.checkpoint.store import Store, open_store
+from unbroken.comm.messages import first_generation
+from unbroken.errors import Refused
+from unbroken.numerics.digests import model_hash
+from unbroken.numerics.job_file import JobFile
+from unbroken.numerics.model import Model, empty_model
+from unbroken.numerics.reference import build_whole, evaluate, train
+from unbroken.preflight.fingerprint import PreflightResult
+
+_FLUSH_SECONDS = 1.0
+
+
+def reference(file: JobFile, directory: str, show: Callable[[events.Event], None]) -> None:
+    """Always starts from step 0, since resumed runs are checked against it."""
+    preflight = preflight_in_child(file)
+    job = open_profiled(file, preflight, math.inf, memory_share(1), restarted=False)
+    store = open_store(directory)
+    with ExitStack() as stack:
+        claim_directory(store, directory, stack, alone=True)
+        register_run(store, preflight, computes=True)
+        if max(catalog.saved_steps(store), default=0) > job.steps:
+            raise Refused(f"{directory} holds a checkpoint beyond the job's {job.steps} steps. Use another --dir.")
+        recorded = read_recorded_results(store, 0, going_back=True)
+        generation = first_generation(highest_term(store) + 1, 0)
+        history, evidence = history_log(store, generation), evidence_log(store, f"reference-{generation}")
+        stack.callback(history.flush)
+        stack.callback(evidence.flush)
+
+        def report(event: events.Event) -> None:
+            history.append(event)
+            show(event.brief() if isinstance(event, events.Stepped) else event)
+
+        def evaluate_if_due(step: int) -> None:
+            if (held_out := preflight.profile.held_out) and held_out.is_due(step, job.steps):
+                loss, count = evaluate(model, step, held_out.micro_batches)
+                recorded.check_evaluation(evaluated := events.Evaluated(time.time(), step, loss, count))
+                report(evaluated)
+
+        report(events.Started(time.time(), None, 0, None, job.steps))
+        began = flushed = time.time()
+        warned = False
+        model = empty_model(job)
+        model.allowed_uses = preflight.profile.allowed_uses
+        build_whole(model)
+        evaluate_if_due(0)
+        for step, before, after, result in train(model):
+            recorded.check_result(result)
+            recorded.check_hash(result.step, after)
+            now = time.time()
+            if not warned and (warning := step.beyond_range()):
+                report(events.Warned(now, warning))
+                warned = True
+            evidence.append(Evidence("reference", result.step, generation, before, after, step.examples, step.losses))
+            figures = result.loss, result.grad_norm, result.count, model_hash(after), now - began
+            report(events.Stepped(now, result.step, *figures, result.examples, data=result.data))
+            if now - flushed > _FLUSH_SECONDS or result.step == job.steps:
+                evidence.flush()
+                history.flush()
+                flushed = now
+            began = now
+            evaluate_if_due(result.step)
+        history.flush()  # As in a run, the history is complete before the last checkpoint is committed.
+        manifest = _checkpoint(store, model, preflight, generation)
+        report(events.Saved(time.time(), job.steps, manifest_path(job.steps)))
+        report(events.Finished(time.time(), job.steps, manifest.hash))
+
+
+def preflight_in_child(file: JobFile) -> PreflightResult:
+    """The preflight, for a command that has no fork server and has computed nothing yet. It runs in a child."""
+    run = partial(preflight, file, math.inf, memory_share(1))
+    warm_up()
+    try:
+        (result,) = in_child(lambda: "the job file", lambda: [run()], PreflightResult, 1, math.inf)
+    except NoAnswer:
+        raise Refused(f"The job file {file.path} ended its process while it was loaded.") from None
+    return cast(PreflightResult, result)
+
+
+def _checkpoint(store: Store, model: Model, preflight: PreflightResult, generation: int) -> Manifest:
+    step, states = model.job.steps, {name: layer_state.state() for name, layer_state in model.layer_states.items()}
+    shards = [
+        write_shard(store, f"{folder(step)}/{generation}-reference-{number}.safetensors", data, contents)
+        for number, (data, contents) in enumerate(serialise(states))
+    ]
+    manifest = Manifest(step, model.digests(), tuple(shards), preflight.profile.aliases)
+    catalog.commit(store, manifest)
+    catalog.clean(store)
+    return manifest

@@ -1,0 +1,148 @@
+"""A relay: a process that batches the messages between the coordinator and some other hosts and their workers.
+
+It holds no state that matters. If it stalls or dies, those hosts switch to their second relay (routes.py). It is a
+separate process that exits when no longer needed, so a host that has relayed gets all the memory back.
+"""
+
+import math
+import socket
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+import zmq
+
+from unbroken.agent.fork_client import ForkClient, RelayRole
+from unbroken.comm import messages as m
+from unbroken.comm.batching import Bundler, DownstreamBatch
+from unbroken.comm.listener import Listener
+from unbroken.comm.settings import Credentials, Settings
+from unbroken.comm.sockets import Codec, Connection, Keys, Network, encode
+
+_BATCH = 256
+_RESEND = encode(m.Resend())
+# As multiples of the deadline.
+_TICK = 0.05
+_PAUSE, _BACKLOG = 0.15, 0.02  # After a pause this long, reports are treated as stale while the backlog drains.
+_IDLE_LIMIT = 4  # A relay that is neither listed nor used exits after this long.
+
+
+class _RelayStatus(msgspec.Struct, frozen=True):
+    address: str = ""
+    in_use: bool = False
+
+
+class RelayProcess:
+    """The agent's handle on its relay process."""
+
+    def __init__(self, fork_client: ForkClient, role: RelayRole) -> None:
+        self.address, self.in_use = "", False
+        self.status: int | None = None  # The exit status. 0 if the relay exited because it was not needed.
+        self._child, self._deadline = fork_client.start(role), role.settings.deadline
+        self._route: m.Route | None = None
+        self._needed_at = self._checked_at = 0.0
+        self._frozen = False
+
+    def follow(self, route: m.Route | None) -> None:
+        """Points the relay at the coordinator. `route` is never another relay, so no message can loop."""
+        if route != self._route:
+            self._route = route
+            self._child.tell(encode(route))
+
+    def tend(self, now: float, listed: bool) -> None:
+        """Reads the relay's status, and ends an idle or frozen relay. `listed` means in the route table."""
+        if listed or self.in_use or not self.address:
+            self._needed_at = now
+        elif now - self._needed_at > _IDLE_LIMIT * self._deadline:
+            self._child.hang_up()
+        while data := self._child.listen():
+            self.address, self.in_use = msgspec.structs.astuple(msgspec.msgpack.decode(data, type=_RelayStatus))
+        if now - self._checked_at > self._deadline:
+            was, self._frozen, self._checked_at = self._frozen, self._child.frozen, now
+            if was and self._frozen:  # Otherwise this host would keep offering it, and no other would replace it.
+                self._child.kill()
+        self.status = self._child.poll()
+
+
+def relay_for_others(settings: Settings, credentials: Credentials, host: socket.socket) -> None:
+    """The relay process's main function. The agent sends each new `Route` on `host`, and closes that to end it."""
+    network = Network(Keys(credentials.token, credentials.run), settings)
+    router, address = network.listen(zmq.ROUTER)
+    with suppress(ConnectionError):  # The agent has died.
+        Relay(Listener(router), address, network, settings.deadline).serve(host)
+
+
+class Relay:
+    """Forwards messages between the hosts on its `listener` and one upstream connection to the coordinator."""
+
+    def __init__(self, listener: Listener, address: str, network: Network, deadline: float) -> None:
+        self.address = address
+        self._listener, self._bundler = listener, Bundler()
+        self._network, self._deadline = network, deadline
+        self._codec = Codec[m.ToCoordinator](m.ToCoordinator)
+        self._upstream: Connection[DownstreamBatch] | None = None
+        self._poller = zmq.Poller()
+        self._now = self._stale_until = 0.0
+
+    @property
+    def in_use(self) -> bool:
+        return len(self._listener) > 0 or self._bundler.due < math.inf
+
+    def serve(self, host: socket.socket) -> None:
+        for source in (self._listener.router, self._listener.monitor, host.fileno()):
+            self._poller.register(source, zmq.POLLIN)
+        reported = _RelayStatus()
+        while True:
+            if (status := _RelayStatus(self.address, self.in_use)) != reported:
+                host.send(encode(reported := status))
+            ready = dict(self._poller.poll(math.ceil(1000 * (0.001 if self._listener.calling else self.wait))))
+            if host.fileno() in ready:
+                if not (data := host.recv(1024)):
+                    return
+                self.dial(msgspec.msgpack.decode(data, type=m.Route | None))
+            if self._listener.monitor in ready:
+                self._listener.note_hang_ups(time.monotonic())
+            self.forward(time.monotonic)
+
+    @property
+    def wait(self) -> float:
+        """Seconds until `forward` is due again, if nothing arrives."""
+        return min(max(self._bundler.due - self._now, 0), _TICK * self._deadline)
+
+    def forward(self, clock: Callable[[], float]) -> None:
+        self._forward_downward(clock())
+        self._collect_upward(clock())
+        before, self._now = self._now, clock()
+        if before and self._now - before > _PAUSE * self._deadline:
+            self._stale_until = self._now + _BACKLOG * self._deadline
+        if self._now < self._stale_until:
+            self._bundler.forget_reports()
+        if (bundle := self._bundler.bundle(self._now)) and self._upstream:
+            self._upstream.send(bundle)
+
+    def _forward_downward(self, now: float) -> None:
+        for batch in self._upstream.receive() if self._upstream else ():
+            self._bundler.note(batch, now)
+            for message in batch.messages:
+                for client in message.routes:
+                    self._listener.send(client, message.data)
+
+    def _collect_upward(self, now: float) -> None:
+        for client, data in self._listener.receive(_BATCH):
+            if message := self._codec.decode(data):
+                self._bundler.take(client, message, data, self._now)  # It may date from the last pass.
+        for client in self._listener.closed(now, _RESEND):
+            self._bundler.close(client, now)
+
+    def dial(self, route: m.Route | None) -> None:
+        """Connects to a new coordinator, and asks every client to send its state again."""
+        if self._upstream:
+            self._poller.unregister(self._upstream.socket)
+            self._upstream.close()
+        self._upstream = self._network.line(route.address, DownstreamBatch) if route else None
+        if self._upstream:
+            self._poller.register(self._upstream.socket, zmq.POLLIN)
+            self._bundler.start_anew()
+            for client in self._listener:
+                self._listener.send(client, _RESEND)

@@ -1,0 +1,227 @@
+"""Passes the workers' spot-check samples to the host's checker processes, and passes the answers back.
+
+A checker runs only on idle cores, such as in a pipeline's bubbles, until a worker reports that the checks are too far
+behind. Checkers are replaced regularly, so that their process state never has the same history as the workers'.
+"""
+
+import os
+from collections.abc import Callable, Container, Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+import zmq
+
+from unbroken.agent.fork_client import Child
+from unbroken.comm.settings import Settings
+from unbroken.comm.sockets import encode
+from unbroken.comm.spot_checks import (
+    PrioritizeChecks,
+    SpotCheck,
+    SpotCheckResult,
+    Unchecked,
+    receive_with_file,
+    send_with_file,
+)
+from unbroken.errors import UnbrokenError
+
+_LIFETIME_STEPS = 64
+_FREE_SETUP_SECONDS, _SETUP_SHARE = 0.5, 0.002
+"""A checker that takes longer to set up lives longer, so that set-up costs about this fraction of one core."""
+_PRIORITY_STEPS = 256  # Checkers keep the workers' priority for this many steps after a worker asks for it.
+_GROWTH_SECONDS = 2.0  # If workers still ask for priority after this long, the host starts another checker.
+_RESTART_SECONDS = 30.0  # The wait for the next checker, after several in a row ended without an answer.
+_HUNG_DEADLINES = 60  # A checker that is silent for this long is killed. It may have had to compile a layer.
+_MAX_FAILURES = 3  # This many errors or lost checkers in a row are reported to the user.
+
+_FROM_WORKER = msgspec.msgpack.Decoder(SpotCheck | PrioritizeChecks | Unchecked)
+_FROM_CHECKER = msgspec.msgpack.Decoder(SpotCheckResult | Unchecked)
+
+
+@dataclass
+class _Request:
+    worker: Child
+    message: SpotCheck
+    file: int  # The samples. The file stays open until the answer arrives, in case the checker is lost.
+    checkers_lost: int = 0
+
+
+@dataclass
+class _Checker:
+    child: Child
+    first_step: int
+    started: float
+    heard: float
+    idle: bool  # Whether it runs only on idle cores.
+    retiring: bool = False
+    replaced: bool = False
+    """It was killed because its priority could not be raised. It may die slowly, so its requests move at once."""
+    setup_seconds: float = 0.0
+    pending: list[_Request] = field(default_factory=list)  # In the order in which it will answer.
+
+
+class CheckDispatcher:
+    """Owns a host's checkers. `start` starts one, and `warn` tells the user that checks are being skipped."""
+
+    def __init__(
+        self, start: Callable[[], Child], poller: zmq.Poller, settings: Settings, warn: Callable[[str], None]
+    ) -> None:
+        self._start, self._poller, self._warn = start, poller, warn
+        self._max_checkers = min(settings.workers, len(os.sched_getaffinity(0)))
+        self._timeout = _HUNG_DEADLINES * settings.deadline
+        self._checkers: list[_Checker] = []
+        self._wanted = 1
+        self._polled: set[int] = set()
+        self._now, self._step = 0.0, 0
+        self._priority_until, self._prioritized_at, self._start_at = 0, 0.0, 0.0
+        self._failures = 0
+        self._may_idle = True  # False once raising a priority has failed. Each further attempt would stall training.
+        self._side_effects: set[int] = set()
+        self._warned: set[str] = set()
+
+    def tend(self, now: float, workers: Sequence[Child], ready: Container[object]) -> None:
+        """Call after each poll, once the agent has started and reaped its workers."""
+        self._now = now
+        for worker in (worker for worker in workers if worker.link.fileno() in ready):
+            self._read_worker(worker)
+        for checker in list(self._checkers):
+            self._read_checker(checker)
+        # A closed link is always readable. Polling it would take the core that its idle-priority process needs to exit.
+        children = (*workers, *(checker.child for checker in self._checkers))
+        links = {child.link.fileno() for child in children if not child.has_hung_up}
+        for link in self._polled ^ links:
+            self._poller.register(link, zmq.POLLIN if link in links else 0)
+        self._polled = links
+
+    def _read_worker(self, worker: Child) -> None:
+        while (received := receive_with_file(worker.link))[0]:
+            message, file = _FROM_WORKER.decode(received[0]), received[1]
+            match message:
+                case PrioritizeChecks():
+                    self._prioritize()
+                case Unchecked():
+                    self._warn_skipped(message.reason)
+                case SpotCheck() if file is None:
+                    worker.tell(encode(SpotCheckResult(message.id, checked=False)))
+                case SpotCheck() if file is not None:
+                    self._step = message.step
+                    self._dispatch(_Request(worker, message, file))
+
+    def _dispatch(self, request: _Request) -> None:
+        """A sample that two checkers died on may be the cause of their deaths, so it is left unchecked."""
+        checker = self._choose() if request.checkers_lost < 2 else None
+        if checker is None or not send_with_file(checker.child.link, request.message, request.file):
+            return _answer(request, encode(SpotCheckResult(request.message.id, checked=False)))
+        checker.heard = checker.heard if checker.pending else self._now
+        return checker.pending.append(request)
+
+    def _choose(self) -> _Checker | None:
+        """Retires old checkers, starts a new one if needed, and returns the least busy."""
+        for checker in (checker for checker in self._checkers if not checker.retiring):
+            paid_off = _SETUP_SHARE * (self._now - checker.started) >= checker.setup_seconds - _FREE_SETUP_SECONDS
+            if paid_off and checker.setup_seconds and abs(self._step - checker.first_step) >= _LIFETIME_STEPS:
+                checker.retiring = True
+                checker.child.hang_up()
+        active = [checker for checker in self._checkers if not checker.retiring]
+        if (
+            len(active) < self._wanted
+            and all(checker.pending for checker in active)
+            and (child := self._try_to_start())
+        ):
+            idle = self._may_idle and self._step >= self._priority_until and _set_policy(child, os.SCHED_IDLE)
+            active.append(_Checker(child, self._step, self._now, self._now, idle))
+            self._checkers.append(active[-1])
+        return min(active, key=lambda checker: len(checker.pending), default=None)
+
+    def _try_to_start(self) -> Child | None:
+        """Returns None on failure: a host that is short of memory or processes should keep training."""
+        try:
+            return self._start() if self._now >= self._start_at else None
+        except (UnbrokenError, OSError) as error:
+            self._start_at = self._now + _RESTART_SECONDS
+            self._warn_skipped("the process that runs them cannot be started", str(error))
+            return None
+
+    def _prioritize(self) -> None:
+        """Training is about to wait for the checks, so raises the checkers' priority, or allows one more checker."""
+        if self._step >= self._priority_until:
+            self._prioritized_at = self._now
+        elif self._now - self._prioritized_at > _GROWTH_SECONDS and all(c.setup_seconds for c in self._checkers):
+            self._prioritized_at, self._wanted = self._now, min(self._wanted + 1, self._max_checkers)
+        self._priority_until = self._step + _PRIORITY_STEPS
+        for checker in [checker for checker in self._checkers if checker.idle]:
+            checker.idle = False
+            # Only a privileged user may raise a priority. For others, a new checker takes over.
+            if not _set_policy(checker.child, os.SCHED_OTHER):
+                self._may_idle = False
+                checker.retiring = checker.replaced = True
+                checker.child.kill()
+        for checker in [checker for checker in self._checkers if checker.replaced]:
+            while checker.pending:
+                self._dispatch(checker.pending.pop(0))
+
+    def _read_checker(self, checker: _Checker) -> None:
+        ended = checker.child.has_ended  # Checked first, so that its last answers are read.
+        while (received := receive_with_file(checker.child.link))[0]:
+            answer = _FROM_CHECKER.decode(received[0])
+            if isinstance(answer, Unchecked):
+                self._warn_skipped(answer.reason)
+            elif checker.pending:
+                if not self._trace_side_effects(request := checker.pending.pop(0), answer):
+                    _answer(request, received[0])
+                checker.heard, checker.setup_seconds = self._now, answer.setup_seconds
+                self._failures = self._failures + 1 if answer.error else 0
+                if self._failures >= _MAX_FAILURES:
+                    self._warn_skipped("the job fails in a fresh process", answer.error)
+        if checker.pending and self._is_stuck(checker):
+            checker.retiring = True
+            checker.child.kill()
+        if ended:
+            checker.child.poll()
+            self._checkers.remove(checker)
+            self._failures += bool(checker.pending)
+            if checker.pending and self._failures >= _MAX_FAILURES:
+                self._start_at = self._now + _RESTART_SECONDS
+                self._warn_skipped("the process that runs them keeps ending without an answer")
+            for request in checker.pending:
+                request.checkers_lost += 1
+                self._dispatch(request)
+
+    def _trace_side_effects(self, request: _Request, answer: SpotCheckResult) -> bool:
+        """Starts a one-off checker for each new kind of write to shared state. If True, that checker will answer."""
+        if answer.difference or self._side_effects.issuperset(answer.side_effects):
+            return False
+        if (child := self._try_to_start()) is None:
+            return False
+        self._side_effects.update(answer.side_effects)
+        if not send_with_file(child.link, SpotCheck(answer.id, self._step, True), request.file):
+            child.kill()
+        child.hang_up()
+        checker = _Checker(child, self._step, self._now, self._now, idle=False, retiring=True, pending=[request])
+        self._checkers.append(checker)
+        return True
+
+    def _is_stuck(self, checker: _Checker) -> bool:
+        """Whether the checker hangs or is frozen."""
+        if checker.idle or (silence := self._now - checker.heard) < _GROWTH_SECONDS:
+            return False
+        return silence > self._timeout or checker.child.frozen
+
+    def _warn_skipped(self, reason: str, detail: str = "") -> None:
+        if reason not in self._warned:
+            self._warned.add(reason)
+            self._warn(
+                f"Spot checks are being skipped, so a wrong result could go unnoticed: {reason}. {detail}".strip()
+            )
+
+
+def _set_policy(child: Child, policy: int) -> bool:
+    try:
+        os.sched_setscheduler(child.pid, policy, os.sched_param(0))
+    except OSError:
+        return False
+    return True
+
+
+def _answer(request: _Request, data: bytes) -> None:
+    request.worker.tell(data)
+    os.close(request.file)

@@ -1,0 +1,194 @@
+"""The checks that an agent makes before it starts any worker: the job, the run directory, the token and the ports."""
+
+import errno
+import fcntl
+import ipaddress
+import os
+import resource
+import socket
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import psutil
+
+from unbroken.agent.fork_client import Answer, DataCheckRole, ForkClient, PreflightRole
+from unbroken.checkpoint.records.run import Status, read_run, read_status
+from unbroken.checkpoint.store import Store, StoreError, open_store
+from unbroken.comm.etcd import Etcd, EtcdAway, EtcdDenies
+from unbroken.comm.settings import Settings
+from unbroken.coordinator.election import Election, is_coordinated, lease_seconds
+from unbroken.errors import Refused, UnbrokenError
+from unbroken.numerics.digests import digest
+from unbroken.preflight.fingerprint import PreflightResult
+
+T = TypeVar("T")
+
+_STARTUP_DEADLINES = 12  # How many deadlines a starting agent waits for etcd or the store.
+_STATUS_SECONDS = 3.0  # A live coordinator rewrites its status within this time.
+_EXPIRY_SECONDS = 1.5  # How long etcd may take to remove an entry whose lease has expired.
+
+
+def memory_share(workers: int) -> int:
+    """The default of `--memory`, in bytes. It is 85% of a worker's share or rlimit, since plans are estimates."""
+    total = psutil.virtual_memory().total
+    for path in ("/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"):
+        with suppress(OSError, ValueError):
+            total = min(total, int(Path(path).read_text()))
+    limits = [resource.getrlimit(kind)[0] for kind in (resource.RLIMIT_AS, resource.RLIMIT_DATA)]
+    return int(0.85 * min([total / max(workers, 1), *(limit for limit in limits if limit > 0)]))
+
+
+def preflight_job(fork_client: ForkClient, settings: Settings) -> PreflightResult:
+    """Runs the preflight in a child process, and raises the error that stopped it, if any."""
+    if not (data := fork_client.run(PreflightRole(settings))):
+        raise Refused(f"The job file {settings.job.path} ended its process while it was loaded.")
+    return msgspec.msgpack.decode(data, type=Answer[PreflightResult]).result()
+
+
+def changed_data(fork_client: ForkClient, store: Store, settings: Settings, alone: bool) -> str:
+    """How the data set differs from what the run trained on, or "". A host that joins a live run skips the check."""
+    if not alone and settings.from_save is None and _is_recent(read_status(store)):
+        return ""
+    return fork_client.run(DataCheckRole(settings)).decode()
+
+
+def _is_recent(status: Status | None) -> bool:
+    """Whether the status is so recent that its coordinator may still be running."""
+    return status is not None and status.live and time.time() - status.time <= 10 * _STATUS_SECONDS
+
+
+def retry_until_available(attempt: Callable[[], T], deadline: float, warn: Callable[[str], None]) -> T:
+    """Retries `attempt` while etcd or the store is unreachable. Hosts and services may start in any order."""
+    end, warned = time.monotonic() + _STARTUP_DEADLINES * deadline, False
+    while True:
+        try:
+            return attempt()
+        except (EtcdAway, StoreError) as error:
+            if time.monotonic() > end or isinstance(error, EtcdDenies):
+                raise Refused(str(error)) from None
+            if not warned:
+                warn(f"Waiting to start. {error}")
+            warned = True
+            time.sleep(0.2)
+
+
+def claim_directory(store: Store, directory: str, stack: ExitStack, alone: bool) -> None:
+    """Creates the run directory if needed. With `alone` (`run` and `reference`), refuses one that is in use."""
+    try:
+        open_store(directory, make=True)
+        if alone:
+            _lock(directory, stack)
+            _refuse_if_live(store, directory)
+    except StoreError as error:
+        raise Refused(str(error)) from None
+
+
+def _lock(directory: str, stack: ExitStack) -> None:
+    """Keeps out a second `run` on this machine, until `stack` closes or this process dies."""
+    try:
+        if directory.startswith("s3://"):
+            name = digest(f"{os.environ.get('AWS_ENDPOINT_URL')} {directory.rstrip('/')}".encode())
+            stack.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0unbroken-{name}")
+        else:
+            stack.callback(os.close, descriptor := os.open(directory, os.O_RDONLY))
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError as error:
+        if isinstance(error, BlockingIOError) or directory.startswith("s3://"):
+            raise _in_use(directory) from None
+        # Some network file systems have no locks. `_refuse_if_live` still finds a run there.
+
+
+def _refuse_if_live(store: Store, directory: str) -> None:
+    """Detects a live run that the lock cannot: one made of `join`s, or one on another machine."""
+    status = read_status(store)
+    if status is None or not _is_recent(status):
+        return
+    if status.host != socket.gethostname() or not refuses_connections(status.coordinator):
+        time.sleep(_STATUS_SECONDS)
+        if (later := read_status(store)) and later.live and later.time != status.time:
+            raise _in_use(directory)
+
+
+def is_unmounted(store: Store, etcd: Etcd, token: str, settings: Settings) -> bool:
+    """Whether --dir holds no run on this host, although other hosts are training in it.
+
+    If the user deleted it to start over, etcd holds at most a dead coordinator's claim, so this waits for that to
+    expire.
+    """
+    seconds = 2 * lease_seconds(settings.deadline) + _EXPIRY_SECONDS  # Large runs double the lease.
+    return not _wait_until(lambda: read_run(store) or not is_coordinated(etcd, token, settings.directory), seconds)
+
+
+def require_run(store: Store, directory: str) -> None:
+    if read_run(store) is None:
+        raise StoreError(
+            f"Other hosts are training in {directory}, but it holds no run on this one: "
+            "check that it is mounted, or stop them first if you mean to begin again."
+        )
+
+
+def refuse_wrong_token(election: Election, deadline: float) -> None:
+    """Refuses to start if hosts with a different UNBROKEN_TOKEN lead this run."""
+    lease = lease_seconds(deadline)
+    if not _wait_until(lambda: election.reserve(lease), lease + _EXPIRY_SECONDS):  # A dead claim expires by then.
+        raise Refused("UNBROKEN_TOKEN is not the token of the live run: use the one that its other hosts have.")
+
+
+def _wait_until(condition: Callable[[], object], seconds: float) -> bool:
+    end = time.monotonic() + seconds
+    while not (met := bool(condition())) and time.monotonic() <= end:
+        time.sleep(0.2)
+    return met
+
+
+def check_ports(settings: Settings) -> None:
+    """Refuses a --ports range with too few free ports. A worker that finds none would be restarted for ever."""
+    if settings.ports is None:
+        return
+    low, high = settings.ports
+    need, free = settings.workers + 1, 0  # One is for a coordinator.
+    for port in range(low, high + 1):
+        with socket.socket() as probe:
+            probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)  # So that the probe blocks no other process.
+            try:
+                probe.bind((settings.bind, port))
+                free += 1
+            except OSError as error:
+                free += error.errno != errno.EADDRINUSE  # A bad --bind has its own message.
+        if free == need:
+            return
+    raise Refused(f"This host needs {need} free ports, and {low}-{high} has {free}: give --ports a wider range.")
+
+
+def refuses_connections(address: str) -> bool:
+    """Whether the machine actively refuses connections to `address`. A timeout proves nothing, and gives False."""
+    host, _, port = address.rpartition(":")
+    try:
+        socket.create_connection((host, int(port)), timeout=0.2).close()
+    except (OSError, ValueError, OverflowError) as error:
+        return isinstance(error, ConnectionRefusedError)
+    return False
+
+
+def find_address(endpoints: str) -> str:
+    """This host's address on its route to etcd, which all hosts reach. It is loopback only if --etcd says so."""
+    found = []
+    for endpoint in endpoints.split(","):
+        with suppress(EtcdAway, UnbrokenError):
+            found.append(Etcd(endpoint).local_address())
+    if not found:
+        raise EtcdAway(f"There is no route to etcd at {endpoints}. Check --etcd.")
+    names = (endpoint.strip().removeprefix("https://") for endpoint in endpoints.split(","))
+    if not all(name.startswith(("127.", "localhost")) for name in names):
+        # Debian resolves a machine's own name to loopback, so the route may use loopback although etcd is public.
+        for interface in psutil.net_if_addrs().values():
+            found += [entry.address for entry in interface if entry.family == socket.AF_INET]
+    return next((address for address in found if not ipaddress.ip_address(address).is_loopback), found[0])
+
+
+def _in_use(directory: str) -> Refused:
+    return Refused(f"A run is using {directory}. Stop it first, add workers to it with `join`, or use another --dir.")

@@ -1,0 +1,124 @@
+"""Starts a host's worker processes, watches their calls into the user's code, and restarts them when they die."""
+
+import os
+import re
+import secrets
+import signal
+import socket
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from unbroken.agent.core_rotation import CoreRotation
+from unbroken.agent.fork_client import Child, DataNotReproducible, ForkClient, WorkerRole
+from unbroken.comm.messages import Incident, Route
+from unbroken.comm.settings import Settings
+from unbroken.comm.sockets import encode
+from unbroken.worker.watchdog import CallWatchdog
+
+_FIRST_BACKOFF, _MAX_BACKOFF = 0.1, 30.0
+_SHORT_LIFE = 10.0  # Seconds. A worker's restart backoff doubles each time it dies younger than this.
+_HUNG_TIMEOUTS = 2  # A worker whose call takes this many timeouts is killed, if it may be restarted.
+_EXTERNAL_EXITS = (0, -signal.SIGKILL)
+"""The exit statuses of a worker that was dismissed or killed. The call that it was in is not to blame."""
+_OUR_CODE = "an error in Unbroken's own code, whose traceback is on standard error,"
+
+
+@dataclass
+class _Slot:
+    """One of the host's --workers, across its restarts."""
+
+    name: str
+    child: Child | None = None
+    watchdog: CallWatchdog | None = None
+    starts: int = 0
+    started: float = 0.0
+    due: float = 0.0
+    backoff: float = _FIRST_BACKOFF
+    overrun: int = 0  # How many whole timeouts the worker's current call had taken at the last check.
+
+    def vacate(self, now: float) -> None:
+        self.backoff = min(2 * self.backoff, _MAX_BACKOFF) if now - self.started < _SHORT_LIFE else _FIRST_BACKOFF
+        self.child, self.watchdog, self.due = None, None, now + self.backoff
+
+
+class WorkerProcesses:
+    """All of a host's workers. `name` identifies the host, and is the prefix of their names."""
+
+    def __init__(self, settings: Settings, fork_client: ForkClient, role: Callable[[str], WorkerRole]) -> None:
+        host = re.sub(r"\..*|[^A-Za-z0-9-]", "", socket.gethostname())[:40]  # Workers' names end up in file names.
+        self.name = f"{host or 'host'}-{secrets.token_hex(3)}"
+        self._settings, self._fork_client, self._role = settings, fork_client, role
+        self._slots = [_Slot(f"{self.name}-{index}") for index in range(settings.workers)]
+        self._route: Route | None = None
+        self._restarting = True
+        self._rotation = CoreRotation()
+
+    @property
+    def children(self) -> list[Child]:
+        return [slot.child for slot in self._slots if slot.child]
+
+    def tend(self, now: float) -> list[Incident]:
+        """Restarts dead workers. Returns new crashes and call timeouts, to be reported to the coordinator."""
+        incidents = []
+        for slot in self._slots:
+            if slot.child and slot.watchdog:
+                incidents += self._watch(slot, slot.child, slot.watchdog, now)
+            elif self._may_restart(slot) and now >= slot.due:
+                self._start(slot, now)
+        if self._settings.job.arithmetic.threads == 1:
+            self._rotation.tend([child.pid for child in self.children], now)
+        return incidents
+
+    def follow(self, route: Route | None) -> None:
+        if route != self._route:
+            self._route = route
+            for child in self.children:
+                child.tell(encode(route))
+
+    def ask_to_leave(self) -> None:
+        """Asks the workers to hand over their state and exit. Call it repeatedly: a starting worker ignores it."""
+        self._restarting = False
+        for child in self.children:
+            os.kill(child.pid, signal.SIGTERM)
+
+    def dismiss(self) -> None:
+        self._restarting = False
+        for child in self.children:
+            child.hang_up()
+
+    def kill_frozen(self) -> None:
+        for child in self.children:
+            if child.frozen:
+                child.kill()
+
+    def _may_restart(self, slot: _Slot) -> bool:
+        limit = self._settings.max_restarts
+        return self._restarting and (limit is None or slot.starts <= limit)
+
+    def _start(self, slot: _Slot, now: float) -> None:
+        slot.watchdog = CallWatchdog()
+        slot.child = self._fork_client.start(self._role(f"{slot.name}-{slot.starts}"), slot.watchdog.descriptor)
+        slot.starts, slot.started = slot.starts + 1, now
+        if self._route:
+            slot.child.tell(encode(self._route))
+
+    def _watch(self, slot: _Slot, child: Child, watchdog: CallWatchdog, now: float) -> list[Incident]:
+        status, call = child.poll(), watchdog.read()
+        if status == DataNotReproducible.worker_status and slot.starts == 1 and not call.name:
+            raise DataNotReproducible
+        if status is not None:
+            watchdog.close()
+            slot.vacate(now)
+            culprit = _OUR_CODE if status == os.EX_SOFTWARE else call.name
+            crashed = culprit and status not in _EXTERNAL_EXITS
+            return [Incident(slot.name, culprit, call.generation, 0, not self._may_restart(slot))] if crashed else []
+        overrun = watchdog.overrun(now)
+        was, slot.overrun = slot.overrun, overrun
+        if overrun <= was:
+            return []
+        if child.frozen:  # The call is not to blame.
+            watchdog.restart_clock()
+            return []
+        if overrun >= _HUNG_TIMEOUTS and (self._may_restart(slot) or not self._restarting):
+            child.kill()
+        return [Incident(slot.name, call.name, call.generation, overrun)]

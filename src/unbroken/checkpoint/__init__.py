@@ -1,0 +1,10 @@
+"""Everything that a run keeps in its store (`--dir`): its checkpoints, logs and records.
+
+attempts   the commit protocol of a checkpoint: permit, claim, manifest. Start here.
+manifest   the file that commits a checkpoint, and the paths of a checkpoint's files
+catalog    lists, reads, prunes and rolls back the committed checkpoints
+shards     converts layer states to and from safetensors files
+writer     a worker's background thread that uploads its shards; `spill` holds them on disk if memory is short
+store/     the `Store` interface, its directory and S3 backends, and timeouts for a store that hangs
+records/   the other files: event history, workers' evidence, run identity and status, traces
+"""

@@ -1,0 +1,86 @@
+"""The manifest, whose presence commits a checkpoint, and the paths of a checkpoint's files."""
+
+import re
+from collections.abc import Iterable, Mapping
+
+import msgspec
+
+from unbroken.comm.messages import SequenceNumber, Shard
+from unbroken.errors import Damaged
+from unbroken.numerics.digests import Digests, combine, digest, model_hash
+
+LARGEST_MANIFEST = 256 << 20
+
+
+class Manifest(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
+    """Lists a checkpoint's shards, and the hashes of the state that they hold."""
+
+    step: int
+    layer_states: dict[str, Digests]  # The hashes that the replicas agreed on.
+    shards: tuple[Shard, ...]
+    aliases: dict[str, str]  # The other names of tied parameters, which are stored once.
+    checksum: str = ""
+
+    @property
+    def hash(self) -> str:
+        return model_hash(self.layer_states)
+
+    def encode(self) -> bytes:
+        unsigned = msgspec.structs.replace(self, checksum="")
+        signed = msgspec.structs.replace(self, checksum=digest(msgspec.json.encode(unsigned)))
+        return msgspec.json.format(msgspec.json.encode(signed), indent=1) + b"\n"
+
+
+def folder(step: int) -> str:
+    return f"saves/step-{step:09}"
+
+
+def shard_prefix(step: int, seq: SequenceNumber) -> str:
+    """The prefix of one attempt's shard paths. It holds the generation, so a stale writer overwrites nothing."""
+    return f"{folder(step)}/{seq.generation}-{seq.number}-"
+
+
+def attempt_of(path: str) -> tuple[int, SequenceNumber] | None:
+    """The step and sequence number of the attempt that wrote a shard. None for any other path."""
+    match = re.match(r"saves/step-(\d{9,18})/(\d+)-(\d+)-", path)
+    return (int(match[1]), SequenceNumber(int(match[2]), int(match[3]))) if match else None
+
+
+def claim_path(step: int, seq: SequenceNumber) -> str:
+    return f"claims/step-{step:09}/{seq.generation}-{seq.number}"
+
+
+def manifest_path(step: int) -> str:
+    return f"{folder(step)}/manifest.json"
+
+
+def is_complete(layer_states: Mapping[str, Digests], shards: Iterable[Shard]) -> bool:
+    """Whether the shards hold exactly the agreed state: every tensor, with the right bits."""
+    found: dict[str, dict[str, str]] = {}
+    for shard in shards:
+        for name, tensors in shard.tensors.items():
+            found.setdefault(name, {}).update(tensors)
+    agreed = {name: digests.state for name, digests in layer_states.items()}
+    return {name: combine(tensors) for name, tensors in found.items()} == agreed
+
+
+def decode_manifest(data: bytes, step: int) -> Manifest:
+    try:
+        manifest = msgspec.json.decode(data, type=Manifest)
+    except (msgspec.DecodeError, ValueError, RecursionError):
+        raise damaged(manifest_path(step), "cannot be read") from None
+    if manifest.encode() != data or manifest.step != step:
+        raise damaged(manifest_path(step), "does not match its checksum")
+    own_file = re.compile(re.escape(folder(step)) + r"/[\w-]+\.safetensors")
+    if not all(own_file.fullmatch(shard.path) for shard in manifest.shards):
+        raise damaged(manifest_path(step), "names a file outside its checkpoint")
+    if not is_complete(manifest.layer_states, manifest.shards):
+        raise damaged(manifest_path(step), "does not list the whole state")
+    return manifest
+
+
+def damaged(path: str, problem: str) -> Damaged:
+    return Damaged(
+        f"The checkpoint is damaged: {path} {problem}. Put the file back, or go back to an older checkpoint on "
+        "purpose with --from-save STEP."
+    )

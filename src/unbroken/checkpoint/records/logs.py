@@ -1,0 +1,176 @@
+"""Append-only logs on a store that cannot append: each log is a series of numbered JSON-lines files, its segments.
+
+Each coordinator writes one log of events, and together these are the run's history. Each worker writes one of evidence.
+"""
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from itertools import chain, groupby
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from unbroken.checkpoint.records.results import RecordedResults, binding_results
+from unbroken.checkpoint.store import Store
+from unbroken.comm.messages import term_of
+from unbroken.errors import Damaged
+from unbroken.events import Event, Stepped
+from unbroken.numerics.digests import Digests
+
+_SEGMENT_BYTES = 128 << 10
+_LARGEST_SEGMENT = 1 << 30
+_LIVE_LOGS = 3  # How many of the latest coordinators may still be writing.
+_RECENT_LOGS = 16
+"""How many coordinators' logs a resume reads, unless --from-save goes back. It bounds the reads after a failover."""
+
+Bookmarks = dict[str, tuple[int, int]]
+"""A reader's position in each coordinator's log: the last segment that it has seen, and how many events of it."""
+
+
+class Evidence(msgspec.Struct, frozen=True):
+    """A worker's own record of one step, which `unbroken verify` checks against the history."""
+
+    worker: str
+    step: int
+    generation: int
+    before: dict[str, Digests]
+    after: dict[str, Digests]
+    """The hashes of the worker's layer states before and after the update."""
+    examples: dict[int, tuple[int, ...]]  # By micro-batch: the indices that the worker loaded.
+    losses: dict[int, tuple[float, float]]  # By micro-batch: the summed loss and the count.
+
+
+class Log:
+    """A log with a single writer. Each flush replaces the last segment, and so is one atomic write."""
+
+    def __init__(self, store: Store, name: str) -> None:
+        self._store = store
+        self._name = name
+        self._segment = 0
+        self._written = b""
+        self._pending: list[bytes] = []
+        self._write_failed = False
+
+    def append(self, entry: msgspec.Struct) -> None:
+        self._pending.append(msgspec.json.encode(entry) + b"\n")
+
+    def flush(self, always: bool = False) -> None:
+        """Writes the new entries, which are kept for a retry if the store fails. `always` writes even without any."""
+        if self._write_failed:
+            # A failed write may still land at any time, so that segment must never get other contents.
+            self._put(last=True)
+        if self._pending or always:
+            self._written += b"".join(self._pending)
+            self._pending.clear()
+            self._put(last=len(self._written) > _SEGMENT_BYTES)
+
+    def _put(self, last: bool) -> None:
+        self._write_failed = True
+        self._store.put(f"{self._name}-{self._segment:06}.jsonl", self._written)
+        self._write_failed = False
+        if last:
+            self._segment, self._written = self._segment + 1, b""
+
+
+def history_log(store: Store, generation: int) -> Log:
+    return Log(store, f"history/{generation:020}")
+
+
+def evidence_log(store: Store, worker: str) -> Log:
+    return Log(store, f"evidence/{worker}")
+
+
+def highest_term(store: Store) -> int:
+    """The highest term of any coordinator that has written history."""
+    names = [path.removeprefix("history/")[:20] for path in store.list("history")]
+    return max((term_of(int(name)) for name in names if name.isdecimal()), default=0)
+
+
+def read_terms(store: Store) -> list[list[Event]]:
+    """The history, with a list for each coordinator."""
+    return [[event for path in paths for event in _read(store, path, Event)] for paths in _paths_by_term(store)]
+
+
+def read_backwards(store: Store) -> Iterator[Event]:
+    for path in reversed(store.list("history")):
+        yield from reversed(_read(store, path, Event))
+
+
+def read_recorded_results(store: Store, step: int, going_back: bool) -> RecordedResults:
+    """The recorded results from `step` on, and perhaps some earlier ones. `going_back` means --from-save."""
+    terms = _paths_by_term(store)
+    recent = terms if going_back else terms[-_RECENT_LOGS:]
+    return binding_results(event for paths in recent for event in _read_since(store, paths, step))
+
+
+def _read_since(store: Store, paths: list[str], step: int) -> Iterator[Event]:
+    """The tail of one coordinator's log, starting before `step`. The steps' example indices are dropped."""
+    segments: list[list[Event]] = []
+    for path in reversed(paths):
+        segments.append([replace(e, examples=None) if isinstance(e, Stepped) else e for e in _read(store, path, Event)])
+        if any(isinstance(event, Stepped) and event.step < step for event in segments[-1]):
+            break
+    return chain.from_iterable(reversed(segments))
+
+
+def read_new_events(store: Store, bookmarks: Bookmarks) -> Iterator[tuple[list[Event], int]]:
+    """Yields each segment's events past the `bookmarks`, and the number of segments left. Advances the bookmarks."""
+    segments = list(_segments(store))
+    # A new coordinator omits events that it knows to be stored, so when its log appears, all older logs are read again.
+    # Otherwise only the latest few logs can have grown, or a log that has a new segment.
+    unseen = {log for _, log, number in segments if number > bookmarks.get(log, (-1,))[0]}
+    growing = unseen.union(bookmarks if unseen - bookmarks.keys() else sorted(bookmarks)[-_LIVE_LOGS:])
+    due = [(path, log, n) for path, log, n in segments if log in growing and n >= bookmarks.get(log, (0,))[0]]
+    for done, (path, log, number) in enumerate(due, 1):
+        events, (last, seen) = _read(store, path, Event), bookmarks.get(log, (0, 0))
+        seen = seen if number == last else 0
+        bookmarks[log] = number, max(len(events), seen)
+        yield events[seen:], len(due) - done
+
+
+def read_evidence(store: Store) -> Iterator[Evidence]:
+    for path in store.list("evidence"):
+        yield from _read(store, path, Evidence)
+
+
+def last_evidence_segments(store: Store, workers: Sequence[str]) -> list[bytes | None]:
+    """The contents of each worker's last segment of evidence. They change every few seconds while the worker trains."""
+    last = {path.removeprefix("evidence/").rpartition("-")[0]: path for path in store.list("evidence")}
+    return [store.get(last[worker], _LARGEST_SEGMENT) for worker in workers if worker in last]
+
+
+def read_steps(store: Store, steps: range) -> list[Stepped]:
+    """The events of those `steps` that are in the history, in order. It reads backwards, so suits recent steps."""
+    found: dict[int, Stepped] = {}
+    for path in reversed(store.list("history")):
+        found = {e.step: e for e in _read(store, path, Event) if isinstance(e, Stepped) and e.step in steps} | found
+        if len(found) == len(steps):
+            break
+    return [found[step] for step in sorted(found)]
+
+
+@contextmanager
+def decoding(path: str) -> Iterator[None]:
+    """Reports invalid JSON in the record at `path` as `Damaged`."""
+    try:
+        yield
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        raise Damaged(f"The run's record is damaged: {path} cannot be read ({error}).") from None
+
+
+def _paths_by_term(store: Store) -> list[list[str]]:
+    return [list(paths) for _, paths in groupby(store.list("history"), key=lambda path: path.rpartition("-")[0])]
+
+
+def _segments(store: Store) -> Iterator[tuple[str, str, int]]:
+    """The path, log and number of each segment of the history."""
+    for path in store.list("history"):
+        log, _, number = path.removesuffix(".jsonl").rpartition("-")
+        if number.isdecimal():
+            yield path, log, int(number)
+
+
+def _read(store: Store, path: str, kind: Any) -> list[Any]:
+    with decoding(path):
+        return msgspec.json.Decoder(kind).decode_lines(store.get(path, _LARGEST_SEGMENT) or b"")

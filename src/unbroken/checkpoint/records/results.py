@@ -1,0 +1,62 @@
+"""The results in a run's history that a resumed run must reproduce when it computes their steps again."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+
+from unbroken.errors import Refused
+from unbroken.events import Evaluated, Event, Failed, Stepped
+from unbroken.numerics.digests import Digests, model_hash
+from unbroken.numerics.step_result import StepResult
+
+
+class Diverged(Refused):
+    """A recomputed step has a different result from the one in the history."""
+
+    def __init__(self, step: int, what: str, now: object, recorded: object) -> None:
+        super().__init__(
+            f"Step {step} was computed again, and its {what} is {now}, but the run's history has {recorded}. The new "
+            "result was not recorded. If the job's code or data was edited, undo that and start the run again, or use "
+            f"a new --dir. Otherwise a machine may have miscalculated: `unbroken replay DIR --step {step}` checks that."
+        )
+
+
+@dataclass
+class RecordedResults:
+    """Results from the history, by step. Each check raises `Diverged` on a mismatch."""
+
+    steps: dict[int, Stepped] = field(default_factory=dict)
+    evaluations: dict[int, Evaluated] = field(default_factory=dict)
+
+    def check_result(self, result: StepResult) -> None:
+        """Call before the update, so that no worker applies a diverged one."""
+        if recorded := self.steps.get(result.step):
+            _compare(result, recorded, "loss", "count", "grad_norm")
+
+    def check_hash(self, step: int, layer_states: Mapping[str, Digests]) -> None:
+        if (recorded := self.steps.get(step)) and recorded.hash != (hashed := model_hash(layer_states)):
+            raise Diverged(step, "hash after the update", hashed, recorded.hash)
+
+    def check_evaluation(self, evaluated: Evaluated) -> None:
+        if recorded := self.evaluations.get(evaluated.step):
+            _compare(evaluated, recorded, "loss", "count", prefix="held-out ")
+
+
+def binding_results(history: Iterable[Event]) -> RecordedResults:
+    """The results that the run must reproduce: all but those in doubt. `history` is in the order it was written."""
+    found = RecordedResults()
+    for event in history:
+        match event:
+            case Stepped():
+                found.steps[event.step] = event
+            case Evaluated():
+                found.evaluations[event.step] = event
+            case Failed(in_doubt=(first, _)):  # These steps may be wrong, so their results may change.
+                found.steps = {step: kept for step, kept in found.steps.items() if step < first}
+                found.evaluations = {step: kept for step, kept in found.evaluations.items() if step < first}
+    return found
+
+
+def _compare(now: StepResult | Evaluated, recorded: Stepped | Evaluated, *fields: str, prefix: str = "") -> None:
+    for name in fields:
+        if getattr(now, name) != getattr(recorded, name):
+            raise Diverged(now.step, prefix + name, getattr(now, name), getattr(recorded, name))

@@ -1,0 +1,128 @@
+"""The small JSON files that say which run a store holds, and how the run is doing."""
+
+import secrets
+from collections.abc import Callable
+from typing import Literal, TypeVar
+
+import msgspec
+
+from unbroken.checkpoint.catalog import saved_steps
+from unbroken.checkpoint.records.logs import decoding
+from unbroken.checkpoint.store import Store, open_store
+from unbroken.errors import Damaged, Refused
+from unbroken.events import LaidOut
+from unbroken.numerics.job_file import JobFile
+from unbroken.preflight.fingerprint import BitsIdentity, JobIdentity, PreflightResult, bits_differences, job_differences
+
+T = TypeVar("T")
+RunState = Literal["starting", "training", "recovering", "paused", "stopped", "finished", "failed"]
+
+_RUN, _BITS, _STATUS = "run.json", "arithmetic.json", "status.json"
+_LARGEST = 64 << 20
+
+
+class RunRecord(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
+    """The run's identity, written by the first host to start."""
+
+    id: str  # Keeps apart the runs that share an etcd cluster.
+    job: JobIdentity
+    layer_states: tuple[str, ...]
+    file: JobFile | None = None  # As given to the host that wrote this record. Only `replay` reads it.
+
+
+class Status(msgspec.Struct, frozen=True):
+    """The run's current state, which the coordinator rewrites every few seconds. No guarantee depends on it."""
+
+    time: float
+    state: RunState
+    detail: str  # What a paused or recovering run waits for, or why the run failed.
+    step: int
+    steps: int
+    loss: float | None
+    saved: int
+    layout: LaidOut | None
+    slow: dict[str, float]  # Slow workers, with their speed as a fraction of the usual speed.
+    missing: dict[str, str]  # Evicted workers, with the reason.
+    host: str
+    coordinator: str  # The coordinator's address.
+    etcd: str
+    joining: tuple[str, ...] = ()  # Live workers outside the layout: they are catching up, or are not needed.
+    relays: tuple[str, ...] = ()  # The relays' addresses.
+    speeds: dict[str, tuple[float, ...]] = {}
+    """For each host, its workers' speeds in the last step. A run that lost all its processes starts from these."""
+
+    @property
+    def live(self) -> bool:
+        """Whether the run was still going when this status was written."""
+        return self.state not in ("stopped", "finished", "failed")
+
+
+def register_run(
+    store: Store, preflight: PreflightResult, computes: bool, changed_data: Callable[[], str] = lambda: ""
+) -> RunRecord:
+    """Records a new run, or refuses a job that differs from the recorded one.
+
+    `computes` is False for a host that only coordinates, whose processor does not matter. `changed_data` describes how
+    the data differs from what the run has trained on. It is slow, so it is called last.
+    """
+    proposed = RunRecord(secrets.token_hex(8), preflight.job, tuple(preflight.profile.layer_states()), preflight.file)
+    run = _write_once(store, _RUN, proposed)
+    _refuse(list(job_differences(run.job, preflight.job)))
+    if computes:
+        _refuse(list(bits_differences(_write_once(store, _BITS, preflight.bits), preflight.bits)))
+        if run.id != proposed.id and (difference := changed_data()):
+            _refuse([difference])
+    if not preflight.job.rates.keys() <= run.job.rates.keys():  # `steps` was raised.
+        job = msgspec.structs.replace(run.job, rates=run.job.rates | preflight.job.rates)
+        # `replay` trusts a record that this user wrote, so do not copy a path that someone else may have planted.
+        store.put(_RUN, _encode(msgspec.structs.replace(run, job=job, file=preflight.file)))
+    return run
+
+
+def open_registered(location: str) -> Store:
+    """Opens the store of a registered run. If its mount is gone, the directory underneath is not used instead."""
+    return open_store(location, marker=_RUN)
+
+
+def read_run(store: Store) -> RunRecord | None:
+    return _read(store, _RUN, RunRecord)
+
+
+def read_bits(store: Store) -> BitsIdentity | None:
+    return _read(store, _BITS, BitsIdentity)
+
+
+def read_status(store: Store) -> Status | None:
+    try:
+        return _read(store, _STATUS, Status)
+    except Damaged:
+        return None
+
+
+def write_status(store: Store, status: Status) -> None:
+    store.put(_STATUS, _encode(status))
+
+
+def _write_once(store: Store, path: str, proposed: T) -> T:
+    """Writes `proposed` unless the file exists, and returns what the file holds: the first host's record wins."""
+    while (found := _read(store, path, type(proposed))) is None:
+        if saved_steps(store) and store.get(path, _LARGEST) is None:
+            raise Damaged(f"The run's record is damaged: {path} is missing. Put it back, or use a new --dir.")
+        store.create(path, _encode(proposed))
+    return found
+
+
+def _refuse(differences: list[str]) -> None:
+    if differences:
+        shown = "".join(f"\n  - {difference}" for difference in differences[:5])
+        raise Refused(f"This does not match the run in --dir. Undo the change, or use a new --dir.{shown}")
+
+
+def _encode(record: object) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(record), indent=1) + b"\n"
+
+
+def _read(store: Store, path: str, kind: type[T]) -> T | None:
+    data = store.get(path, _LARGEST)
+    with decoding(path):
+        return None if data is None else msgspec.json.decode(data, type=kind)

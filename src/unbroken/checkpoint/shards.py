@@ -1,0 +1,94 @@
+"""Converts layer states to and from shards (safetensors files), which a run with any layout can load."""
+
+import json
+from collections.abc import Collection, Iterator, Mapping
+
+import safetensors.torch
+import torch
+
+from unbroken.checkpoint.catalog import read_shard
+from unbroken.checkpoint.manifest import Manifest, damaged
+from unbroken.checkpoint.store import Store
+from unbroken.comm.messages import Shard
+from unbroken.device.interface import get_device
+from unbroken.numerics.digests import digest
+from unbroken.numerics.state import State
+from unbroken.numerics.tensors import dense
+
+SHARD_BYTES = 16 << 20
+"""The size limit of a shard, unless one tensor is larger. Reading or writing holds one shard in memory at a time."""
+_ENOUGH_WRITERS, _SMALL_SHARE = 16, 1 << 20
+"""More than 16 replicas write only if each gets 1 MiB, since many small files slow down every host's start."""
+
+Contents = dict[str, str]
+"""Maps the name of each tensor in a shard to the name of its layer state."""
+
+
+def share_of(states: Mapping[str, State], place: int, writers: int) -> dict[str, State]:
+    """The tensors that the replica at index `place` writes, out of `writers` replicas. Shares are about equal."""
+    share: dict[str, State] = {}
+    sizes = {(owner, name): tensor.nbytes for owner, state in states.items() for name, tensor in state.items()}
+    loads = [0] * min(writers, max(_ENOUGH_WRITERS, sum(sizes.values()) // _SMALL_SHARE))
+    for owner, name in sorted(sizes, key=lambda key: (-sizes[key], key)):  # Every replica must get the same order.
+        lightest = loads.index(min(loads))
+        loads[lightest] += sizes[owner, name] + 1  # So that empty tensors are spread too.
+        if lightest == place:
+            share.setdefault(owner, {})[name] = states[owner][name]
+    return share
+
+
+def serialise(states: Mapping[str, State]) -> Iterator[tuple[bytes, Contents]]:
+    """Copies the tensors into shards, one shard at a time."""
+    tensors: State = {}
+    contents: Contents = {}
+    storages: set[int] = set()
+    size = 0
+    for owner, state in sorted(states.items()):
+        for name, tensor in state.items():
+            if tensors and size + tensor.nbytes > SHARD_BYTES:
+                yield safetensors.torch.save(tensors), contents
+                tensors, contents, storages, size = {}, {}, set(), 0
+            # safetensors refuses tensors that share memory, such as one mask that is a buffer of every block.
+            storage = tensor.untyped_storage().data_ptr()
+            block = dense(tensor.clone() if storage in storages else tensor).contiguous()
+            tensors[name], contents[name] = get_device(block.device).to_host(block), owner
+            storages.add(storage)
+            size += tensor.nbytes
+    if tensors:
+        yield safetensors.torch.save(tensors), contents
+
+
+def write_shard(store: Store, path: str, data: bytes, contents: Contents) -> Shard:
+    """Uploads a shard. The result has hashes of the uploaded bytes, which the coordinator checks before it commits."""
+    store.put(path, data)
+    # A safetensors file is the header's length in 8 bytes, the header, and then the tensors.
+    body = 8 + int.from_bytes(data[:8], "little")
+    header, view = json.loads(data[8:body]), memoryview(data)[body:]
+    tensors: dict[str, dict[str, str]] = {}
+    for name, owner in contents.items():
+        tensors.setdefault(owner, {})[name] = digest(view[slice(*header[name]["data_offsets"])])
+    return Shard(path, len(data), digest(data), tensors)
+
+
+def read_tensors(store: Store, shard: Shard) -> dict[str, torch.Tensor]:
+    data = read_shard(store, shard)
+    try:
+        tensors = safetensors.torch.load(data)
+    except (safetensors.SafetensorError, KeyError, RuntimeError, ValueError):
+        raise damaged(shard.path, "is not a safetensors file") from None
+    if set(tensors) != {name for names in shard.tensors.values() for name in names}:
+        raise damaged(shard.path, "does not hold the tensors that the manifest lists")
+    return tensors
+
+
+def read_layer_states(store: Store, manifest: Manifest, layer_states: Collection[str]) -> Iterator[tuple[str, State]]:
+    """Yields each of the named layer states as soon as all its tensors are read. Each shard is read once."""
+    unread = list(manifest.shards)
+    gathered: dict[str, State] = {owner: {} for owner in layer_states}
+    for owner in sorted(layer_states):
+        for shard in [shard for shard in unread if owner in shard.tensors]:
+            unread.remove(shard)
+            tensors = read_tensors(store, shard)
+            for other in gathered.keys() & shard.tensors.keys():
+                gathered[other].update({name: tensors[name] for name in shard.tensors[other]})
+        yield owner, gathered.pop(owner)

@@ -1,0 +1,48 @@
+"""The interface that every store implements, and the validation of paths that the backends share."""
+
+from typing import Protocol
+
+from unbroken.errors import Damaged, UnbrokenError
+
+
+class StoreError(UnbrokenError):
+    """The store is slow, full, unreachable or denies access. A write that raised this may still have happened."""
+
+
+class Store(Protocol):
+    """A run's files, by paths like `a/b/c` from the run's root. Safe to share between threads."""
+
+    def get(self, path: str, limit: int | None = None) -> bytes | None:
+        """Reads an object. None only if it is certainly absent. Raises `Damaged` if it exceeds `limit` bytes."""
+
+    def put(self, path: str, data: bytes) -> None:
+        """Writes or replaces an object atomically. It is durable on return."""
+
+    def create(self, path: str, data: bytes) -> bool:
+        """Like `put`, but returns False if the object exists. Either way, the stored object is durable on return.
+
+        The existing object may come from the caller's own earlier call, whose reply was lost.
+        """
+
+    def list(self, prefix: str) -> list[str]:
+        """The sorted paths of all objects at any depth in the folder `prefix` ("" is the root)."""
+
+    def delete(self, path: str) -> None:
+        """Removes the object if it exists. The removal is durable on return."""
+
+
+def path_parts(path: str, location: str) -> list[str]:
+    """Splits a path into names, and rejects one that leaves the store. Paths come from manifests, so are untrusted."""
+    names = path.split("/")
+    if not path.isprintable() or any(name in ("", ".", "..") for name in names):
+        raise Damaged(f"{path!r} is not a path inside {location}. Restore the file that names it.")
+    return names
+
+
+def folder_parts(prefix: str, location: str) -> list[str]:
+    return path_parts(prefix.removesuffix("/"), location) if prefix else []
+
+
+def check_size(path: str, location: str, size: int, limit: int | None) -> None:
+    if limit is not None and size > limit:
+        raise Damaged(f"{path} in {location} has {size} bytes, but should have at most {limit}.")

@@ -1,0 +1,141 @@
+"""A store under a prefix of an S3 bucket, set up by the usual AWS_* variables."""
+
+import os
+import re
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import timedelta
+
+import obstore.store
+from obstore.exceptions import AlreadyExistsError, BaseError
+
+from unbroken.checkpoint.store.base import StoreError, check_size, folder_parts, path_parts
+from unbroken.errors import Refused
+
+_SILENCE_SECONDS = 10
+_PROBE_SECONDS = 0.5  # The timeout of the read that tells a full server from an unreachable one.
+# A server says nothing until an upload ends, so the timeout grows by _SILENCE_SECONDS for every this many bytes.
+_BYTES_PER_SILENCE = 8 << 20
+# S3 takes 5 GiB in one request. Smaller objects go in one, since a killed multipart upload leaves orphaned parts.
+_MULTIPART_ABOVE = 4 << 30
+
+
+class S3Store:
+    """Implements `Store` with obstore. `create` relies on S3's conditional writes."""
+
+    def __init__(self, location: str, silence_seconds: float = _SILENCE_SECONDS) -> None:
+        self._location = location.rstrip("/")
+        self._bucket, _, self._prefix = self._location.removeprefix("s3://").partition("/")
+        odd_prefix = self._prefix and {"", ".", ".."} & set(self._prefix.split("/"))
+        if odd_prefix or not re.fullmatch(r"[\w.-]+", self._bucket):
+            raise Refused("An S3 location looks like s3://bucket/prefix. Keys go in the AWS_* variables.")
+        self._silence_seconds = silence_seconds
+        self._clients: dict[int, obstore.store.S3Store] = {}
+
+    def get(self, path: str, limit: int | None = None) -> bytes | None:
+        with self._request("read", path):
+            try:
+                found = self._client().get(path)
+            except FileNotFoundError as error:
+                # A missing bucket, or a proxy with nothing behind it, also answers 404.
+                if _code(error) == "NoSuchKey":
+                    return None
+                raise
+            check_size(path, self._location, found.meta["size"], limit)
+            return bytes(found.bytes())
+
+    def put(self, path: str, data: bytes) -> None:
+        with self._request("write", path):
+            self._client(len(data)).put(path, data, use_multipart=len(data) > _MULTIPART_ABOVE)
+
+    def create(self, path: str, data: bytes) -> bool:
+
+        with self._request("write", path):
+            try:
+                self._client(len(data)).put(path, data, mode="create", use_multipart=False)
+            except AlreadyExistsError:
+                # S3 reports a conflict with an unfinished write, which may yet fail, in the same way.
+                self._client().head(path)
+                return False
+            return True
+
+    def list(self, prefix: str) -> list[str]:
+        folder = "/".join(folder_parts(prefix, self._location))
+        with self._request("list", prefix or ".", is_folder=True):
+            return sorted(found["path"] for found in self._client().list(folder or None).collect())
+
+    def delete(self, path: str) -> None:
+        with self._request("delete", path):
+            try:
+                self._client().delete(path)
+            except FileNotFoundError as error:
+                if _code(error) != "NoSuchKey":
+                    raise
+
+    def _client(self, upload: int = 0) -> obstore.store.S3Store:
+        """A client whose timeout suits `upload` bytes. Made lazily, since obstore's threads do not survive a fork."""
+        silences = 1 << (upload // _BYTES_PER_SILENCE).bit_length()  # A power of two, so that we keep few clients.
+        if silences not in self._clients:
+            self._clients[silences] = self._connect(self._silence_seconds * silences, retries=2)
+        return self._clients[silences]
+
+    def _connect(self, silence_seconds: float, retries: int) -> obstore.store.S3Store:
+        import obstore.store
+
+        endpoints = [value for name, value in os.environ.items() if name.startswith("AWS_ENDPOINT")]
+        return obstore.store.S3Store(
+            self._bucket,
+            prefix=self._prefix or None,
+            client_options={
+                "allow_http": any(endpoint.lower().startswith("http://") for endpoint in endpoints),
+                "connect_timeout": timedelta(seconds=5 if retries else silence_seconds),
+                "read_timeout": timedelta(seconds=silence_seconds),
+                "timeout": timedelta(hours=1),
+            },
+            retry_config={"max_retries": retries, "retry_timeout": timedelta(seconds=self._silence_seconds / 2)},
+        )
+
+    @contextmanager
+    def _request(self, verb: str, path: str, is_folder: bool = False) -> Iterator[None]:
+        """Validates `path`, and turns obstore's errors into a `StoreError` that holds no secrets."""
+
+        if not is_folder:
+            path_parts(path, self._location)
+        try:
+            yield
+        except (BaseError, OSError, ValueError) as error:
+            # Not chained: a server's refusal can quote the request, with its key and token.
+            reason, advice = _reason(error), "check the server, the bucket, the AWS_* variables and this host's clock"
+            # A full server may hold a write until it times out, or answer it with an error that names no cause.
+            if verb == "write" and _is_vague(error) and self._answers_reads():
+                reason = f"the server answers reads, but did not take this write ({_code(error) or 'no reply'})"
+                advice = "check whether it is full"
+            raise StoreError(f"Cannot {verb} {path} in {self._location}: {reason}; {advice}.") from None
+
+    def _answers_reads(self) -> bool:
+
+        try:
+            self._connect(min(self._silence_seconds, _PROBE_SECONDS), retries=0).get("absent")
+        except (BaseError, OSError) as error:
+            return _code(error) == "NoSuchKey"
+        return True
+
+
+def _is_vague(error: Exception) -> bool:
+    return _code(error) in ("InternalError", "ServiceUnavailable") or "error sending request" in str(error)
+
+
+def _code(error: Exception) -> str | None:
+    """S3's own name for the error."""
+    found = re.search(r"<Code>(\w{1,64})</Code>", str(error))
+    return found[1] if found else None
+
+
+def _reason(error: Exception) -> str:
+    reason = _code(error) or str(error).partition("\n")[0]
+    if unanswered := re.search(r"(\w+://[^/\s]+)\S* in .*error sending request", reason):
+        reason = f"{unanswered[1]} does not answer"
+    for name, value in os.environ.items():
+        if value and re.match(r"AWS_.*(KEY|TOKEN)", name):
+            reason = re.sub(rf"(?<!\w){re.escape(value)}(?!\w)", "***", reason)
+    return re.sub(r"://[^/\s]*@", "://", reason)[:400]

@@ -1,0 +1,180 @@
+"""The commands that read a run's directory, such as `status`, `verify`, `export` and `dashboard`."""
+
+import sys
+from argparse import Namespace
+from collections.abc import Callable, Iterator
+from functools import partial
+from itertools import groupby
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from unbroken.cli import flags
+from unbroken.cli.display import format_layers, format_loss
+from unbroken.cli.parser import AddCommand, Parser, at_least
+from unbroken.errors import Refused
+from unbroken.numerics.job_file import JobFile
+
+if TYPE_CHECKING:
+    from unbroken.observe.status import StatusReport
+
+_ACTIVITY_LABELS = {"sum": "accumulate", "exchange": "all-reduce", "save": "checkpoint"}
+
+
+def register(add_command: AddCommand) -> None:
+    def add(name: str, run: Callable[[Namespace], int], about: str) -> Parser:
+        parser = add_command(name, run, about)
+        parser.add_argument("dir", metavar="DIR", help="the run's directory, or s3://bucket/prefix")
+        return parser
+
+    parser = add("status", _status, "Show a run's step, loss, last checkpoint, layout and missing workers.")
+    parser.switch("--json", "print one JSON object", unset="a table")
+
+    parser = add("history", _history, "Print a run's events as JSON lines.")
+    parser.switch("--examples", "include the data set indices that each step used")
+
+    parser = add("verify", _verify, "Check a run's history and checkpoints. Exit 1 if a promise was broken.")
+    parser.option("--against DIR", str, "another run; compare every step that both have")
+
+    parser = add("export", _export, "Write the newest checkpoint as safetensors for nn.Sequential(*layers).")
+    parser.add_argument("out", metavar="OUT", help="a folder on this machine")
+    parser.option("--huggingface MODEL", str, "write for from_pretrained; MODEL is the folder of the job's config.json")
+
+    parser = add("replay", _replay, "Recompute a past step from a checkpoint and compare it with the history.")
+    parser.add_argument("--step", type=at_least(1), required=True, metavar="N", help="the step to recompute")
+    parser.option("--job JOB.py", str, "the job file", unset="the file and --set values that the run recorded")
+    flags.add_set_flag(parser)
+    parser.option("--from-save STEP", at_least(0), "checkpoint to start from, or 0", unset="the last before step N")
+
+    parser = add("trace", _trace, "Show where a step's time went, and write a timeline for ui.perfetto.dev.")
+    parser.add_argument("--step", type=int, required=True, help="a step that the run recorded with --trace")
+    parser.option("--out FILE.json", str, "where to write the timeline")
+
+    parser = add("dashboard", _dashboard, "Serve a live or past run's dashboard and Prometheus metrics.")
+    flags.add_dashboard_flag(parser, optional=False)
+
+    add("tensorboard", _tensorboard, "Update the TensorBoard files in DIR/tensorboard.")
+
+
+def _status(args: Namespace) -> int:
+    from unbroken.observe.status import status
+
+    report = status(args.dir)
+    print(msgspec.json.encode(report).decode() if args.json else format_status(report))
+    return 0
+
+
+def format_status(report: "StatusReport") -> str:
+    return "\n".join(f"{name:11} {text}" for name, text in _status_rows(report))
+
+
+def _status_rows(report: "StatusReport") -> Iterator[tuple[str, str]]:
+    yield "state", f"{report.state}. {report.detail}" if report.detail else report.state
+    yield "step", f"{report.step} of {report.steps}"
+    yield "loss", "none yet" if report.loss is None else f"{report.loss:.4f}"
+    if evaluated := report.evaluated:
+        yield "eval loss", f"{format_loss(evaluated.loss)} at step {evaluated.step}"
+    yield "checkpoint", f"step {report.saved}" if report.saved else "none yet"
+    if report.live and report.etcd:
+        yield "etcd", report.etcd
+    if report.live and report.relays:
+        yield "relays", ", ".join(report.relays)
+    if layout := report.layout:
+        coordinator = f"coordinated by process {layout.coordinator.pid} on {layout.coordinator.host}"
+        yield "layout", f"{layout.schedule}, {coordinator}" + ("" if report.live else " (when the run was last live)")
+        for stage, group in groupby(layout.workers, key=lambda worker: worker.stage):
+            workers = list(group)
+            more = f" and {len(workers) - 8} more" if len(workers) > 8 else ""
+            names = ", ".join(worker.id for worker in workers[:8]) + more
+            yield f"  stage {stage}", f"layers {format_layers(workers[0].layers)} on {names}"
+    for worker, speed in report.slow.items():
+        yield "slow", f"{worker}, at {speed:.0%} of the usual speed"
+    for worker, reason in report.missing.items():
+        yield "missing", f"{worker}: {reason}"
+
+
+def _history(args: Namespace) -> int:
+    from unbroken.observe.history import history
+
+    sys.stdout.buffer.writelines(msgspec.json.encode(event) + b"\n" for event in history(args.dir, args.examples))
+    sys.stdout.flush()
+    return 0
+
+
+def _verify(args: Namespace) -> int:
+    from unbroken.observe.verify import verify
+
+    result = verify(args.dir, args.against)
+    print(result)
+    return 0 if result.ok else 1
+
+
+def _export(args: Namespace) -> int:
+    if args.huggingface:
+        from unbroken import huggingface
+
+        step = huggingface.export(args.dir, args.out, args.huggingface)
+    else:
+        from unbroken.observe.export import export
+
+        step = export(args.dir, args.out, warn=partial(print, file=sys.stderr))
+    print(f"exported step {step} to {args.out}")
+    return 0
+
+
+def _replay(args: Namespace) -> int:
+    from unbroken.observe.history import open_run, trusted_job_file
+
+    directory = flags.directory(args)
+    arithmetic = open_run(directory)[1].job.arithmetic
+    if args.job:
+        file = JobFile(str(Path(args.job).absolute()), tuple(args.set), arithmetic)
+    else:
+        recorded = trusted_job_file(directory)
+        file = JobFile(recorded.path, (*recorded.arguments, *args.set), arithmetic)
+    flags.enter_environment(arithmetic)
+    from unbroken.observe.replay import replay
+
+    return 0 if replay(directory, file, args.step, args.from_save, partial(print, flush=True)) else 1
+
+
+def _trace(args: Namespace) -> int:
+    from unbroken.observe.trace import breakdown, load_step, perfetto
+
+    traces = load_step(args.dir, args.step)
+    total = sum((by_activity := breakdown(traces)).values())
+    for activity, seconds in by_activity.items():
+        print(f"{_ACTIVITY_LABELS.get(activity, activity):10} {1000 * seconds:9.1f} ms {seconds / total:6.1%}")
+    if args.out:
+        try:
+            Path(args.out).write_bytes(msgspec.json.encode(perfetto(traces)))
+        except OSError as error:
+            raise Refused(f"Cannot write {args.out}: {error.strerror}. Give --out another path.") from None
+    return 0
+
+
+def _dashboard(args: Namespace) -> int:
+    from unbroken.observe.dashboard.server import DashboardServer
+    from unbroken.observe.history import open_run
+    from unbroken.observe.sidecars import listen, url_of
+
+    try:
+        open_run(args.dir)
+    except Refused as error:  # The dashboard may be started before the run.
+        print(f"{error} The dashboard waits for the run to start.", file=sys.stderr)
+    with DashboardServer(listen(*args.dashboard), flags.directory(args)) as server:
+        print(url_of(server.socket), flush=True)
+        server.serve_forever()
+    return 0
+
+
+def _tensorboard(args: Namespace) -> int:
+    from unbroken.observe.history import open_run
+    from unbroken.observe.sidecars import require_tensorboard
+
+    require_tensorboard()
+    from unbroken.observe.tensorboard import FOLDER, update_event_files
+
+    print(f"{args.dir.rstrip('/')}/{FOLDER} reaches step {update_event_files(open_run(args.dir)[0])}")
+    return 0

@@ -1,0 +1,67 @@
+"""The commands that train: `run`, `join` and `reference`."""
+
+import os
+import secrets
+from argparse import Namespace
+
+from unbroken.cli import flags
+from unbroken.cli.display import display
+from unbroken.cli.parser import AddCommand
+from unbroken.errors import Refused
+
+
+def register(add_command: AddCommand) -> None:
+    run = add_command("run", _run, "Train on this machine. Run the same command again to resume.")
+    join = add_command("join", _join, "Add this host to a cluster. The same command works on every host, at any time.")
+    reference = add_command("reference", _reference, "Train in one process. Every run must match this bit for bit.")
+    for parser in (run, join, reference):
+        flags.add_job_flags(parser)
+        flags.add_output_flags(parser)
+    for parser in (run, join):
+        flags.add_host_flags(parser)
+        flags.add_dashboard_flag(parser, optional=True)
+        parser.switch("--tensorboard", "write TensorBoard files to DIR/tensorboard")
+    join.add_argument("--etcd", required=True, metavar="A:PORT,B:PORT", help="etcd endpoints; prefix https:// for TLS")
+    route = "the local address of the route to etcd"
+    join.option("--advertise HOST", str, "name or address at which other hosts reach this one", "", unset=route)
+    join.option("--bind ADDRESS", str, "address to listen on", "", unset=f"{route}, or all with --advertise")
+
+
+def _run(args: Namespace) -> int:
+    return _run_agent(args, _token() or secrets.token_urlsafe(32))
+
+
+def _join(args: Namespace) -> int:
+    if not args.etcd.strip():
+        raise Refused("--etcd needs at least one HOST:PORT.")
+    if not _token():
+        raise Refused("Set UNBROKEN_TOKEN to the run's secret, the same on every host (try `openssl rand -hex 32`).")
+    return _run_agent(args, _token())
+
+
+def _token() -> str:
+    """The run's secret. It is read as bytes, since a random token need not be valid UTF-8."""
+    return os.environb.get(b"UNBROKEN_TOKEN", b"").decode(errors="backslashreplace")
+
+
+def _run_agent(args: Namespace, token: str) -> int:
+    from unbroken.agent.main import run_agent
+    from unbroken.agent.startup_checks import memory_share
+    from unbroken.observe.sidecars import sidecars
+
+    settings = flags.host_settings(args, memory_share(args.workers))
+    with (
+        display(args.json) as print_event,
+        sidecars(settings.directory, args.dashboard, args.tensorboard, print_event) as (show, url),
+    ):
+        return run_agent(settings, token, show, dashboard=url)
+
+
+def _reference(args: Namespace) -> int:
+    file = flags.job_file(args)
+    flags.enter_environment(file.arithmetic)
+    from unbroken.agent.reference import reference
+
+    with display(args.json) as show:
+        reference(file, flags.directory(args), show)
+    return 0

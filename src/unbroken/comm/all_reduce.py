@@ -1,0 +1,108 @@
+"""The ZeroMQ backend's all-reduce of one bucket of integer gradients: a reduce-scatter and then an all-gather.
+
+plan/butterfly.py says who sends which slice to whom. Integer addition is associative, so the route does not affect
+the bits. The all-reduce is a generator that yields the key of each message that it has to wait for, so a worker can
+run passes and other all-reduces meanwhile.
+"""
+
+from collections.abc import Generator, Iterator, Sequence
+from functools import lru_cache
+
+import msgspec
+import torch
+
+from unbroken.comm import packing
+from unbroken.comm.transport import Key, Transport
+from unbroken.numerics.accumulator import Bucket
+from unbroken.plan.butterfly import Hop, Piece, hops, segments, slice_weights
+
+_HOST = torch.device("cpu")
+_AMAXES = msgspec.msgpack.Decoder(list[int])
+
+
+class AllReduce:
+    """Sums a bucket over its `members`. Each message also carries the amax exponents, of which all get the maximum."""
+
+    def __init__(
+        self, transport: Transport, generation: int, name: str, members: Sequence[str], bucket: Bucket
+    ) -> None:
+        self.bucket, self.name = bucket, name
+        self.members = members if bucket.views else [transport.me]  # With nothing to train, there is nothing to send.
+        self._transport, self._generation = transport, generation
+        self._amaxes: list[int] = []
+        self._segments = [(seg, hops(self.members, transport.me, seg)) for seg in segments(bucket.elements.numel())]
+        """A large bucket is reduced in segments, each a range of its elements with this worker's hops for them."""
+
+    def balance(self, quotas: Sequence[int]) -> None:
+        """Gives slower members smaller slices to sum. All must call it with the same quotas, between the same steps."""
+        if len(self.members) > 1:
+            me, weights = self._transport.me, slice_weights(self.members, quotas)
+            self._segments = [(seg, hops(self.members, me, seg, weights)) for seg, _ in self._segments]
+
+    def peers(self) -> set[str]:
+        """The members that this worker exchanges messages with."""
+        return {piece.peer for hop in self._segments[0][1] for piece in (*hop.gives, *hop.takes)}
+
+    def run(self, seq: int) -> Iterator[Key]:
+        """When the generator ends, the bucket has the totals. `seq` tells this run's messages from earlier ones."""
+        self._amaxes = self.bucket.local_amaxes()
+        yield from self._sum(seq)
+        self.bucket.settle(self._amaxes)
+
+    def _sum(self, seq: int) -> Iterator[Key]:
+        for number, (elements, route) in enumerate(self._segments):
+            yield from self._butterfly((seq, self.name, number), elements, route)
+
+    def _butterfly(self, key: Key, elements: range, route: Sequence[Hop]) -> Iterator[Key]:
+        bucket = self.bucket
+        # Reduce-scatter. Each hop narrows the slice that this worker sums, which starts at `offset` in the bucket.
+        sums, offset = bucket.elements[elements.start : elements.stop], elements.start
+        is_copy = False  # A repair needs the bucket's own sums unchanged, so the first addition makes a copy.
+        for depth, hop in enumerate(route):
+            self._send((*key, "in", depth), hop.gives, sums, offset, torch.int64)
+            sums, offset = sums[hop.kept.start - offset :][: len(hop.kept)], hop.kept.start
+            for piece in hop.takes:
+                received = yield from self._receive((*key, "in", depth, piece.peer))
+                if received.dtype == torch.uint8:
+                    packing.unpack(received, out := sums if is_copy else torch.empty_like(sums), addend=sums)
+                else:
+                    out = received.to(sums.device).add_(sums)
+                sums, is_copy = out, True
+        bucket.totals[offset : offset + len(sums)].copy_(sums)
+        # All-gather, along the same hops in reverse.
+        for depth, hop in reversed(list(enumerate(route))):
+            self._send((*key, "out", depth), hop.takes, bucket.totals, 0, bucket.total_type)
+            for piece in hop.gives:
+                received = yield from self._receive((*key, "out", depth, piece.peer))
+                self._store(received, bucket.totals[piece.start : piece.stop])
+
+    def _store(self, received: torch.Tensor, totals: torch.Tensor) -> None:
+        if received.dtype != torch.uint8:
+            totals.copy_(received)
+        elif totals.dtype == self.bucket.total_type:
+            packing.unpack(received, totals)
+        else:
+            packing.unpack(received, narrow := torch.empty_like(totals, dtype=self.bucket.total_type))
+            totals.copy_(narrow)
+
+    def _send(self, key: Key, pieces: Sequence[Piece], source: torch.Tensor, offset: int, dtype: torch.dtype) -> None:
+        """Slices for other hosts are bit-packed. In the all-gather all peers get one slice, which is packed once."""
+
+        @lru_cache(maxsize=1)
+        def payload(start: int, stop: int, remote: bool) -> torch.Tensor:
+            values = source[start - offset : stop - offset].to(dtype)
+            packed = packing.pack(values) if remote else None
+            return values if packed is None else packed
+
+        transport, amaxes = self._transport, msgspec.msgpack.encode(self._amaxes)
+        for peer, start, stop in pieces:
+            tensor = payload(start, stop, transport.is_remote(peer))
+            transport.send(self._generation, peer, (*key, transport.me), (tensor,), amaxes)
+
+    def _receive(self, key: Key) -> Generator[Key, None, torch.Tensor]:
+        """Waits for a slice, and returns it in host memory. It is bit-packed if its type is uint8."""
+        yield key
+        message = self._transport.take(self._generation, key, _HOST)
+        self._amaxes = [max(pair) for pair in zip(self._amaxes, _AMAXES.decode(message.note), strict=True)]
+        assert message.tensors[0] is not None
+        return message.tensors[0]

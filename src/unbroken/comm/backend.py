@@ -1,0 +1,59 @@
+"""The interface that carries a step's tensors, and its default implementation on ZeroMQ.
+
+`--exchange` chooses the backend. The other one, on torch.distributed, is in distributed/backend.py. With either, small
+messages and heartbeats go through the `Transport`, and a received tensor is taken from there by its key.
+"""
+
+from collections.abc import Sequence
+
+import torch
+
+from unbroken.comm.all_reduce import AllReduce
+from unbroken.comm.transport import Key, Transport
+from unbroken.numerics.accumulator import Bucket
+from unbroken.numerics.tensors import Tensors
+
+
+class Backend:
+    """In each layout a worker creates its all-reduces, connects its transport, calls `open`, and at the end `close`."""
+
+    def all_reduce(
+        self, generation: int, name: str, members: Sequence[str], bucket: Bucket, stage_wide: bool
+    ) -> AllReduce:
+        """Creates one bucket's all-reduce. `stage_wide` says that `members` is the worker's data-parallel group.
+
+        All members must create theirs in the same order, which is the order in which the all-reduces can start.
+        """
+        raise NotImplementedError
+
+    def open(self, generation: int, device: torch.device) -> None:
+        """Blocks until the all-reduces can run."""
+
+    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = ()) -> None:
+        """Sends activations or their gradients, without blocking. They may overtake earlier messages."""
+        raise NotImplementedError
+
+    def failure(self) -> str:
+        """For the network thread to poll: why a connection of this generation has failed, or an empty string."""
+        return ""
+
+    def close(self) -> None:
+        """Abandons all transfers, without blocking. Idle connections may be kept for the next layout."""
+
+    def release(self) -> None:
+        """Frees the connections that `close` has kept."""
+
+
+class ZeroMQBackend(Backend):
+    """Sends everything over the transport's own connections, so there is nothing to open or close."""
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+
+    def all_reduce(
+        self, generation: int, name: str, members: Sequence[str], bucket: Bucket, stage_wide: bool
+    ) -> AllReduce:
+        return AllReduce(self._transport, generation, name, members, bucket)
+
+    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = ()) -> None:
+        self._transport.send(generation, peer, key, tensors)

@@ -1,0 +1,138 @@
+"""Combines many messages into one, between a relay and the coordinator. It has no sockets or clocks.
+
+A relay neither changes nor answers a message, so the protocol is the same with relays as without.
+"""
+
+import math
+
+import msgspec
+
+from unbroken.comm import messages as m
+from unbroken.comm.listener import RoutingId
+
+_GAP_SECONDS = 0.005
+"""The least time between two upstream batches, however urgent."""
+_BATCH_BYTES = 4 << 20
+
+
+class UpstreamBatch(msgspec.Struct, frozen=True, tag=True):
+    """From a relay: pairs of a connection and a message received on it, and the connections that have since closed."""
+
+    messages: tuple[tuple[bytes, bytes], ...]
+    closed: tuple[bytes, ...]
+    sent: float | None = None
+    """The time of sending by the coordinator's clock, once the relay has learnt that from a `DownstreamBatch`."""
+
+
+class Envelope(msgspec.Struct, frozen=True, array_like=True):
+    """An encoded message, and the relay's connections that it is for."""
+
+    data: bytes
+    seq: m.SequenceNumber | None
+    """Set for a command whose answers the relay should collect, since the coordinator needs all of them."""
+    routes: tuple[bytes, ...]
+
+
+class DownstreamBatch(msgspec.Struct, frozen=True, tag=True):
+    """To a relay: messages to forward."""
+
+    messages: tuple[Envelope, ...]
+    hold: float
+    """Seconds for which the relay may delay messages to the coordinator, in order to batch them."""
+    sent: float
+
+
+class Bundler:
+    """Batches messages to the coordinator. Heartbeats wait a while, answers wait for each other, errors go at once."""
+
+    def __init__(self) -> None:
+        self.hold = 0.0
+        """The longest that a message waits, in seconds."""
+        self._messages: list[tuple[RoutingId, bytes]] = []
+        self._disconnects: list[tuple[RoutingId, bytes]] = []
+        self._closed: list[RoutingId] = []
+        self._seq: m.SequenceNumber | None = None
+        self._awaited: set[RoutingId] = set()
+        self._known: set[RoutingId] = set()
+        self._sent = 0.0
+        self._offset: float | None = None
+        """Seconds to add to the relay's clock to get the coordinator's."""
+        self.due = math.inf
+
+    def note(self, batch: DownstreamBatch, now: float) -> None:
+        """Learns whose answers the coordinator waits for."""
+        self.hold, self._offset = batch.hold, batch.sent - now
+        for message in batch.messages:
+            if message.seq is not None:
+                if message.seq != self._seq:
+                    self._seq, self._awaited = message.seq, set()
+                self._awaited.update(message.routes)
+
+    def take(self, route: RoutingId, message: m.ToCoordinator, data: bytes, now: float) -> None:
+        (self._disconnects if isinstance(message, m.Disconnect) else self._messages).append((route, data))
+        urgent = (isinstance(message, m.Report) and self._is_urgent(route, message)) or route not in self._known
+        self._known.add(route)
+        self._send_by(now if urgent else now + self.hold)
+
+    def close(self, route: RoutingId, now: float) -> None:
+        self._closed.append(route)
+        self._awaited.discard(route)
+        self._known.discard(route)
+        self._send_by(now)
+
+    def start_anew(self) -> None:
+        """Call it for a new coordinator, which should hear from every connection at once."""
+        self._known.clear()
+        self._offset = None
+
+    def forget_reports(self) -> None:
+        """Call it after the relay was frozen. Old reports would make a worker look alive that has stalled since."""
+        self._messages.clear()
+
+    def bundle(self, now: float) -> UpstreamBatch | None:
+        if now < self.due:
+            return None
+        sent = None if self._offset is None else now + self._offset
+        bundle = UpstreamBatch((*self._messages, *self._disconnects), tuple(self._closed), sent)
+        self._messages, self._disconnects, self._closed = [], [], []
+        self._sent, self.due = now, math.inf
+        return bundle
+
+    def _is_urgent(self, route: RoutingId, report: m.Report) -> bool:
+        awaited = report.seq == self._seq
+        if awaited and report.answer is not None:
+            self._awaited.discard(route)
+        if report.problem or report.hung_call or report.unreachable or report.leaving:
+            return True
+        return report.answer is not None and not (awaited and self._awaited)
+
+    def _send_by(self, time: float) -> None:
+        self.due = min(self.due, max(time, self._sent + _GAP_SECONDS))
+
+
+class Packer:
+    """Batches messages from the coordinator. One for many receivers is sent once, and each receiver's order is kept."""
+
+    def __init__(self) -> None:
+        self._messages: list[tuple[bytes, m.SequenceNumber | None, list[RoutingId]]] = []
+        self._places: dict[bytes, int] = {}
+        self._last: dict[RoutingId, int] = {}
+
+    def add(self, route: RoutingId, data: bytes, seq: m.SequenceNumber | None) -> None:
+        place = self._places.get(data, -1)
+        if place <= self._last.get(route, -1):
+            place = self._places[data] = len(self._messages)
+            self._messages.append((data, seq, []))
+        self._messages[place][2].append(route)
+        self._last[route] = place
+
+    def parcels(self, hold: float, now: float) -> list[DownstreamBatch]:
+        groups: list[list[Envelope]] = []
+        size = _BATCH_BYTES
+        for data, seq, routes in self._messages:
+            if size + len(data) > _BATCH_BYTES:
+                groups.append([])
+                size = 0
+            groups[-1].append(Envelope(data, seq, tuple(routes)))
+            size += len(data)
+        return [DownstreamBatch(tuple(group), hold, now) for group in groups]

@@ -1,0 +1,168 @@
+"""The connection to one member of an etcd cluster: its address, TLS and login.
+
+With `https://`, the credentials come from the variables that etcdctl reads. Without it, none is ever sent.
+"""
+
+import http.client
+import os
+import queue
+import re
+import socket
+import ssl
+import threading
+import time
+from typing import Any
+
+import msgspec
+
+from unbroken.errors import Refused
+
+_ANSWER_LIMIT = 16 << 20
+_LOGIN_LAPSED = re.compile(rb"etcdserver: (invalid auth token|revision of auth store is old)")
+_LOGIN = "set ETCDCTL_USER and ETCDCTL_PASSWORD to a user who may read and write under /unbroken/"
+_REMEDIES = {
+    b"etcdserver: user name is empty": f"it wants a login, so use https:// and {_LOGIN}",
+    b"etcdserver: authentication failed": f"the user or the password is wrong, so {_LOGIN}",
+    b"etcdserver: permission denied": f"permission is denied, so {_LOGIN}",
+    b"etcdserver: authentication is not enabled": "it has no logins, so unset ETCDCTL_USER",
+    b"CommonName of client": "with logins, it takes no certificate that has a common name, so change ETCDCTL_CERT",
+}
+
+
+class Denied(ValueError):
+    """The member is reachable, but authentication failed in one direction or the other. Retrying will not help."""
+
+
+class _Login(msgspec.Struct):
+    token: str
+
+
+class Member:
+    def __init__(self, endpoint: str) -> None:
+        found = re.fullmatch(r"(https://)?([\w-]{1,63}(?:\.[\w-]{1,63})*\.?):(\d{1,5})", endpoint, re.ASCII)
+        if not found or not 0 < int(found[3]) < 65536:
+            shown = endpoint.rpartition("@")[2]  # What comes before is a password.
+            raise Refused(f"{shown!r} is not an address of etcd: give each as HOST:PORT or https://HOST:PORT.")
+        self.address = found[2], int(found[3])
+        self._tls = _tls_context() if found[1] else None
+        self._credentials = _credentials() if found[1] else None
+        self._token = ""
+
+    def __str__(self) -> str:
+        return "{}:{}".format(*self.address)
+
+    def post(self, path: str, body: bytes, timeout: float) -> bytes:
+        """Logs in first if need be. etcd acts on no request whose login has lapsed, so it is safe to repeat."""
+        if not self._credentials:
+            return self._post(path, body, timeout)
+        if self._token and not _LOGIN_LAPSED.search(answer := self._post(path, body, timeout, self._token)):
+            return answer
+        login = self._post("auth/authenticate", self._credentials, timeout)
+        try:
+            self._token = msgspec.json.decode(login, type=_Login).token
+        except (msgspec.DecodeError, RecursionError):
+            raise ValueError("the login got no proper answer") from None  # A proxy's answer may quote the request.
+        return self._post(path, body, timeout, self._token)
+
+    def _post(self, path: str, body: bytes, timeout: float, token: str = "") -> bytes:
+        # With the first header, a member that is cut off from the leader says so at once.
+        headers = {"Grpc-Metadata-Hasleader": "true"} | ({"Authorization": token} if token else {})
+        try:
+            with self._connect(timeout) as stream:
+                connection = http.client.HTTPConnection(*self.address)
+                connection.sock = stream
+                connection.request("POST", f"/v3/{path}", body, headers)
+                with connection.getresponse() as response:
+                    answer = response.read(_ANSWER_LIMIT + 1)
+        except ssl.SSLCertVerificationError as error:
+            reason = error.verify_message.rstrip(".")
+            raise Denied(f"its certificate is not trusted ({reason}), so check its name and ETCDCTL_CACERT") from None
+        except ssl.SSLError as error:
+            if re.search("ALERT_.*(CERTIFICATE|UNKNOWN_CA)", str(error)):
+                raise Denied("it wants a certificate that it trusts, so set ETCDCTL_CERT and ETCDCTL_KEY") from None
+            raise
+        if len(answer) > _ANSWER_LIMIT:
+            raise ValueError("the answer is too long")
+        for said, remedy in _REMEDIES.items():
+            if said in answer:  # Keys and values come in base64, so they cannot say this.
+                raise Denied(remedy)
+        return answer
+
+    def _connect(self, timeout: float) -> socket.socket:
+        deadline = time.monotonic() + timeout
+        stream: Any = _TimedSocket(socket.AF_INET)
+        try:
+            stream.settimeout(timeout)
+            stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            stream.connect((_resolve(self.address[0], timeout), self.address[1]))
+            if self._tls:
+                stream = self._tls.wrap_socket(stream, server_hostname=self.address[0].rstrip("."))
+        except BaseException:
+            stream.close()
+            raise
+        stream.deadline = deadline
+        return stream  # type: ignore[no-any-return]
+
+
+class _TimedSocket(socket.socket):
+    """One deadline for all reads, so that an answer that trickles in cannot hold a call for long."""
+
+    deadline: float
+
+    def recv_into(self, *arguments: Any, **named: Any) -> int:
+        left = self.deadline - time.monotonic()
+        if left <= 0:
+            raise TimeoutError("timed out")
+        self.settimeout(left)
+        return super().recv_into(*arguments, **named)
+
+
+class _TimedTlsSocket(_TimedSocket, ssl.SSLSocket):
+    pass
+
+
+def _resolve(name: str, timeout: float) -> str:
+    """A socket's timeout does not cover its look-up, which a silent name server holds for many seconds."""
+    if name.replace(".", "").isdecimal():
+        return name
+    answers: queue.SimpleQueue[str | OSError] = queue.SimpleQueue()
+
+    def look_up() -> None:
+        try:
+            answers.put(socket.gethostbyname(name))
+        except OSError as error:
+            answers.put(error)
+
+    threading.Thread(target=look_up, name="look-up", daemon=True).start()
+    try:
+        answer = answers.get(timeout=timeout)
+    except queue.Empty:
+        raise socket.gaierror("the name server does not answer") from None
+    if isinstance(answer, OSError):
+        raise answer
+    return answer
+
+
+def _tls_context() -> ssl.SSLContext:
+    authority, certificate, key = (os.environ.get(f"ETCDCTL_{name}") or None for name in ("CACERT", "CERT", "KEY"))
+    try:
+        context = ssl.create_default_context(cafile=authority)
+        if certificate:
+            context.load_cert_chain(certificate, key, password="")  # Else OpenSSL would ask the terminal for one.
+    except OSError as error:
+        raise Refused(
+            f"Cannot load the certificates for etcd ({error.strerror}): "
+            "ETCDCTL_CACERT, ETCDCTL_CERT and ETCDCTL_KEY must name PEM files that have no passphrase."
+        ) from None
+    context.sslsocket_class = _TimedTlsSocket
+    return context
+
+
+def _credentials() -> bytes | None:
+    """As in etcdctl, ETCDCTL_USER may be NAME:PASSWORD."""
+    name, password = (
+        os.environb.get(b"ETCDCTL_" + key, b"").decode(errors="replace") for key in (b"USER", b"PASSWORD")
+    )
+    if not password:
+        name, _, password = name.partition(":")
+    return msgspec.json.encode({"name": name, "password": password}) if name else None

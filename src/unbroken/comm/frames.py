@@ -1,0 +1,122 @@
+"""Serialises tensors as raw frames that keep their strides. Nothing is pickled, and sizes are checked before use."""
+
+import math
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import msgspec
+import numpy
+import torch
+
+from unbroken.comm import packing
+from unbroken.comm.packing import Malformed as Malformed
+from unbroken.device.host import memory_of
+from unbroken.device.interface import get_device
+from unbroken.numerics.tensors import Tensors, dense, is_dense
+
+_FRAME = 4 << 20
+"""Bytes in a frame at most, which bounds the copies that encryption makes."""
+_SHARED = 8 << 10
+"""ZeroMQ keeps frames up to this size together in one buffer."""
+
+
+class Form(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+    """All about a tensor except its elements."""
+
+    dtype: str
+    shape: tuple[int, ...]
+    strides: tuple[int, ...]
+    requires_grad: bool
+    packed: int = 0
+    """The length of its frames if they are bit-packed: see packing.py."""
+
+
+Forms = tuple[Form | None, ...]
+
+
+def pack(tensors: Tensors, compress: bool = False) -> tuple[Forms, list[Any]]:
+    """The frames share the tensors' memory, except for those that `compress` makes smaller."""
+    forms: list[Form | None] = []
+    frames = []
+    for tensor in tensors:
+        if tensor is None:
+            forms.append(None)
+            continue
+        block = dense(tensor)
+        packed = packing.pack(block) if compress else None
+        forms.append(_form_of(block, tensor.requires_grad, 0 if packed is None else len(packed)))
+        memory = memory_of(block if packed is None else packed)
+        frames += [memory[start : start + _FRAME] for start in range(0, len(memory), _FRAME)]
+    return tuple(forms), frames
+
+
+def describe(tensors: Tensors) -> Forms:
+    """The forms of dense tensors, for a transport that carries their memory itself."""
+    return tuple(None if tensor is None else _form_of(tensor, tensor.requires_grad) for tensor in tensors)
+
+
+def allocate(forms: Forms, device: torch.device) -> Tensors:
+    """Tensors of these forms, for such a transport to fill."""
+
+    def empty(form: Form) -> torch.Tensor:
+        tensor = torch.empty_strided(form.shape, form.strides, dtype=_checked_dtype(form), device=device)
+        return tensor.requires_grad_(form.requires_grad)
+
+    return tuple(None if form is None else empty(form) for form in forms)
+
+
+def unpack(forms: Forms, frames: Sequence[Any], device: torch.device) -> Tensors:
+    if sum(_checked_bytes(form) for form in forms if form) != sum(map(len, frames)):
+        raise Malformed("the frames are not as long as the tensors")
+    remaining, move = iter(frames), get_device(device).from_host
+    try:
+        return tuple([move(_tensor(f, remaining)).requires_grad_(f.requires_grad) if f else None for f in forms])
+    except (RuntimeError, ValueError, TypeError, StopIteration) as error:
+        raise Malformed(str(error)) from None
+
+
+def _checked_bytes(form: Form) -> int:
+    """The total length of the tensor's frames."""
+    itemsize = _checked_dtype(form).itemsize
+    return form.packed or math.prod(form.shape) * itemsize
+
+
+def _form_of(block: torch.Tensor, requires_grad: bool, packed: int = 0) -> Form:
+    return Form(str(block.dtype).removeprefix("torch."), tuple(block.shape), block.stride(), requires_grad, packed)
+
+
+def _tensor(form: Form, frames: Iterator[Any]) -> torch.Tensor:
+    """Reads the tensor of a form that has been checked."""
+    dtype = getattr(torch, form.dtype)
+    if form.packed:
+        if form.packed < packing.least_bytes(math.prod(form.shape)):
+            raise Malformed("the packed frames are too short for the tensor")
+        packed = _tensor(Form("uint8", (form.packed,), (1,), False), frames)
+        packing.unpack(packed, tensor := torch.empty_strided(form.shape, form.strides, dtype=dtype))
+        return tensor
+    size = math.prod(form.shape) * dtype.itemsize
+    frame = next(frames) if size else b""
+    # A writable frame is used without a copy. Layers get copies of their inputs, so its alignment changes no bit.
+    if size == len(frame) > _SHARED and not memoryview(frame).readonly:
+        tensor = torch.frombuffer(frame, dtype=dtype)
+        if tensor.data_ptr() % dtype.itemsize == 0:
+            return tensor.as_strided(form.shape, form.strides)
+    tensor = torch.empty_strided(form.shape, form.strides, dtype=dtype)
+    memory, filled = memory_of(tensor), 0
+    while filled < size:
+        memory[filled : filled + len(frame)] = numpy.frombuffer(frame, numpy.uint8)
+        if (filled := filled + len(frame)) < size:
+            frame = next(frames)
+    return tensor
+
+
+def _checked_dtype(form: Form) -> torch.dtype:
+    dtype = vars(torch).get(form.dtype)
+    if not isinstance(dtype, torch.dtype) or form.dtype.startswith("q"):
+        raise Malformed(f"no such type as {form.dtype!r}")
+    sizes = (form.packed, *form.shape, *form.strides)
+    if len(form.shape) != len(form.strides) or len(form.shape) > 64 or min((0, *sizes)) < 0:
+        raise Malformed("impossible sizes")
+    if not is_dense(form.shape, form.strides):
+        raise Malformed("the strides leave gaps")
+    return dtype

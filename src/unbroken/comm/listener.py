@@ -1,0 +1,90 @@
+"""A server socket with many clients, which finds out whose connection has closed without probing them all."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+import zmq
+from zmq.utils.monitor import parse_monitor_message
+
+from unbroken.comm.sockets import Socket, drain
+
+RoutingId = bytes
+"""ZeroMQ's routing id for one connection. A client that reconnects gets a new one."""
+
+_CHECKS = (0.001, 0.01, 0.05, 0.25)
+"""Seconds after a connection has closed at which ZeroMQ is asked whether it has dropped the route."""
+_NOW, _MORE = int(zmq.NOBLOCK), int(zmq.NOBLOCK | zmq.SNDMORE)
+
+
+class Listener:
+    def __init__(self, router: Socket) -> None:
+        self.router = router
+        self.monitor = router.get_monitor_socket(zmq.EVENT_DISCONNECTED)
+        router.router_mandatory = True
+        self._descriptors: dict[RoutingId, int] = {}
+        self._routes: dict[int, set[RoutingId]] = defaultdict(set)
+        """By file descriptor, which is all that ZeroMQ reports of a closed connection. Descriptors get reused."""
+        self._checks: dict[int, list[float]] = {}
+        self._closing: set[RoutingId] = set()
+        """Routes that accept no more messages, but whose last messages may still be unread."""
+        self._closed: list[RoutingId] = []
+
+    def __len__(self) -> int:
+        return len(self._descriptors)
+
+    def __contains__(self, route: RoutingId) -> bool:
+        return route in self._descriptors
+
+    def __iter__(self) -> Iterator[RoutingId]:
+        return iter(list(self._descriptors))
+
+    @property
+    def calling(self) -> bool:
+        """Whether `closed` should be called again soon, even if nothing arrives."""
+        return bool(self._checks or self._closing)
+
+    def receive(self, most: int) -> Iterator[tuple[RoutingId, bytes]]:
+        for _ in range(most):
+            try:
+                route = self.router.recv(_NOW)
+            except zmq.Again:
+                self._settle()
+                return
+            frame = last = self.router.recv(copy=False)
+            while last.more:
+                last = self.router.recv(copy=False)
+            if route not in self._descriptors:
+                descriptor = self._descriptors[route] = int(frame.get(zmq.SRCFD))
+                self._routes[descriptor].add(route)
+            yield route, frame.bytes
+
+    def send(self, route: RoutingId, data: bytes) -> None:
+        try:
+            self.router.send(route, _MORE)
+            self.router.send(data, _NOW)
+        except zmq.ZMQError as error:
+            if error.errno == zmq.EHOSTUNREACH:
+                self._closing.add(route)
+
+    def note_hang_ups(self, now: float) -> None:
+        """Call it when the monitor is readable."""
+        for event in drain(self.monitor):
+            self._checks[int(parse_monitor_message(event)["value"])] = [now + delay for delay in _CHECKS]
+
+    def closed(self, now: float, harmless: bytes) -> list[RoutingId]:
+        """The routes found closed since the last call. It finds out by sending them the message `harmless`."""
+        for descriptor, times in list(self._checks.items()):
+            if times[0] <= now:
+                for route in self._routes[descriptor]:
+                    self.send(route, harmless)
+                times[:] = [due for due in times if due > now]
+                if not times:
+                    del self._checks[descriptor]
+        closed, self._closed = self._closed, []
+        return closed
+
+    def _settle(self) -> None:
+        while self._closing:
+            self._closed.append(route := self._closing.pop())
+            if route in self._descriptors:
+                self._routes[self._descriptors.pop(route)].remove(route)

@@ -1,0 +1,499 @@
+"""The control messages between the coordinator, the workers and the hosts' agents. They carry no tensors.
+
+The coordinator sends a command, and every worker answers it in its next `Report`:
+
+    Quiesce -> Inventory    stop, and say which state you hold
+    Assign  -> Done         take your place in this layout
+    Work    -> Vote         apply the last step, and compute the next; repeated until the next Quiesce
+
+One such sequence is a generation. A report is the worker's whole state, and the coordinator repeats its command to any
+worker whose report lags behind. So a message that is lost, late or duplicated costs only time.
+"""
+
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from unbroken.events import Evaluated, Event, Stepped
+from unbroken.numerics.digests import Digests
+from unbroken.numerics.step_result import Losses, StepResult, StepStats
+from unbroken.plan.layout import Layout, Quotas, Routes
+from unbroken.plan.schedule import Pass, PassKind
+
+KEPT_UPDATES = 2
+"""How many steps' updates are kept for a suspected worker. Three would be as large as Adam's state."""
+_RADIX = 10**6
+
+
+def first_generation(term: int, coordinator: int) -> int:
+    """A generation has three digits in base `_RADIX`: the term, a random id of the coordinator, and a counter."""
+    return (term * _RADIX + coordinator % _RADIX) * _RADIX
+
+
+def term_of(generation: int) -> int:
+    return generation // _RADIX**2
+
+
+def coordinator_of(generation: int) -> int:
+    """A number that is the same for all generations of one coordinator, and greater for a later coordinator."""
+    return generation // _RADIX
+
+
+def machine_of(worker: str) -> str:
+    """A worker's id is MACHINE-AGENT-SLOT-RESTARTS, where AGENT is random and SLOT numbers the agent's workers."""
+    return worker.rsplit("-", 3)[0]
+
+
+def host_of(worker: str) -> str:
+    """Identifies the worker's agent, so it differs for each `run` or `join` on one machine."""
+    return worker.rsplit("-", 2)[0]
+
+
+def next_in_slot(worker: str) -> str | None:
+    """The id that the worker gets if it is restarted."""
+    slot, _, starts = worker.rpartition("-")
+    return f"{slot}-{int(starts) + 1}" if starts.isdecimal() else None
+
+
+def size_of(layout: Layout | None) -> int:
+    return sum(map(len, layout.dp_groups)) if layout else 0
+
+
+class SequenceNumber(NamedTuple):
+    """Identifies and orders commands. `number` is 0 for a generation's `Quiesce`, and 1 for its `Assign`."""
+
+    generation: int
+    number: int
+
+
+class Stamp(NamedTuple):
+    """A coordinator's time. Reports echo it, which exposes a report that a network partition has delayed."""
+
+    generation: int
+    time: float
+
+
+class _Message(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class Decision(msgspec.Struct, frozen=True):
+    """The commit of a step. Every worker that voted on the command `voted_seq` applies its gradients."""
+
+    voted_seq: SequenceNumber
+    result: StepResult
+    seconds: float
+    log_updates: tuple[str, ...] = ()
+    """The layer states whose update is to be logged, in case a suspected worker rejoins."""
+    evaluated: Evaluated | None = None
+    """The evaluation of the state that the step began from."""
+
+
+class RecentHistory(msgspec.Struct, frozen=True):
+    """The latest part of the run's history. Workers remember it, so that a failover loses none of it."""
+
+    steps: tuple[Stepped, ...] = ()
+    """Steps that were reported, and may not be in the store yet. Their example indices are left out."""
+    recorded: int = 0
+    """Every step up to this one is in the store's history."""
+    saved: int = 0
+    """The step of the newest committed checkpoint."""
+
+
+class StateHashes(msgspec.Struct, frozen=True):
+    """The hashes of some layer states, by name, as they are after `step`."""
+
+    step: int = 0
+    digests: dict[str, Digests] = {}
+
+
+class Quiesce(_Message, frozen=True):
+    """Starts a generation. Workers apply the current step if it is among `decisions`, stop, and send an `Inventory`."""
+
+    seq: SequenceNumber
+    history: RecentHistory
+    decisions: tuple[Decision, ...]
+    discard: tuple[str, ...]
+    """Workers whose state is known to be wrong, and who must drop it."""
+    departed: tuple[str, ...] = ()
+    """Workers of the last layout that are leaving or have left cleanly. The next coordinator must not wait for them."""
+
+
+class Transfer(msgspec.Struct, frozen=True, array_like=True):
+    """One worker is to send another a layer state."""
+
+    layer_state: str
+    sender: str
+    receiver: str
+    updates: int = 0
+    """If not 0, the receiver's copy is this many steps old, and it is sent those updates instead of a snapshot."""
+
+
+class Repair(msgspec.Struct, frozen=True):
+    """How a new layout's first step resumes the step that a fault interrupted."""
+
+    resuming: tuple[str, ...]
+    """The workers that keep their finished passes and gradient sums. The passes of all others are computed again."""
+    ranks: tuple[tuple[int, ...], ...]
+    """By model chunk and micro-batch: the data-parallel rank of the worker that computes it in this one step."""
+    done: tuple[bytes, ...]
+    """By model chunk and micro-batch: how many passes are finished. 1 is the forward pass, and 2 is both."""
+
+    def routes(self, layout: Layout) -> Routes:
+        return [
+            [layout.dp_groups[chunk.stage][s] for s in ranks]
+            for chunk, ranks in zip(layout.chunks, self.ranks, strict=True)
+        ]
+
+    def is_done(self, pass_: Pass) -> bool:
+        passes_done = self.done[pass_.chunk][pass_.micro_batch]
+        return passes_done >= (1 if pass_.kind == PassKind.FORWARD else 2) and pass_.kind != PassKind.WEIGHTS
+
+
+class Suspects(msgspec.Struct, frozen=True):
+    """Workers that the run is training without, but has not evicted yet. The next coordinator must learn of them."""
+
+    silent: tuple[str, ...] = ()
+    """They fell silent, so their deadline is running."""
+    awaited: tuple[str, ...] = ()
+    """They have not reported to this coordinator, and may only be slow to find it."""
+    extended: bool = False
+    """Whether this coordinator has already given some of `awaited` more time. That happens only once."""
+
+
+class Assign(_Message, frozen=True):
+    """Tells each worker to take its place in a layout, with the state after `step`."""
+
+    seq: SequenceNumber
+    history: RecentHistory
+    layout: Layout
+    addresses: dict[str, str]
+    step: int
+    digests: dict[str, Digests]
+    """The hashes of that state. Empty before step 1, when each layer is simply built."""
+    transfers: tuple[Transfer, ...]
+    """A layer state that a worker neither holds nor is sent comes from the checkpoint of `step`."""
+    repair: Repair | None = None
+    results: tuple[StepResult, ...] = ()
+    """The results of the steps whose updates are among the transfers."""
+    force_zeromq: bool = False
+    """Use the ZeroMQ backend whatever `--exchange` says, because torch.distributed keeps failing."""
+    suspects: Suspects = Suspects()
+
+
+class Learner(msgspec.Struct, frozen=True):
+    """A new worker that catches up while the others train."""
+
+    id: str
+    address: str
+    senders: dict[str, str]
+    """For each layer state, the worker that sends it."""
+    needs_snapshot: bool
+    """Whether the learner needs a snapshot. After that, it is sent each step's update."""
+
+
+class Work(_Message, frozen=True):
+    """The command of normal training: apply `decision`, start a checkpoint, send to `learners`, and compute a step."""
+
+    seq: SequenceNumber
+    history: RecentHistory
+    decision: Decision | None = None
+    checkpoint: bool = False
+    cannot_write: tuple[str, ...] = ()
+    """Workers that cannot write to the store. Their peer replicas write their shards of this checkpoint."""
+    learners: tuple[Learner, ...] = ()
+    compute: bool = False
+    rescale: bool = False
+    """Compute the same step again with new fixed-point scales, because a gradient did not fit its scale."""
+    quotas: Quotas = ()
+    """If set, these replace the layout's numbers of micro-batches per worker, from this step on."""
+    evaluate: bool = False
+    """Evaluate the state on the held-out set. Without `compute`, the vote has only that result."""
+    timed: bool = False
+    """Include the layers' times and the network's times in the vote."""
+    suspects: Suspects = Suspects()
+
+
+class Learn(_Message, frozen=True):
+    """A command to a learner, which has sequence numbers of its own.
+
+    The first has no `state`, and has the learner build its layers. Each later one brings it to `state`: by a snapshot
+    if there is no `result`, and otherwise by that step's update.
+    """
+
+    seq: SequenceNumber
+    layers: tuple[int, ...]
+    senders: dict[str, str]
+    """The addresses of the workers that send it state."""
+    state: StateHashes | None
+    result: StepResult | None
+    history: RecentHistory = RecentHistory()
+    """Learners need this too, since they may end up as the only workers with the state."""
+    activations: int = 0
+    """Bytes of memory that its passes will need. It touches that much in advance, while nobody waits for it."""
+
+
+class Probe(_Message, frozen=True):
+    """To an evicted worker. It is admitted again once it can reach these peers, which are given with addresses."""
+
+    peers: dict[str, str]
+
+
+class Permit(_Message, frozen=True):
+    """Allows a worker to upload one checkpoint shard. It answers `Writing.asks`."""
+
+    seq: SequenceNumber
+    number: int
+    granted: bool
+    """False if that checkpoint attempt was abandoned."""
+
+
+class Ping(_Message, frozen=True):
+    """The coordinator's heartbeat to a worker. It needs no answer."""
+
+    world_size: int = 0
+    """It sets the heartbeat period, which a worker without a layout could not know."""
+    stamp: Stamp | None = None
+
+
+class Resend(_Message, frozen=True):
+    """Asks for a full report at once, because the coordinator lacks the report that a `Heartbeat` refers to."""
+
+
+class Shutdown(_Message, frozen=True):
+    """Tells a worker to exit, since its state is no longer needed."""
+
+
+Command = Quiesce | Assign | Work | Learn
+
+
+class Peer(msgspec.Struct, frozen=True):
+    """Who and where a worker is. `memory` is in bytes."""
+
+    id: str
+    host: str
+    pid: int
+    address: str
+    memory: int
+    machine: str = ""
+    """Equal for hosts that share a kernel, as containers do. Messages between those are cheap."""
+
+
+class Progress(msgspec.Struct, frozen=True):
+    """The passes that a worker has finished in an interrupted step, and that a repair could keep."""
+
+    step: int
+    generation: int
+    cuts: tuple[int, ...]
+    done: tuple[Pass, ...]
+
+
+class Inventory(_Message, frozen=True):
+    """The answer to `Quiesce`: all that the coordinator, or a new one, needs from this worker to recover."""
+
+    prepared: SequenceNumber | None
+    """The command that the worker has voted on, if it has not applied that step."""
+    decision: Decision | None
+    """The last decision that it applied."""
+    history: RecentHistory
+    layout: Layout | None
+    """Its last layout. Left out if this coordinator knows it already."""
+    progress: Progress | None = None
+    departed: tuple[str, ...] = ()
+    logged_updates: tuple[tuple[int, str], ...] = ()
+    """The entries of its update log, each a step and a layer state."""
+    suspects: Suspects = Suspects()
+    as_of: SequenceNumber = SequenceNumber(0, 0)
+    """The last command for which `layout` and `suspects` were current."""
+
+
+class Vote(_Message, frozen=True):
+    """A worker is prepared to apply a step: its gradients are all-reduced, and its state still has its hashes."""
+
+    stats: StepStats
+    busy: float
+    """Seconds that its quota of passes took, or would have taken without offloading."""
+    checksum: int = 0
+    """The checksum of the activations that it sent and received: see `Attempt.checksum`."""
+    held_out: Losses = {}
+    layer_seconds: dict[int, float] = {}
+    """By layer, the median time of one micro-batch's forward and backward pass."""
+    preempted: float = 0.0
+    """Seconds for which it waited for a core. On a host with no spare core, this is the network's processor time."""
+    all_reduce: float = 0.0
+    """Seconds from the end of its last pass until it had the summed gradients."""
+
+
+class Done(_Message, frozen=True):
+    """The answer to any other command."""
+
+
+class Problem(msgspec.Struct, frozen=True):
+    """Something that went wrong on a worker. The kinds:
+
+    corrupt     its state no longer had its hash, and was dropped
+    broken      a message was lost or malformed, or a read from the store failed
+    group       torch.distributed failed
+    raised      the user's code raised an exception, and the work is to be retried
+    failed      the job cannot go on
+    mismatch    a spot check got other bits
+    """
+
+    kind: Literal["corrupt", "broken", "group", "raised", "failed", "mismatch"]
+    message: str
+    generation: int
+    status: int = 1
+    step: int = 0
+    """For "raised", the step whose votes will show that a retry worked. For "mismatch", the last step sampled."""
+    call: str = ""
+    summary: str = ""
+    """For "raised": the call with its inputs, and the exception in one line."""
+
+
+class SlowCall(msgspec.Struct, frozen=True):
+    """A call whose measured time has raised its timeout above the deadline. Both are in seconds."""
+
+    name: str
+    seconds: float
+    timeout: float
+
+
+class Shard(msgspec.Struct, frozen=True):
+    """One safetensors file of a checkpoint."""
+
+    path: str
+    size: int
+    checksum: str
+    tensors: dict[str, dict[str, str]]
+    """By layer state, the hash of each tensor in the file."""
+
+
+class Writing(msgspec.Struct, frozen=True):
+    """A worker's progress with its shards of the checkpoint that the command `seq` started."""
+
+    seq: SequenceNumber
+    shards: tuple[Shard, ...] | None = None
+    """Set once all of them are durable."""
+    trouble: str = ""
+    silent: bool = False
+    """Whether the error in `trouble` is that the store has not answered for a deadline."""
+    asks: int = 0
+    """The number of the `Permit` that it waits for. Asking implies that it has no upload running, and can write."""
+
+
+class Report(_Message, frozen=True):
+    """A worker's whole state. It is sent whenever that changes, and regularly as a heartbeat."""
+
+    peer: Peer
+    serial: int
+    seq: SequenceNumber
+    """The last command that the worker accepted."""
+    answer: Inventory | Vote | Done | None
+    """None while it is still working on that command."""
+    state_hashes: StateHashes
+    problem: Problem | None
+    writing: Writing | None
+    unreachable: tuple[str, ...]
+    """Peers that it depends on, and that have stopped responding."""
+    reached: tuple[str, ...]
+    """Those of `Probe.peers` that respond."""
+    hung_call: str
+    """The name of the call into the user's code that has exceeded its timeout, if one has."""
+    leaving: bool
+    coordinator_silence: float = 0.0
+    """Seconds since it last heard from the coordinator."""
+    live_peers: tuple[str, ...] = ()
+    """Peers that respond. Sent only to a large run's new coordinator, which must judge workers it has not heard yet."""
+    stamp: Stamp | None = None
+    """From the last `Ping` that it received."""
+    slow_call: SlowCall | None = None
+
+
+class Heartbeat(_Message, frozen=True):
+    """The short form of a `Report` that has nothing new."""
+
+    like: int
+    """The serial number of the last report that was sent in full."""
+    serial: int
+    coordinator_silence: float
+    stamp: Stamp | None = None
+
+
+class Route(_Message, frozen=True):
+    """From an agent to its workers: where to send reports."""
+
+    address: str
+    """The coordinator's, or a relay's."""
+    generation: int
+    """The coordinator's first generation."""
+
+
+class Disconnect(_Message, frozen=True):
+    """A worker is switching to another connection, so the closing of this one does not mean that it has died."""
+
+    worker: str
+    generation: int
+    """The first generation of the coordinator that it follows from now on."""
+
+
+class Incident(msgspec.Struct, frozen=True):
+    """An agent saw a call into the user's code crash its worker, or exceed its timeout."""
+
+    slot: str
+    """Identifies a worker together with its restarts."""
+    call: str
+    generation: int
+    deadlines: int
+    """How many of its timeouts the call has lasted. 0 for a crash."""
+    final: bool = False
+    """The worker has crashed, and will not be restarted."""
+
+
+class HostHeartbeat(_Message, frozen=True):
+    """From an agent to the coordinator."""
+
+    host: str
+    job: str
+    """The flags that all hosts of a run must agree on."""
+    steps: int
+    workers: int
+    seen: SequenceNumber
+    """How far it has followed the events, in the form of `EventBatch.after`."""
+    incidents: tuple[Incident, ...] = ()
+    relay: str | None = None
+    """The address of its relay. Empty if it has none yet, and None if it is not to have one."""
+    ways: int = 0
+    """The edition of the `RouteTable` that it has."""
+
+
+class RouteTable(msgspec.Struct, frozen=True):
+    """The addresses through which the coordinator can be reached."""
+
+    edition: int = 0
+    coordinator: str = ""
+    relays: tuple[str, ...] = ()
+
+
+class EventBatch(_Message, frozen=True):
+    """Events for an agent to display. With none, it is the coordinator's heartbeat."""
+
+    after: SequenceNumber
+    """The coordinator's first generation, and how many events came before these."""
+    events: tuple[Event, ...]
+    catching_up: bool = False
+    """Whether these continue from the last event that the agent saw, whatever `after` says."""
+    hosts: int = 0
+    ways: RouteTable | None = None
+    """Set if this agent's table is outdated."""
+    start_relay: bool = False
+
+
+class Refusal(_Message, frozen=True):
+    """The coordinator will not admit this host. `message` tells the user why."""
+
+    message: str
+
+
+ToCoordinator = Report | Heartbeat | Disconnect | HostHeartbeat
+ToWorker = Quiesce | Assign | Work | Learn | Probe | Permit | Ping | Resend | Shutdown
+ToHost = EventBatch | Refusal | Resend

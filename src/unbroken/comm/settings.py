@@ -1,0 +1,63 @@
+"""A run's command-line settings, in the form that every process of a host receives."""
+
+from typing import Literal
+
+import msgspec
+
+from unbroken.numerics.job_file import JobFile
+from unbroken.plan.layout import LayoutConfig
+
+BackendName = Literal["zeromq", "torch"]
+KEPT = 3
+"""The smallest number of checkpoints that a run keeps."""
+DOUBT_STEPS = 100
+"""After a failed spot check, this many steps may be wrong. One of the kept checkpoints is from before them."""
+FAN_IN = 64
+"""Connections for each relay. Every host and every worker has one."""
+
+
+class Cadence(msgspec.Struct, frozen=True):
+    """`--save-every`. One of the two is set."""
+
+    steps: int | None = None
+    seconds: float | None = None
+
+
+class Settings(msgspec.Struct, frozen=True):
+    job: JobFile
+    directory: str
+    workers: int
+    layout_config: LayoutConfig
+    memory: int
+    """Bytes that each worker may use."""
+    deadline: float
+    cadence: Cadence
+    exchange: BackendName
+    from_save: int | None = None
+    max_restarts: int | None = None
+    etcd: str = ""
+    """Empty for `run`, until it has started its own."""
+    bind: str = ""
+    advertise: str = ""
+    """Empty until the host has found an address."""
+    ports: tuple[int, int] | None = None
+    stop_timeout: float = 60.0
+    trace: tuple[int, ...] = ()
+    repair: bool = True
+    """Whether workers keep what is needed to repair an interrupted step, if they have the memory."""
+    folder: str = ""
+    """A folder that is private to this host's processes, for their Unix sockets."""
+    keep_saves: int = KEPT
+    fan_in: int = FAN_IN
+    call_timeout: float | None = None
+    """Seconds. None for the deadline, or more where the measured times need it."""
+
+
+class Credentials(msgspec.Struct, frozen=True):
+    """The run's id and secret token. They travel only over a host's private sockets."""
+
+    run: str
+    token: str
+
+    def __repr__(self) -> str:
+        return f"Credentials(run={self.run!r})"

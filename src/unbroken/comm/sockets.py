@@ -1,0 +1,214 @@
+"""ZeroMQ sockets that only holders of the run's token can use or read."""
+
+import hashlib
+import hmac
+import math
+import os
+import zlib
+from contextlib import suppress
+from typing import Any, Generic, TypeVar
+
+import msgspec
+import zmq
+import zmq.utils.z85
+from zmq.utils.monitor import parse_monitor_message
+
+from unbroken.comm.settings import Settings
+from unbroken.errors import Refused
+
+T = TypeVar("T")
+Socket = zmq.Socket[bytes]
+
+LARGEST_FRAME = 64 << 20
+"""ZeroMQ disconnects a peer that announces a larger frame, before it allocates anything."""
+_COMPRESSED, _COMPRESS_ABOVE = b"\xc1", 4096
+"""Long messages are compressed, and marked with a byte that MessagePack never uses. They go to every worker."""
+_MAX_DRAINED = 4096
+"""Messages read at a time, so that a flood does not starve the reader's other work."""
+_EVENTS, _POLLIN = int(zmq.EVENTS), int(zmq.POLLIN)
+_LOCAL_BUFFER = 4 << 20
+"""Bytes. A message that fits is handed over at once, without waking each side repeatedly."""
+_PROBING_SECONDS = 120
+"""How long a listener keeps a connection whose other end is unreachable."""
+
+
+class Keys:
+    """The encryption and signing keys, all derived from the run's token.
+
+    CURVE lets a client in only if it knows the server's public key, which never crosses the network. So
+    knowing that key is the proof of knowing the token.
+    """
+
+    def __init__(self, token: str, run: str) -> None:
+        # Stretched, because a recorded handshake lets an outsider test guesses at the token.
+        self._root = hashlib.pbkdf2_hmac("sha256", token.encode(), b"unbroken " + run.encode(), 20_000)
+        self.server_secret = zmq.utils.z85.encode(self.sign(b"server"))
+        self.server_public = zmq.curve_public(self.server_secret)
+        self.client_secret = zmq.utils.z85.encode(self.sign(b"client"))
+        self.client_public = zmq.curve_public(self.client_secret)
+
+    def sign(self, data: bytes) -> bytes:
+        return hmac.digest(self._root, data, "sha256")
+
+
+class Network:
+    """Creates one process's sockets. It must itself be created after any fork."""
+
+    def __init__(self, keys: Keys, settings: Settings) -> None:
+        self._keys = keys
+        self._settings, self._deadline = settings, settings.deadline
+        self.folder = settings.folder
+        """Where this host's processes have their Unix sockets. It may be empty."""
+        self.context: zmq.Context[Socket] = zmq.Context()
+        self.context.max_sockets = 8192
+
+    def listen(self, kind: int) -> tuple[Socket, str]:
+        """A socket on a free port, and the address at which others reach it."""
+        socket = self._socket(kind)
+        socket.curve_secretkey, socket.curve_server = self._keys.server_secret, True
+        socket.backlog = 4096
+        # A client that gave up during a partition could not say so. Keepalive probes free its descriptor.
+        socket.tcp_keepalive_idle = socket.tcp_keepalive_intvl = pause = min(math.ceil(self._deadline), 10)
+        socket.tcp_keepalive_cnt = _PROBING_SECONDS // pause
+        ports = self._settings.ports
+        bounds = {"min_port": ports[0], "max_port": ports[1] + 1, "max_tries": 1000} if ports else {}
+        try:
+            port = socket.bind_to_random_port(f"tcp://{self._settings.bind}", **bounds)
+        except zmq.ZMQBaseError as error:
+            reason = "every port is in use" if isinstance(error, zmq.ZMQBindError) else error
+            raise Refused(f"Cannot listen on {self._settings.bind}: {reason}; check --bind and --ports.") from None
+        return socket, f"{self._settings.advertise}:{port}"
+
+    def listen_nearby(self, kind: int, name: str) -> Socket | None:
+        """A Unix socket for this host's processes. The folder's permissions protect it, so it is not encrypted."""
+        socket = self._socket(kind)
+        with suppress(zmq.ZMQError):  # The path may be too long.
+            if self.folder:
+                socket.bind(f"ipc://{self.folder}/{name}")
+                return socket
+        socket.close()
+        return None
+
+    def dial_nearby(self, kind: int, name: str) -> Socket | None:
+        if not (os.path.isdir(self.folder) and name in os.listdir(self.folder)):
+            return None
+        socket = self._socket(kind)
+        socket.sndbuf = _LOCAL_BUFFER
+        socket.connect(f"ipc://{self.folder}/{name}")
+        return socket
+
+    def dialler(self, kind: int) -> Socket:
+        """A client socket that has yet to connect.
+
+        ZeroMQ never reconnects once it has been answered with junk, and a send then blocks for ever. So send with
+        NOBLOCK, and reconnect explicitly.
+        """
+        socket, keys = self._socket(kind), self._keys
+        socket.curve_serverkey = keys.server_public
+        socket.curve_publickey, socket.curve_secretkey = keys.client_public, keys.client_secret
+        # After a partition, TCP's own back-off would keep a connection dead for long after the network is back.
+        socket.tcp_maxrt = int(self._deadline * 1000)
+        socket.connect_timeout = int(max(1.0, self._deadline / 2) * 1000)
+        return socket
+
+    def dial(self, kind: int, address: str, backlog: int = 0) -> Socket:
+        """`backlog` bounds the messages that wait for a connection. 0 is no bound."""
+        socket = self.dialler(kind)
+        socket.sndhwm = backlog
+        try:
+            socket.connect(f"tcp://{address}")
+        except zmq.ZMQError:
+            socket.close()
+            raise
+        return socket
+
+    def line(self, address: str, incoming: Any) -> "Connection[Any]":
+        return Connection(self, address, incoming)
+
+    def _socket(self, kind: int) -> Socket:
+        socket = self.context.socket(kind)
+        socket.linger, socket.maxmsgsize, socket.rcvhwm, socket.sndhwm = 0, LARGEST_FRAME, 0, 0
+        # The handshake timeout bounds how long a stranger can hold a descriptor and a buffer, or a client can hang.
+        socket.handshake_ivl = int(max(2.0, self._deadline) * 1000)
+        socket.tcp_keepalive, socket.tcp_keepalive_idle, socket.tcp_keepalive_intvl = 1, 30, 10
+        return socket
+
+
+class Codec(Generic[T]):
+    """Decodes typed messages. Whatever does not parse as `kind` is dropped."""
+
+    def __init__(self, kind: Any) -> None:
+        self._decoder = msgspec.msgpack.Decoder(kind)
+
+    def decode(self, data: Any) -> T | None:
+        try:
+            if data[:1] == _COMPRESSED:
+                data = zlib.decompressobj().decompress(data[1:], LARGEST_FRAME)
+            message: T = self._decoder.decode(data)
+        except (msgspec.DecodeError, zlib.error, ValueError, OverflowError, RecursionError):
+            return None
+        return message
+
+
+encode = msgspec.msgpack.encode
+
+
+def pack(message: msgspec.Struct) -> bytes:
+    """Encodes a message to or from the coordinator, and compresses it if it is long."""
+    data = encode(message)
+    return data if len(data) <= _COMPRESS_ABOVE else _COMPRESSED + zlib.compress(data, 4)
+
+
+class Connection(Generic[T]):
+    """A connection to the coordinator, or to a relay."""
+
+    def __init__(self, network: Network, address: str, incoming: Any) -> None:
+        self.address = address
+        self.socket = network.dial(zmq.DEALER, address, backlog=16)
+        self._monitor = self.socket.get_monitor_socket(zmq.EVENT_DISCONNECTED | zmq.EVENT_HANDSHAKE_SUCCEEDED)
+        self._codec = Codec[T](incoming)
+        self._closed = self._dropped = False
+
+    def send(self, message: msgspec.Struct) -> None:
+        self._read_monitor()
+        try:
+            self.socket.send(pack(message), zmq.NOBLOCK)
+        except zmq.Again:
+            if self._closed:  # ZeroMQ may have given up: see `dialler`.
+                self._closed = False
+                self.socket.disconnect(f"tcp://{self.address}")
+                self.socket.connect(f"tcp://{self.address}")
+
+    def receive(self) -> list[T]:
+        messages = [self._codec.decode(frames[0]) for frames in drain(self.socket)]
+        return [message for message in messages if message is not None]
+
+    def dropped(self) -> bool:
+        """Whether the connection has closed since the last call."""
+        self._read_monitor()
+        dropped, self._dropped = self._dropped, False
+        return dropped
+
+    def close(self) -> None:
+        self.socket.disable_monitor()
+        self._monitor.close(linger=0)
+        self.socket.close()
+
+    def _read_monitor(self) -> None:
+        for event in drain(self._monitor):
+            self._closed = parse_monitor_message(event)["event"] == zmq.EVENT_DISCONNECTED
+            self._dropped |= self._closed
+
+
+def has_message(socket: Socket) -> bool:
+    """Far cheaper than a receive that fails, which raises an exception."""
+    return bool(int(socket.get(_EVENTS)) & _POLLIN)
+
+
+def drain(socket: Socket) -> list[list[bytes]]:
+    """The messages that are waiting."""
+    messages: list[list[bytes]] = []
+    with suppress(zmq.Again):
+        while len(messages) < _MAX_DRAINED and has_message(socket):
+            messages.append(socket.recv_multipart(zmq.NOBLOCK))
+    return messages

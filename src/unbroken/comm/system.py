@@ -1,0 +1,70 @@
+"""The operating system's threads: starting them, handing work to them, and raising their priority."""
+
+import os
+import queue
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+from unbroken.errors import vital
+
+_URGENT = -13
+
+
+class System:
+    """Threads and clocks, as one object that the simulation can replace with its own."""
+
+    Condition, Event = threading.Condition, threading.Event
+    sleep, monotonic = staticmethod(time.sleep), staticmethod(time.monotonic)
+
+    def start(self, name: str, work: Callable[[], object], is_vital: bool = False) -> threading.Thread:
+        """Starts a daemon thread. An exception in a vital one ends the process."""
+        thread = threading.Thread(target=partial(vital, work) if is_vital else work, name=name, daemon=True)
+        thread.start()
+        return thread
+
+
+REAL_SYSTEM = System()
+
+
+class Inbox:
+    """Lets other threads hand work to a thread that waits in a poll."""
+
+    def __init__(self) -> None:
+        self.bell = os.eventfd(0)
+        """A file descriptor to poll. It is readable while something has been posted."""
+        self._posted: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
+
+    def post(self, action: Callable[[], None]) -> None:
+        self._posted.put(action)
+        os.eventfd_write(self.bell, 1)
+
+    def run(self) -> None:
+        """Runs what has been posted. Call it when `bell` is readable."""
+        os.eventfd_read(self.bell)
+        while not self._posted.empty():
+            self._posted.get()()
+
+
+def set_urgent(urgent: bool, thread: int = 0) -> None:
+    """Sets a thread's priority, by default the caller's. Threads and processes that it starts inherit the priority.
+
+    The threads that carry heartbeats and elections need little processor time, but on a host with more workers than
+    cores they would wait long for it. Nothing changes without the permission, or if the user has chosen a priority.
+    """
+    old, new = (0, _URGENT) if urgent else (_URGENT, 0)
+    with suppress(OSError):
+        if os.getpriority(os.PRIO_PROCESS, thread) == old:
+            os.setpriority(os.PRIO_PROCESS, thread, new)
+
+
+def hurry_sockets() -> None:
+    """Raises the priority of this thread, and of ZeroMQ's I/O thread, which makes the handshakes."""
+    set_urgent(True)
+    for task in Path("/proc/self/task").iterdir():
+        with suppress(OSError):
+            if (task / "comm").read_text().startswith("ZMQbg/IO"):
+                set_urgent(True, int(task.name))

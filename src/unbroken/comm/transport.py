@@ -1,0 +1,360 @@
+"""Messages with tensors between workers, and the pings that tell whether a peer is still reachable.
+
+A message has a key, by which its receiver waits for it, and belongs to one generation. When a new one begins, all
+messages are dropped and every wait raises `Abandoned`. That is how a worker stops waiting for a dead peer.
+
+The training thread sends, and receives between its passes, so that no message makes it give up the GIL. The network
+thread pings, and receives at each of its ticks. A broken connection can lose messages silently, so they are numbered,
+and a ping says how many were sent. Any message shows that its sender is alive, so only idle connections are pinged.
+"""
+
+import math
+import os
+import select
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+import msgspec
+import torch
+import zmq
+
+from unbroken.comm import frames
+from unbroken.comm.connections import PeerConnections
+from unbroken.comm.shared_buffers import Receiver
+from unbroken.comm.sockets import Codec, Network, encode, has_message
+from unbroken.numerics.tensors import Tensors
+
+T = TypeVar("T")
+Key = tuple[int | str, ...]
+
+_MAX_SOURCES = 4
+_CPU = torch.device("cpu")
+# Durations, as multiples of --deadline.
+_UNHEARD = 0.6
+"""A peer that has been silent for this long is reported to the coordinator."""
+_PINGS = 0.05
+"""The time between two rounds of pings. A large run has them at least twice as far apart."""
+_LONGEST_GAP = 0.11
+"""A watched peer is sent something at least this often. A call that holds the GIL may take the rest of `_UNHEARD`."""
+_IDLE = 4
+"""A connection that has been unused for this long is closed."""
+_FIRST_CONTACT = 0.1
+"""In a large run, the extra time for a new connection's handshake. The deadline leaves room for no more."""
+_OVERDUE = 0.05
+"""Training waits for the network thread if a round of pings is this late."""
+
+
+class Abandoned(BaseException):
+    """The generation has ended. Not an Exception, so that no handler in the user's code swallows it."""
+
+
+class _Ping(msgspec.Struct, tag=True, array_like=True):
+    """`sent` counts the sender's pieces to this peer. `answer_to` is its address, or empty if this is an answer."""
+
+    sender: str
+    generation: int
+    sent: int
+    answer_to: str
+
+
+class _Piece(msgspec.Struct, tag=True, array_like=True):
+    """The header of one frame of a message."""
+
+    sender: str
+    generation: int
+    sent: int
+    key: Key
+    forms: frames.Forms | None
+    """The tensors' shapes and types. Only a message's last piece has these, and the note."""
+    note: bytes
+
+
+@dataclass(frozen=True)
+class Message:
+    tensors: Tensors
+    note: bytes
+    """Any further data, encoded by the sender."""
+
+
+class Transport:
+    def __init__(self, network: Network, me: str, deadline: float) -> None:
+        self.me = me
+        self.inbox, self.address = network.listen(zmq.DEALER)
+        inboxes = filter(None, [self.inbox, network.listen_nearby(zmq.PULL, me)])
+        self._inboxes = {inbox.fileno(): inbox for inbox in inboxes}
+        self._shared: Receiver | None = None
+        with suppress(OSError):  # The path may be too long.
+            self._shared = Receiver(network.folder, me) if network.folder else None
+        self._early: dict[tuple[str, int], tuple[_Piece, list[Any]]] = {}
+        """By sender and number: pieces from shared memory that have overtaken earlier ones sent through ZeroMQ."""
+        self.generation = 0
+        self.lost_from = ""
+        """A peer from which a message of this generation was lost."""
+        self.timeout_scale = 1.0
+        """More than 1 in a large run: see comm/timings.py."""
+        self._connections = PeerConnections(network, deadline)
+        self._deadline = deadline
+        self._codec = Codec[_Ping | _Piece](_Ping | _Piece)
+        self._lock = threading.RLock()
+        """Guards all fields, and the sockets."""
+        self._wake_fd, self._asleep, self._epoll = os.eventfd(0), False, select.epoll()
+        for source in (self._wake_fd, *self._inboxes, *([self._shared.fileno()] if self._shared else [])):
+            self._epoll.register(source, select.EPOLLIN)
+        self._now = 0.0
+        self._heartbeat_began = self._heartbeat_sent = math.inf
+        """When the network thread began its latest heartbeat, and the latest that it has finished."""
+        self._messages: dict[Key, Callable[[torch.device], Message]] = {}
+        self._subscribers: dict[int | str, Callable[[int, str, Key, Message], None]] = {}
+        self._pieces: dict[str, list[Any]] = {}
+        self._sent: Counter[str] = Counter()
+        self._received: Counter[str] = Counter()
+        self.addresses: Mapping[str, str] = {}
+        self._heard: dict[str, float] = {}
+        self._watched: set[str] = set()
+        self._presumed: set[str] = set()
+        """Watched peers that count as reachable only because they have just begun to be watched."""
+        self._probed: Mapping[str, str] = {}
+        self._used: dict[str, float] = {}
+        self._last_sent: dict[str, float] = {}
+        """When each peer was last sent a message of any kind, on its present connection."""
+
+    # For the training thread.
+
+    def connect(self, generation: int, addresses: Mapping[str, str], peers: Iterable[str]) -> None:
+        """Connects to the peers that this generation depends on, and watches them for silence."""
+        with self._lock:
+            self.check(generation)
+            watched = set(peers) - {self.me}
+            for peer in watched:
+                grace = self._grace(peer)
+                if peer in self._connections and not self._sent[peer] and not self._heard_within(peer, _UNHEARD / 2):
+                    self._disconnect(peer)  # After a partition, TCP's back-off would delay its recovery.
+                # A new peer's silence counts from now. A known peer's goes on counting, up to half the limit.
+                heard = self._heard.get(peer, self._now)
+                heard = heard if peer in self._watched else max(heard, self._now + grace)
+                self._heard[peer] = max(heard, self._now - _UNHEARD / 2 * self._deadline)
+                self._connect(peer, addresses[peer])
+            self.addresses, self._watched, self._probed = addresses, watched, {}
+            self._presumed = set(watched)
+
+    def watch(self, generation: int, peers: Iterable[str]) -> None:
+        """Changes the watched peers between two steps of one generation."""
+        with self._lock:
+            self.check(generation)
+            watched = set(peers) - {self.me}
+            for peer in watched - self._watched:
+                self._heard[peer] = self._now + self._grace(peer)
+                self._presumed.add(peer)
+            self._watched = watched
+
+    def subscribe(self, kind: str, take: Callable[[int, str, Key, Message], None]) -> None:
+        """Has `take` called, on either thread, for each message whose key starts with `kind`.
+
+        Its arguments are the generation, the sender, the key and the message.
+        """
+        self._subscribers[kind] = take
+
+    def introduce(self, peer: str, address: str) -> None:
+        """Adds the address of a peer that is sent messages, but is not watched."""
+        self.addresses = {**self.addresses, peer: address}
+
+    def check(self, generation: int) -> None:
+        """Raises `Abandoned` if that generation has ended."""
+        if generation != self.generation:
+            raise Abandoned
+
+    def is_remote(self, peer: str) -> bool:
+        return self._connections.is_remote(peer)
+
+    def yield_to_heartbeat(self) -> None:
+        """Waits until an overdue heartbeat is sent. A series of calls that hold the GIL can starve its thread."""
+        while time.monotonic() - self._heartbeat_sent > self.ping_seconds + _OVERDUE * self._deadline:
+            time.sleep(0.001)
+
+    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
+        """Never blocks. The tensors must not change until the peer has them."""
+        if peer == self.me:
+            return self._deliver(generation, key, lambda _: Message(tensors, note))
+        # Only a step's messages, whose keys start with a number, are bit-packed. A copy of a snapshot may not fit.
+        forms, data = frames.pack(tensors, compress=isinstance(next(iter(key), ""), int) and self.is_remote(peer))
+        # One frame per piece, so that a slow transfer does not look like silence and can be cut: see connections.py.
+        pieces = [[frame] for frame in data] or [[]]
+        with self._lock:
+            self.check(generation)
+            for piece in pieces:
+                self._sent[peer] += 1
+                ending = (forms, note) if piece is pieces[-1] else (None, b"")
+                head = _Piece(self.me, generation, self._sent[peer], key, *ending)
+                self._send_frames(peer, self.addresses[peer], [encode(head), *piece], shared=True)
+        return None
+
+    def __contains__(self, key: object) -> bool:
+        return key in self._messages
+
+    def wait(self, generation: int, ready: Callable[[], T | None], every_ms: int | None = None) -> T:
+        """Calls `ready` whenever a message arrives, and also `every_ms`, until it returns something other than None."""
+        while True:
+            with self._lock:
+                self._asleep = False
+                self._collect()
+                self.check(generation)
+                if (answer := ready()) is not None:
+                    return answer
+                self._asleep = True
+            if self._wake_fd in dict(self._epoll.poll(every_ms and every_ms / 1000, _MAX_SOURCES)):
+                os.eventfd_read(self._wake_fd)
+
+    def take(self, generation: int, key: Key, device: torch.device) -> Message:
+        """Waits for the message with this key, and returns it with its tensors on `device`."""
+        with self._lock:
+            self.check(generation)
+            arrived = self._messages.pop(key, None)
+        return (arrived or self.wait(generation, lambda: self._messages.pop(key, None)))(device)
+
+    # For the network thread.
+
+    @property
+    def ping_seconds(self) -> float:
+        return _PINGS * self._deadline * (max(self.timeout_scale, 2) if self.timeout_scale > 1 else 1)
+
+    def begin(self, generation: int) -> None:
+        """Drops the messages of earlier generations, and makes the training thread abandon its wait."""
+        with self._lock:
+            if generation != self.generation:
+                self.generation, self.lost_from = generation, ""
+                for records in (self._messages, self._pieces, self._early, self._sent, self._received):
+                    records.clear()
+                self._wake()
+
+    def receive(self, now: float) -> None:
+        self._now, self._heartbeat_sent = now, self._heartbeat_began
+        with self._lock:
+            self._collect()
+
+    def probe(self, peers: Mapping[str, str]) -> None:
+        """Has these peers pinged too. `reached` says which of them respond."""
+        self._probed = peers
+
+    def ping(self) -> None:
+        """Sends a round of pings, and closes idle connections."""
+        self._heartbeat_began = time.monotonic()
+        with self._lock:
+            targets = {peer: self.addresses[peer] for peer in self._watched} | dict(self._probed)
+            for peer, address in targets.items():
+                if self._needs_ping(peer):
+                    self._ping(peer, address, answer_to=self.address)
+            self._heard = {
+                peer: heard for peer, heard in self._heard.items() if peer in targets or peer in self._connections
+            }
+            for peer, used in list(self._used.items()):
+                if self._now - used > _IDLE * self._deadline and peer not in targets:
+                    self._disconnect(peer)
+            self._connections.tend()
+
+    def unreachable(self) -> tuple[str, ...]:
+        """The watched peers that have been silent for too long."""
+        with self._lock:
+            return tuple(sorted(peer for peer in self._watched if not self._heard_within(peer, _UNHEARD)))
+
+    def live_peers(self) -> tuple[str, ...]:
+        """The watched peers from which something has recently arrived."""
+        with self._lock:
+            return tuple(sorted(peer for peer in self._watched - self._presumed if self._heard_within(peer, _UNHEARD)))
+
+    def reached(self) -> tuple[str, ...]:
+        return tuple(peer for peer in self._probed if self._heard_within(peer, _UNHEARD / 2))
+
+    def _needs_ping(self, peer: str) -> bool:
+        """A peer that does not watch this worker only ever answers pings, so a silent peer is always pinged."""
+        if peer in self._probed or peer in self._presumed or not self._heard_within(peer, _UNHEARD / 2):
+            return True
+        last = self._last_sent.get(peer, -math.inf)
+        return self._now + self.ping_seconds - last > _LONGEST_GAP * self._deadline
+
+    def _grace(self, peer: str) -> float:
+        return _FIRST_CONTACT * self._deadline if self.timeout_scale > 1 and peer not in self._connections else 0
+
+    def _heard_within(self, peer: str, fraction: float) -> bool:
+        return peer in self._heard and self._now - self._heard[peer] < fraction * self._deadline
+
+    def _collect(self) -> None:
+        """Reads all waiting messages. ZeroMQ's descriptors are edge-triggered, so each socket must be emptied."""
+        ready = self._epoll.poll(0, _MAX_SOURCES)
+        if not ready:
+            return
+        messages = []
+        for inbox in [self._inboxes[source] for source, _ in ready if source in self._inboxes]:
+            while has_message(inbox):
+                messages.append([frame.buffer for frame in inbox.recv_multipart(copy=False)])
+        # Shared memory is read second, so that it has everything that was sent before those messages.
+        for header, data in self._shared.receive() if self._shared else ():
+            if isinstance(head := self._codec.decode(header), _Piece):
+                self._heard[head.sender] = self._now
+                if head.generation == self.generation:
+                    self._early[head.sender, head.sent] = head, data
+                    self._handle_early(head.sender)
+        for first, *data in messages:
+            if head := self._codec.decode(first):
+                self._handle(head, data)
+                self._handle_early(head.sender)
+
+    def _handle_early(self, sender: str) -> None:
+        while self._early and (piece := self._early.pop((sender, self._received[sender] + 1), None)):
+            self._handle(*piece)
+
+    def _wake(self) -> None:
+        if self._asleep:
+            os.eventfd_write(self._wake_fd, 1)
+
+    def _handle(self, head: _Ping | _Piece, data: list[Any]) -> None:
+        sender = head.sender
+        self._heard[sender] = self._now
+        self._presumed.discard(sender)
+        if isinstance(head, _Ping) and head.answer_to and sender not in self._watched:
+            self._ping(sender, head.answer_to, answer_to="")
+        if head.generation != self.generation or self.lost_from:
+            return
+        self._received[sender] += isinstance(head, _Piece)
+        if isinstance(head, _Ping) and head.sent < self._received[sender]:
+            return  # An old ping, from a connection that has since been replaced.
+        if head.sent != self._received[sender]:
+            self.lost_from = sender
+        elif isinstance(head, _Piece):
+            self._pieces.setdefault(sender, []).extend(data)
+            if (forms := head.forms) is not None:
+                whole, note = self._pieces.pop(sender), head.note
+                if take := self._subscribers.get(next(iter(head.key), "")):
+                    with suppress(frames.Malformed):
+                        take(head.generation, sender, head.key, Message(frames.unpack(forms, whole, _CPU), note))
+                else:
+                    self._deliver(head.generation, head.key, lambda on: Message(frames.unpack(forms, whole, on), note))
+
+    def _deliver(self, generation: int, key: Key, message: Callable[[torch.device], Message]) -> None:
+        with self._lock:
+            if generation == self.generation:
+                self._messages[key] = message
+                self._wake()
+
+    def _ping(self, peer: str, address: str, answer_to: str) -> None:
+        self._send_frames(peer, address, [encode(_Ping(self.me, self.generation, self._sent[peer], answer_to))])
+
+    def _send_frames(self, peer: str, address: str, message: list[Any], shared: bool = False) -> None:
+        """Pings never use shared memory. Only a ping that follows a piece's own path can show that it was lost."""
+        self._connect(peer, address)
+        if not (shared and self._connections.share(peer, message)):
+            self._connections.send(peer, message)
+        self._last_sent[peer] = self._now
+
+    def _connect(self, peer: str, address: str) -> None:
+        self._connections.dial(peer, address)
+        self._used[peer] = self._now
+
+    def _disconnect(self, peer: str) -> None:
+        self._connections.hang_up(peer)
+        del self._used[peer]
+        self._last_sent.pop(peer, None)

@@ -1,0 +1,237 @@
+"""Load balancing. From the times in the workers' votes, `Balancer` adjusts three things.
+
+- The layers' profiled times, once, after the first steps (calibration.py).
+- Each worker's quota of micro-batches, after any step, by its estimated speed (speeds.py). This needs no quiesce.
+- The layout, when a new one is predicted to gain more than its quiesce costs. The search is in plan/planner.py.
+"""
+
+import math
+import statistics
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence, Set
+from functools import partial
+
+import msgspec
+
+from unbroken import events
+from unbroken.comm import messages as m
+from unbroken.coordinator.balancer.calibration import Calibration, measured_link
+from unbroken.coordinator.balancer.speeds import Speeds
+from unbroken.coordinator.config import CoordinatorConfig
+from unbroken.coordinator.membership import Membership
+from unbroken.plan.candidate import WorkerSpec
+from unbroken.plan.cost_model import REMOTE_BYTES_PER_SECOND
+from unbroken.plan.costs import Costs, quiesce_seconds
+from unbroken.plan.layout import Layout, Quotas, balance_quotas
+from unbroken.plan.planner import VERY_SLOW, Planner
+
+_MIN_GAIN, _MIN_GAIN_SECONDS = 0.04, 0.01
+"""What a new layout must be predicted to take off a step to be worth a quiesce: a fraction, and seconds."""
+_RECENT_STEPS, _MAX_MIN_GAIN = 10, 0.15
+"""Each recent layout change made for speed alone raises that fraction, since it shows that speeds do not last."""
+_MIN_SHIFT = 0.03
+"""Unless a group's total speed, or the run's, changes by this fraction, no other layout can gain enough."""
+_MIN_QUOTA_GAIN = 0.02
+"""The fraction that new quotas must take off the time of a group's slowest worker."""
+_URGENT_CHANGE = 0.3
+"""If a speed changes by this fraction, a new layout is planned at once, and not while the next step runs."""
+_SLOWEST, _FASTEST = 0.5, 2.0
+"""Bounds on a remembered speed. A slower host may have been about to fail, and must get work to be measured again."""
+
+
+class Balancer:
+    def __init__(self, config: CoordinatorConfig, membership: Membership) -> None:
+        self.layout: Layout | None = None
+        """The last layout that was in force, under this coordinator or an earlier one."""
+        self.profile, self.planner = config.profile, Planner(config.profile, config.layout_config)
+        self.speeds = Speeds(config.profile, config.deadline, self._remembered_speed)
+        self.step_seconds = 0.0
+        self.proposal: Layout | None = None
+        """The layout to switch to at the next quiesce."""
+        self.planned_for: Set[str] = set()
+        """The workers that were available for the last plan."""
+        self._config, self._membership = config, membership
+        self._costs, self._calibration = Costs(config.profile), Calibration(config.profile)
+        self._plan_is_stale, self._after_eviction, self._repairing = True, False, False
+        self._proposal_is_faster = False
+        """Whether the proposal is worth a quiesce even apart from what its newcomers add."""
+        self._searched_at: Sequence[float] = ()
+        """The `_capacities` at the last search among all layouts."""
+        self._restart_gain = 0.0
+        """Seconds that the proposal would take off a step, if it more than doubles the workers."""
+        self._restarted = 0, 0
+        """The last step that was restarted for newcomers, and for how many workers."""
+        self._rebalanced_at: list[int] = []
+        """The steps of recent layouts that had the same workers as the layout before."""
+        self._timed_hosts: dict[str, str] = {}
+        """The host of each worker of the last step."""
+
+    @property
+    def calibrating(self) -> bool:
+        return not self._calibration.done
+
+    @property
+    def wants_new_layout(self) -> bool:
+        return self._after_eviction or self._proposal_is_faster
+
+    def usable(self, workers: Iterable[str]) -> list[str]:
+        """The `workers` that a layout can use. Empty if they are too few for a pipeline."""
+        return [worker.id for worker in self.planner.usable([self._candidate(w) for w in sorted(workers)])]
+
+    def min_workers(self) -> int:
+        memory = max((report.peer.memory for report in self._membership.live.values()), default=self._config.memory)
+        return self.planner.least_stages(memory) or 0
+
+    def fits(self, layout: Layout) -> bool:
+        """Whether every worker has the memory. Larger quotas keep more micro-batches in flight."""
+        live, groups = self._membership.live, enumerate(layout.dp_groups)
+        return all(self._costs.stage_memory(layout, s) <= min(live[w].peer.memory for w in g) for s, g in groups)
+
+    def busiest(self, layout: Layout) -> float:
+        """The predicted seconds of passes in one step, on the busiest worker of `layout`."""
+        loads = layout.loads([layer.seconds for layer in self.profile.layers])
+        return max(load / self.speeds.of(worker) for worker, load in loads.items())
+
+    def placements(self, layout: Layout) -> tuple[events.PlacedWorker, ...]:
+        return tuple(
+            events.PlacedWorker(peer.id, peer.host, peer.pid, layout.layers_of(stage), stage)
+            for stage, dp_group in enumerate(layout.dp_groups)
+            for peer in (self._membership.live[worker].peer for worker in dp_group)
+        )
+
+    def host_speeds(self) -> dict[str, tuple[float, ...]]:
+        """For a later `CoordinatorConfig.speeds`. Until a step has been timed, these are the remembered speeds."""
+        speeds = defaultdict(list)
+        for worker, host in self._timed_hosts.items():
+            speeds[host].append(round(self.speeds.of(worker), 2))
+        return {host: tuple(own) for host, own in (speeds or self._config.speeds).items()}
+
+    # Measuring, and quotas.
+
+    def observe(self, votes: Mapping[str, m.Vote]) -> bool:
+        """Takes the times of a step. Returns whether they call for a new plan at once."""
+        assert self.layout is not None
+        if self._repairing:  # The work of a repaired step was not shared out by the quotas.
+            self._repairing = False
+            return False
+        busy, times = {w: vote.busy for w, vote in votes.items()}, {w: vote.layer_seconds for w, vote in votes.items()}
+        self._timed_hosts = {worker: self._membership.live[worker].peer.host for worker in votes}
+        local = len({_machine(self._membership.live[worker].peer) for worker in votes}) == 1
+        if self.calibrating and not local:  # The network's processor time is priced by the byte, not by the layer.
+            times = {w: {i: s * _running_share(votes[w]) for i, s in own.items()} for w, own in times.items()}
+        if profile := self._calibration.observe(times, max(busy.values()), local):
+            link = REMOTE_BYTES_PER_SECOND if local else measured_link(profile, self.layout, votes)
+            self.profile, self.planner = profile, Planner(profile, self._config.layout_config, link)
+            self.speeds = Speeds(profile, self._config.deadline, self._remembered_speed)
+            self._plan_is_stale, self._searched_at = True, ()
+        change = self.speeds.observe(self.layout, busy, self._membership.now, local)
+        shifted = change > 0 and self._has_shifted(self.layout)
+        self._plan_is_stale, self.step_seconds = self._plan_is_stale or shifted, max(busy.values())
+        return shifted and (change > _URGENT_CHANGE or change * self.step_seconds > 2 * quiesce_seconds(len(busy)))
+
+    def rebalance_quotas(self) -> Quotas:
+        """The quotas for the next step. Empty if they stay as they are."""
+        assert self.layout is not None
+        quotas = []
+        for dp_group, old in zip(self.layout.dp_groups, self.layout.quotas, strict=True):
+            speeds = [self.speeds.predict(worker) for worker in dp_group]
+            new = balance_quotas(sum(old), speeds)
+            before, after = (max(n / speed for n, speed in zip(q, speeds, strict=True)) for q in (old, new))
+            quotas.append(new if after < (1 - _MIN_QUOTA_GAIN) * before else old)
+        layout = msgspec.structs.replace(self.layout, quotas=tuple(quotas))
+        if layout.quotas == self.layout.quotas or not self.fits(layout) or self._displaces_repairs(self.layout, layout):
+            return ()
+        self.layout = layout
+        return layout.quotas
+
+    def _displaces_repairs(self, old: Layout, new: Layout) -> bool:
+        """Whether `new` needs the memory of a worker's repair buffers, which it holds until the next quiesce."""
+        return any(
+            self._costs.memory_budget(old, stage, memory, True).repairs
+            and not self._costs.memory_budget(new, stage, memory, True).repairs
+            for stage, dp_group in enumerate(new.dp_groups)
+            for memory in {self._membership.live[worker].peer.memory for worker in dp_group}
+        )
+
+    # Layouts. `held` has the available workers, each with the names of the layer states that it holds.
+
+    def plan(self, held: Mapping[str, frozenset[str]]) -> Layout:
+        """A quick plan, for when all workers are waiting."""
+        return self.planner.plan([self._candidate(*pair) for pair in held.items()], self.layout, keep_shape=True).layout
+
+    def has_planned_for(self, workers: Set[str]) -> bool:
+        return workers == self.planned_for and not self._plan_is_stale
+
+    def propose(self, held: Mapping[str, frozenset[str]], members: Set[str], step: int, has_learners: bool) -> Layout:
+        """Plans while the workers compute, and keeps the result as the `proposal` if it is worth switching to."""
+        assert self.layout is not None
+        self.planned_for, self._plan_is_stale = set(held), False
+        self._rebalanced_at = [then for then in self._rebalanced_at if 0 <= step - then < _RECENT_STEPS]
+        # A search among all layouts takes long in a large run, so usually the present layout is only adapted.
+        if search := self._has_shifted(self.layout):
+            self._searched_at = self._capacities(self.layout)
+        candidates = [self._candidate(worker, held[worker]) for worker in sorted(held)]
+        plan = self.planner.plan(self.planner.usable(candidates), self.layout, keep_shape=not search)
+        seconds, placed = self.planner.predict(self.layout, candidates), set(plan.layout.workers)
+        gain_beyond_size = seconds * min(len(members) / len(placed), 1) - plan.seconds
+        self._proposal_is_faster = faster = gain_beyond_size > self._min_gain(seconds, len(candidates))
+        self.proposal = plan.layout if faster or placed - members or has_learners else None
+        if faster or (self.proposal and self.proposal.cuts != self.layout.cuts):
+            self._searched_at = ()  # Until the proposal is in force, only a search would find it again.
+        self._restart_gain = seconds - plan.seconds if len(placed) > 2 * len(members) else 0.0
+        return plan.layout
+
+    def take_proposal(self, workers: Sequence[str], step: int, repairing: bool) -> Layout | None:
+        """Call this when `workers` are laid out. Returns the proposal, if it suits them and there is no repair."""
+        proposal, planned_for = self.proposal, self.planned_for
+        self.proposal, self.planned_for, self._plan_is_stale, self._repairing = None, set(workers), True, repairing
+        self._after_eviction = self._proposal_is_faster = False
+        if repairing or not proposal or not set(proposal.workers) <= set(workers) <= planned_for:
+            return None
+        if self.layout and set(proposal.workers) == set(self.layout.workers):
+            self._rebalanced_at.append(step)
+        return proposal
+
+    def follow_eviction(self) -> None:
+        """A `layout` event follows every eviction, even of a worker without a place, unless a quiesce is too costly."""
+        self._after_eviction |= not self._membership.is_large_run
+
+    def should_restart_step(self, step: int, elapsed: float) -> bool:
+        """Whether so many have arrived that it is quicker to start the step again with them. Each time takes more."""
+        restart = step, len(self.planned_for)
+        if self._restart_gain - elapsed < self._config.deadline or restart <= self._restarted:
+            return False
+        self._restarted, self._restart_gain = restart, 0.0
+        return True
+
+    def _min_gain(self, seconds: float, workers: int) -> float:
+        """The seconds that a new layout must take off a step. A gain that pays back in one step is always enough."""
+        fraction = min(_MIN_GAIN * max(len(self._rebalanced_at), 1) ** 1.5, _MAX_MIN_GAIN)
+        return max(min(fraction * seconds, quiesce_seconds(workers)), _MIN_GAIN * seconds, _MIN_GAIN_SECONDS)
+
+    def _capacities(self, layout: Layout) -> list[float]:
+        """How many workers may be too slow to use, the total speed of all workers, and that of each group."""
+        very_slow = sum(self.speeds.of(worker) <= VERY_SLOW for worker in self.planned_for)
+        return [very_slow, *(sum(map(self.speeds.of, group)) for group in (self.planned_for, *layout.dp_groups))]
+
+    def _has_shifted(self, layout: Layout) -> bool:
+        now, then = self._capacities(layout), self._searched_at
+        return len(now) != len(then) or not all(map(partial(math.isclose, rel_tol=_MIN_SHIFT), now, then))
+
+    def _remembered_speed(self, worker: str) -> float:
+        report = self._membership.live.get(worker)
+        remembered = report and self._config.speeds.get(report.peer.host)
+        return min(max(statistics.median(remembered), _SLOWEST), _FASTEST) if remembered else 1.0
+
+    def _candidate(self, worker: str, layer_states: frozenset[str] = frozenset()) -> WorkerSpec:
+        peer = self._membership.live[worker].peer
+        return WorkerSpec(worker, peer.memory, layer_states, self.speeds.of(worker), _machine(peer))
+
+
+def _running_share(vote: m.Vote) -> float:
+    """The fraction of its passes' time in which the worker had a core."""
+    return max(1 - vote.preempted / vote.busy, 0.5) if vote.busy else 1.0
+
+
+def _machine(peer: m.Peer) -> str:
+    return peer.machine or peer.host

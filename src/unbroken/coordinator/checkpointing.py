@@ -1,0 +1,261 @@
+"""When a checkpoint is due, when its shards may be written, and when it is committed. One runs at a time.
+
+An attempt's writers first end their uploads to earlier attempts, and ask for a permit. Permits are granted only after
+the store has been cleaned up, so it holds at most one unfinished checkpoint. Once every shard is written and matches
+the hashes that the replicas agree on, the manifest is written, which commits the checkpoint.
+"""
+
+import math
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, field
+
+from unbroken.checkpoint.manifest import Manifest, is_complete
+from unbroken.comm.messages import Permit, Report, SequenceNumber, Shard, StateHashes, Writing
+from unbroken.coordinator.config import CoordinatorConfig
+from unbroken.coordinator.effects import CommitCheckpoint, EffectQueue
+from unbroken.coordinator.membership import Membership
+from unbroken.errors import UnbrokenError
+from unbroken.numerics.digests import Digests
+from unbroken.plan.layout import Layout
+
+# Durations, as multiples of --deadline.
+_CLEAN_UP_RETRY, _CLEAN_UP_REPEAT = 0.1, 0.4
+"""Before the store is cleaned up again: after a failure, and while late uploads may still arrive."""
+_LATE_UPLOADS = 12
+"""For how long uploads to an abandoned attempt may still arrive, having been delayed in the network."""
+_CLEAN_UP_PATIENCE = 2
+"""A store that accepts writes, but cannot be cleaned up for this long, gets its checkpoints all the same."""
+_SLOW = 6
+_OUTAGE_START, _OUTAGE_END = 0.1, 0.4
+"""A write this close to the start or the end of a silence proves nothing, since the whole store may have been down."""
+
+
+@dataclass
+class Checkpoint:
+    """The checkpoint attempt that is under way."""
+
+    seq: SequenceNumber
+    step: int
+    started_at: float
+    writers: set[str]
+    """The writers that have not finished."""
+    unready: set[str]
+    """The writers that may still be uploading to an earlier attempt."""
+    heard_at: float
+    """When a writer last became ready, or finished."""
+    progress_at: float
+    """The same, or when the attempt was opened or more writers were sought. A stalled attempt may be abandoned."""
+    cleaning: bool = False
+    clean_up_at: float = 0.0
+    opened_at: float | None = None
+    """Since when permits are granted."""
+    shards: list[Shard] = field(default_factory=list)
+    digests: dict[str, Digests] | None = None
+    """Set once the replicas agree on the step."""
+    committing: bool = False
+
+
+def _unable(reports: Mapping[str, Report]) -> set[str]:
+    """The workers that cannot write to the store. Each keeps trying, and so finds out when it can again."""
+    return {worker for worker, report in reports.items() if report.writing and report.writing.trouble}
+
+
+def _may_fare_better(others: Mapping[str, Report], attempt: Checkpoint) -> bool:
+    """Whether other hosts' workers have written for this attempt, or else have had no part in it and no trouble.
+
+    An attempt that is being committed needs no more shards, so then one worker without trouble is enough.
+    """
+    writings = [report.writing for report in others.values() if report.writing]
+    if any(writing.seq == attempt.seq and (writing.shards or writing.asks) for writing in writings):
+        return True
+    if attempt.committing:
+        return bool(others.keys() - _unable(others))
+    return bool(others) and attempt.writers.isdisjoint(others) and not _unable(others)
+
+
+class Checkpointing:
+    """Starts checkpoint attempts, grants their writers' permits, and commits or abandons them."""
+
+    def __init__(self, config: CoordinatorConfig, membership: Membership, out: EffectQueue) -> None:
+        self.checkpoint: Checkpoint | None = None
+        self._config, self._deadline, self._membership, self._out = config, config.deadline, membership, out
+        self._due = False
+        """Whether `--save-every` has called for a checkpoint that has not started yet."""
+        self._last_seq, self._last_start = SequenceNumber(config.generation, 0), 0.0
+        self._wrote_at: dict[str, float] = {}
+        """When each worker was last seen to write, since the last commit."""
+        self._lost_upload_since = math.inf
+        """Since when a writer that is now lost may have been uploading. The next attempt waits for that to arrive."""
+        self._refused_since = math.inf
+        self._late_uploads_until = _LATE_UPLOADS * config.deadline
+
+    # The life of an attempt.
+
+    def start_if_due(self, step: int, forced: bool, seq: SequenceNumber, writers: Collection[str]) -> bool:
+        """Returns whether an attempt starts. One that falls due during another starts at the first step after that."""
+        every, now = self._config.cadence, self._membership.now
+        self._due |= step % every.steps == 0 if every.steps else now - self._last_start >= (every.seconds or 0)
+        if self.checkpoint is not None:
+            self._due &= self.checkpoint.step != step
+            return False
+        if self._due or forced:
+            if self._last_seq.number == 0:  # The first attempt. Writers may have been lost with the last coordinator.
+                self._lost_upload_since = now
+            self.checkpoint = Checkpoint(seq, step, now, set(writers), set(writers), now, now)
+            self._due, self._last_seq, self._last_start = False, seq, now
+        return self.checkpoint is not None
+
+    def inherit(self, saved: int, step: int) -> None:
+        """Takes over unsaved steps of unknown age. If the wait began anew, frequent failovers would stop all saving."""
+        every = self._config.cadence.steps
+        self._due |= not every or step // every > saved // every
+
+    def hear(self, worker: str, writing: Writing, cannot_write: bool) -> None:
+        """Takes a worker's report on its writing. `cannot_write` says that the current command has it write nothing."""
+        checkpoint, now = self.checkpoint, self._membership.now
+        if checkpoint and writing.seq == checkpoint.seq and worker in checkpoint.writers:
+            if writing.asks and worker in checkpoint.unready:
+                checkpoint.progress_at = checkpoint.heard_at = self._wrote_at[worker] = now
+            if writing.asks or writing.trouble or writing.shards is not None:
+                checkpoint.unready.discard(worker)
+            if writing.shards is not None:
+                checkpoint.writers.remove(worker)
+                checkpoint.shards += writing.shards
+                checkpoint.progress_at = checkpoint.heard_at = now
+                if writing.shards:
+                    self._wrote_at[worker] = now
+        if permit := self.answer(writing):
+            self._out.send([worker], permit)
+        # Warn only if a checkpoint suffers. A worker that was frozen or cut off returns with trouble that is soon over.
+        if writing.trouble and checkpoint and worker in checkpoint.writers:
+            message = f"Checkpoints are delayed. Worker {worker} says: {writing.trouble}"
+            self._out.warn("store silent" if writing.silent else "store fails", message)
+        elif writing.trouble and cannot_write and not writing.asks:
+            cause = f"{worker} cannot write to the store, so its peer replicas write its shards"
+            self._out.warn("no writer", f"Checkpoints lack a writer: {cause}. The worker says: {writing.trouble}")
+
+    def answer(self, writing: Writing | None) -> Permit | None:
+        """An abandoned attempt is refused only once the next has begun, which spares the workers that had trouble."""
+        if not (writing and writing.asks):
+            return None
+        if self.checkpoint and self.checkpoint.seq == writing.seq and self.checkpoint.opened_at is not None:
+            return Permit(writing.seq, writing.asks, granted=True)
+        return Permit(writing.seq, writing.asks, granted=False) if writing.seq < self._last_seq else None
+
+    def clean_up_if_due(self) -> SequenceNumber | None:
+        """The attempt for which to clean up the store now, if any."""
+        attempt, now = self.checkpoint, self._membership.now
+        if attempt is None or attempt.unready or attempt.cleaning or attempt.committing or now < attempt.clean_up_at:
+            return None
+        # The kernel keeps sending for a dead process, so its upload gets as long again as the live writers needed.
+        if now < attempt.heard_at + min(attempt.heard_at - self._lost_upload_since, self._deadline):
+            return None
+        attempt.cleaning = True
+        return attempt.seq
+
+    def cleaned_up(self, seq: SequenceNumber, error: UnbrokenError | None) -> None:
+        """Opens the attempt, by granting the permits, once the store is cleaned up or has refused for too long."""
+        checkpoint, now = self.checkpoint, self._membership.now
+        self._refused_since = min(self._refused_since, now) if error else math.inf
+        if checkpoint is None or checkpoint.seq != seq:
+            return
+        checkpoint.cleaning, checkpoint.clean_up_at = False, now + _CLEAN_UP_RETRY * self._deadline
+        if error and checkpoint.opened_at is None and now - self._refused_since < _CLEAN_UP_PATIENCE * self._deadline:
+            return
+        checkpoint.clean_up_at = now + _CLEAN_UP_REPEAT * self._deadline if now < self._late_uploads_until else math.inf
+        if checkpoint.opened_at is None:
+            checkpoint.opened_at, checkpoint.progress_at, self._lost_upload_since = now, now, math.inf
+            if error:
+                self._out.warn("clean-up", f"Old checkpoints cannot be removed, so the store fills up. {error}")
+            for worker, report in sorted(self._membership.live.items()):
+                if permit := self.answer(report.writing):
+                    self._out.send([worker], permit)
+
+    def agreed(self, state: StateHashes) -> None:
+        if self.checkpoint is not None and self.checkpoint.step == state.step:
+            self.checkpoint.digests = state.digests
+
+    def commit_if_complete(self) -> None:
+        attempt = self.checkpoint
+        if attempt is None or attempt.writers or attempt.digests is None or attempt.committing or self._out.ended:
+            return
+        if is_complete(attempt.digests, attempt.shards):
+            attempt.committing, shards = True, tuple(sorted(attempt.shards, key=lambda shard: shard.path))
+            manifest = Manifest(attempt.step, attempt.digests, shards, self._config.profile.aliases)
+            self._out.request(CommitCheckpoint(manifest, attempt.seq))
+        else:
+            message = f"The shards of step {attempt.step} do not hold the agreed state, and were dropped."
+            self._out.warn("shards", message)
+            self.abandon()
+
+    def committed(self) -> None:
+        self.checkpoint, self._wrote_at = None, {}
+
+    # Lost writers.
+
+    def is_current(self, writing: Writing | None) -> bool:
+        return bool(self.checkpoint and writing and writing.seq == self.checkpoint.seq)
+
+    def worth_waiting_for(self, suspect: str) -> bool:
+        """A long attempt waits for a suspected writer, since it might never finish if every false alarm undid it."""
+        is_long = self.checkpoint is not None and self.checkpoint.started_at < self._membership.now - self._deadline
+        return is_long and self.is_current(self._membership.live[suspect].writing)
+
+    def lose(self, worker: str) -> None:
+        if self.checkpoint and worker in self.checkpoint.writers:
+            if self.checkpoint.opened_at is not None:
+                self._lost_upload_since = self.checkpoint.opened_at
+            self.abandon()
+
+    def abandon_if_unagreed(self) -> None:
+        if self.checkpoint is not None and self.checkpoint.digests is None:
+            self.abandon()
+
+    def abandon(self) -> None:
+        if self.checkpoint:
+            self._late_uploads_until = self.checkpoint.progress_at + _LATE_UPLOADS * self._deadline
+        self.checkpoint, self._due = None, True
+
+    # Trouble with the store.
+
+    def cannot_write(self, layout: Layout | None) -> set[str]:
+        """The workers that cannot write, and have a peer replica that can write their shards."""
+        unable = _unable(self._membership.live)
+        return unable.difference(*(group for group in (layout.dp_groups if layout else ()) if unable.issuperset(group)))
+
+    def check_progress(self, layout: Layout | None, idle: bool) -> set[str]:
+        """Abandons a stalled attempt if peer replicas can take over the writing.
+
+        If they cannot and the run is `idle`, returns the workers that cannot write, so that others can be called in.
+        """
+        attempt, now, live = self.checkpoint, self._membership.now, self._membership.live
+        if attempt and (seconds := now - attempt.started_at) > _SLOW * self._deadline:
+            self._out.warn("store slow", f"The checkpoint of step {attempt.step} has taken {seconds:.0f} s so far.")
+        if not attempt or not attempt.writers or now - attempt.progress_at < _OUTAGE_END * self._deadline:
+            return set()
+        timed_out = {worker for worker, report in live.items() if report.writing and report.writing.silent}
+        if now - attempt.progress_at < self._deadline and not attempt.writers <= timed_out:
+            return set()
+        if attempt.writers <= self.cannot_write(layout):
+            names = ", ".join(sorted(attempt.writers)[:3])
+            message = f"{names} cannot write to the store. Peer replicas write those shards until that is fixed."
+            self._out.warn("spared", message)
+            self.abandon()
+        elif idle and attempt.writers <= (unable := _unable(live)):
+            attempt.progress_at = now
+            return unable
+        return set()
+
+    def store_failed(self, others: Mapping[str, Report]) -> bool:
+        """The coordinator cannot write. Returns whether only that delays the attempt, and `others` probably can."""
+        self._refused_since = math.inf  # The store takes no writes either, so skipping the clean-up is no use.
+        if not (attempt := self.checkpoint) or self._membership.now - attempt.progress_at <= self._deadline:
+            return False
+        waits_for_coordinator = attempt.committing or (attempt.opened_at is None and not attempt.unready)
+        return waits_for_coordinator and _may_fare_better(others, attempt)
+
+    def hosts_that_wrote(self, seconds: float) -> set[str]:
+        """The hosts whose workers wrote to the store well within the last `seconds`."""
+        now, live = self._membership.now, self._membership.live
+        first, last = now - seconds + _OUTAGE_START * self._deadline, now - _OUTAGE_END * self._deadline
+        return {live[w].peer.host for w, time in self._wrote_at.items() if w in live and first < time < last}

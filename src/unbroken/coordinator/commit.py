@@ -1,0 +1,423 @@
+"""The commit protocol. Each generation goes through three phases, and any fault starts the next generation.
+
+    Quiesce   Workers stop, apply the step if it was decided, and report their state hashes. A pause is a long quiesce.
+    Assign    Workers take their places in a layout, and load the layer states that they lack.
+    Work      Repeats for each step. Every worker computes the step and votes. When all votes are in, the coordinator
+              decides the step, which is the commit point. The next `Work` carries the decision, and all apply it.
+              The step is agreed once the replicas' hashes after the update match.
+
+A commit is not a durable write. The workers' state is the record, and a step has four levels of safety:
+
+    decided     Any worker that heard the decision passes it on to the next coordinator.
+    agreed      The replicas' hashes match, and the `step` event is emitted. If they differ, the minority
+                drops its state. Without a majority, the run restores a checkpoint.
+    recorded    The event is in the store's history, and a later recomputation must reproduce it.
+    saved       A checkpoint has the state, which now survives the loss of every worker.
+
+The state after step N depends on nothing but N. So it is always safe to continue from any step of which every layer
+state is held, whoever decided it, and two rival coordinators can waste time but cannot disagree.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from itertools import chain
+
+from msgspec.structs import replace
+
+from unbroken import events
+from unbroken.checkpoint.manifest import Manifest
+from unbroken.checkpoint.records.results import Diverged
+from unbroken.comm import messages as m
+from unbroken.coordinator.admission import Admission
+from unbroken.coordinator.balancer import Balancer
+from unbroken.coordinator.catch_up import CatchUpTracker
+from unbroken.coordinator.checkpointing import Checkpointing
+from unbroken.coordinator.config import CoordinatorConfig
+from unbroken.coordinator.effects import EffectQueue
+from unbroken.coordinator.liveness import Eviction, Reason
+from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.recovery import Recovery, agree
+from unbroken.coordinator.rendezvous import Rendezvous
+from unbroken.coordinator.round import Round
+from unbroken.coordinator.step_log import StepLog
+from unbroken.errors import JobFailed, UnbrokenError
+from unbroken.numerics.step_result import StepResult, combine_step_stats, evaluation_loss, nondeterminism_error
+
+
+@dataclass
+class CommitProtocol:
+    """Issues every `Quiesce`, `Assign` and `Work` command. It asks the other state machines what to put in them."""
+
+    config: CoordinatorConfig
+    out: EffectQueue
+    round: Round
+    log: StepLog
+    membership: Membership
+    rendezvous: Rendezvous
+    admission: Admission
+    catch_up: CatchUpTracker
+    balancer: Balancer
+    recovery: Recovery
+    checkpointing: Checkpointing
+
+    state: m.StateHashes = field(default_factory=m.StateHashes)
+    """The latest step whose hashes the replicas agree on."""
+    paused: events.Paused | None = None
+    laid_out: events.LaidOut | None = None
+    closing: bool = False
+    """Set if no coordinator can follow this one. The run then writes a checkpoint, and computes no more steps."""
+    step_started_at: float = 0.0
+    _final_checkpoint: Manifest | None = None
+    _finished_at: float = 0.0
+    _evaluated_at_end: bool = False
+    _warned_of_range: bool = False
+
+    def advance(self) -> None:
+        """Starts the next round, if every member has answered this one."""
+        if final := self._final_checkpoint:
+            # Suspects first get the rest of their deadline, so that a stalled one is reported and a healthy one is not.
+            if self.closing or not self.membership.has_suspects_from(self._finished_at):
+                self.end(events.Finished(self.out.wall, final.step, final.hash))
+            return
+        if isinstance(command := self.round.command, m.Work) and command.decision and not self.out.ended:
+            if self.round.unapplied:
+                return
+            if command.decision.result.step > self.state.step:
+                self._check_replicas()
+        self.checkpointing.commit_if_complete()
+        if self.round.unanswered or self.out.ended:
+            return
+        try:
+            match command := self.round.command:
+                case m.Quiesce():
+                    self._after_quiesce(command)
+                case m.Assign():
+                    self._after_assign(command)
+                case m.Work(compute=True):
+                    if not self.round.confirming:
+                        self.round.request_confirmation(self._workers_in_pairs())
+                    if not self.round.unanswered:
+                        self._after_votes(command)
+                case m.Work(evaluate=True):
+                    self.out.emit(self._evaluation())
+                    self._evaluated_at_end = True
+                    self._work(None)
+                case m.Work():
+                    self._after_idle_round()
+        except UnbrokenError as error:
+            self.fail(error)
+
+    # Work: compute, vote, decide, apply.
+
+    def _work(self, decision: m.Decision | None) -> None:
+        """Tells the members to apply `decision`, and then to compute the next step."""
+        step, seq = decision.result.step if decision else self.state.step, self.round.next_seq()
+        held_out, steps, unsaved = self.config.profile.held_out, self.config.profile.steps, step > self.log.saved
+        last = step >= steps or self._stopping()
+        # An evaluation is part of the next step's round. The final one has its own round, before the last checkpoint.
+        final_evaluation = held_out is not None and step >= steps and unsaved and not self._evaluated_at_end
+        cannot_write = self.checkpointing.cannot_write(self.balancer.layout)
+        writers = self.round.members - cannot_write
+        checkpoint = unsaved and not final_evaluation and self.checkpointing.start_if_due(step, last, seq, writers)
+        if decision is None:
+            self.checkpointing.agreed(self.state)
+        compute = not (last or self.admission.learners_joining)
+        command = m.Work(
+            seq,
+            self.log.history(),
+            decision,
+            checkpoint=checkpoint,
+            cannot_write=tuple(sorted(cannot_write)) if checkpoint else (),
+            learners=self.admission.learners_to_feed(step) if decision else (),
+            compute=compute,
+            quotas=self.balancer.rebalance_quotas() if decision and compute else (),
+            evaluate=final_evaluation or (compute and held_out is not None and held_out.is_due(step, steps)),
+            timed=self.balancer.calibrating,
+            suspects=self.membership.suspects(),
+        )
+        self.round.start(command)
+
+    def _workers_in_pairs(self) -> list[str]:
+        """The workers in data-parallel groups of two, which must show that they still respond before a decision.
+
+        After a decision, both hashes of a pair are needed to check the update, so the run would have to wait for a
+        stalled worker until its eviction. Before the decision, the run can continue without that worker at once.
+        """
+        assert self.balancer.layout is not None
+        return [worker for dp_group in self.balancer.layout.dp_groups if len(dp_group) == 2 for worker in dp_group]
+
+    def _after_votes(self, command: m.Work) -> None:
+        """Checks that the votes are consistent, and decides the step."""
+        votes = {w: report.answer for w, report in self.round.reports().items() if isinstance(report.answer, m.Vote)}
+        assert votes.keys() == self.round.members
+        if sum(vote.checksum for vote in votes.values()) % 2**64:
+            return self._recompute("tensors between stages were not what their sender computed")
+        if self.balancer.observe(votes):
+            self.admission.plan_ahead(self.round.members, self.state.step, command.seq.generation)
+        step, all_stats = self.state.step + 1, [vote.stats for vote in votes.values()]
+        if (result := combine_step_stats(step, all_stats, self.config.profile.clip_norm)) is None:
+            return self._rescale(command, step)
+        if len({norm for stats in all_stats for norm in stats.norms.items()}) != len(self.state.digests):
+            return self._recompute("replicas got different sums of the gradient")
+        if not self._warned_of_range and (warning := max(stats.beyond_range for stats in all_stats)):
+            self._warned_of_range = True
+            self.out.warn("range", warning)
+        return self._decide(command, result)
+
+    def _decide(self, command: m.Work, result: StepResult) -> None:
+        """Commits the step, in memory only. The decision travels in the next command, which saves a round trip."""
+        step, members = result.step, self.round.members
+        self.log.earlier.check_result(result)
+        # Only now that the step has completed without them is it known that errors were the workers', not the job's.
+        self.evict(self.recovery.retries.completed(step, self.membership.live, members), announce_all=True)
+        keep = self.catch_up.updates_to_keep(self.membership.may_rejoin({*members, *self.catch_up.learners}), step)
+        seconds, self.step_started_at = self.membership.now - self.step_started_at, self.membership.now
+        evaluated = self._evaluation() if command.evaluate else None
+        decision = self.log.decide(m.Decision(command.seq, result, seconds, keep, evaluated))
+        self.catch_up.decided(decision)
+        continues = step < self.config.profile.steps and not self._stopping()
+        if continues and not self.admission.hold_for_learners(self.state.step) and self._layout_should_change():
+            return self.quiesce()  # A `Quiesce` carries the decision too.
+        return self._work(decision)
+
+    def _check_replicas(self) -> None:
+        """Every member has applied the decision. Compares their hashes."""
+        agreement = agree(self.config.profile.layer_states(), self.round.state_hashes())
+        if agreement.dissenters or agreement.state is None:
+            return self._discard_state(agreement.dissenters)
+        self._publish(agreement.state)
+        for learner, command in self.catch_up.agreed(self.state, self.log.unrecorded()).items():
+            self.out.send([learner], command)
+        return None
+
+    def _publish(self, state: m.StateHashes) -> None:
+        """The replicas agree on `state`. Emits the events of the steps up to it."""
+        try:
+            self.log.earlier.check_hash(state.step, state.digests)
+        except Diverged as error:
+            self.end(events.Failed(self.out.wall, str(error), error.status, rejected=state.step))
+            return
+        self.state = state
+        self.checkpointing.agreed(state)
+        for event in self.log.publish(state, self.out.wall):
+            if event.evaluated:
+                self.out.emit(event.evaluated)
+            self.out.emit(event)
+
+    def _rescale(self, command: m.Work, step: int) -> None:
+        """A gradient did not fit the accumulator's scale. Computes the step once more, with scales made for it."""
+        if command.rescale:
+            raise nondeterminism_error(step)
+        same = m.Work(self.round.next_seq(), self.log.history(), evaluate=command.evaluate, timed=command.timed)
+        self.round.start(replace(same, compute=True, rescale=True, suspects=self.membership.suspects()))
+
+    def _evaluation(self) -> events.Evaluated:
+        answers, held_out = (report.answer for report in self.round.reports().values()), self.config.profile.held_out
+        shares = [answer.held_out for answer in answers if isinstance(answer, m.Vote)]
+        assert held_out and sorted(chain(*shares)) == list(range(held_out.micro_batches))
+        evaluated = events.Evaluated(self.out.wall, self.state.step, *evaluation_loss(shares))
+        self.log.earlier.check_evaluation(evaluated)
+        return evaluated
+
+    def _after_idle_round(self) -> None:
+        """No step is computed: learners are about to join, or the run is ending and waits for its checkpoint."""
+        if self.admission.learners_joining:
+            if not self.catch_up.any_behind(self.state.step):
+                self.quiesce()
+        elif self.checkpointing.checkpoint:
+            return
+        elif self.state.step > self.log.saved:
+            self._work(None)
+        elif self.log.saved >= self.config.profile.steps:
+            self.recovery.restore.request(needed=True)
+        elif not self.closing or self.membership.leaving:
+            self.quiesce()
+
+    def _layout_should_change(self) -> bool:
+        members, rival_is_ahead = self.round.members, self.log.saved > self.state.step + 1
+        return rival_is_ahead or bool(self.membership.leaving & members) or self.admission.wants_quiesce(members)
+
+    def _stopping(self) -> bool:
+        leaving = self.membership.leaving
+        return self.closing or (bool(leaving) and not self.balancer.usable(self.membership.live.keys() - leaving))
+
+    # Quiesce: stop, and find the state to continue from.
+
+    def quiesce(self) -> None:
+        """Starts the next generation."""
+        self.round.members |= self.admission.admit(self.round.members, self.state.step)
+        seq, decisions = m.SequenceNumber(self.round.command.seq.generation + 1, 0), tuple(self.log.decisions.values())
+        discard, departed = sorted(self.recovery.corrupt), sorted(self.membership.departed | self.membership.leaving)
+        self.round.start(m.Quiesce(seq, self.log.history(full=True), decisions, tuple(discard), tuple(departed)))
+
+    def _after_quiesce(self, command: m.Quiesce) -> None:
+        membership, rendezvous = self.membership, self.rendezvous
+        undelivered = self.log.decisions.keys() - {decision.voted_seq for decision in command.decisions}
+        answers = (report.answer for report in self.round.reports().values())
+        if any(isinstance(answer, m.Inventory) and answer.prepared in undelivered for answer in answers):
+            return self.quiesce()  # An earlier coordinator's decision reached only some workers. Roll the rest forward.
+        agreement = agree(self.config.profile.layer_states(), self.round.state_hashes(), known=self.state)
+        state = agreement.state if agreement.state and agreement.state.step >= self.log.saved else None
+        if not self.round.accepts_newcomers and self._call_in_outsiders(state_is_held=state is not None):
+            return None
+        if rendezvous.should_wait(self.round.members, self.balancer.layout, state_is_held=state is not None):
+            return None
+        rendezvous.wait_for_missing(self.balancer.layout)
+        # Planning a large run's layout takes so long that no eviction may have to wait for it.
+        membership.give_up(membership.awaited if state is None or membership.is_large_run else rendezvous.overdue())
+        if agreement.dissenters:
+            return self._discard_state(agreement.dissenters)
+        if state:
+            self._publish(state)
+        if self.out.ended:
+            return None
+        if failure := self.recovery.failure:
+            return self.end(events.Failed(self.out.wall, failure.message, failure.status))
+        self.checkpointing.abandon_if_unagreed()
+        return self._assign(state) if membership.now >= self.recovery.retries.not_before else None
+
+    def _call_in_outsiders(self, state_is_held: bool) -> bool:
+        """Adds outsiders to the quiesce if the members cannot continue alone, or are fewer. True if any is added."""
+        members, outsiders = self.round.members, self.membership.outsiders(self.round.members)
+        staying = members - self.membership.leaving - self.recovery.avoided(members | outsiders)
+        if state_is_held and len(outsiders) <= len(members) and self.balancer.usable(staying):
+            return False
+        outsiders = outsiders if state_is_held else self.membership.live.keys() - members
+        self.round.accepts_newcomers = True
+        self.round.add(outsiders)
+        self.out.send(outsiders, self.round.command)
+        return bool(outsiders)
+
+    def _pause(self, state_is_held: bool) -> None:
+        """There are too few workers for one pipeline."""
+        if self.membership.leaving and not self.checkpointing.checkpoint:
+            self.dismiss(self.membership.leaving)
+            self.quiesce()  # Tells the others who has left, in case this coordinator leaves too.
+        self.rendezvous.paused(state_is_held)
+        have = len(self.round.members - self.membership.leaving)
+        need = max(self.balancer.min_workers(), have + 1)
+        if self.paused is None or (self.paused.have, self.paused.need) != (have, need):
+            self.paused = events.Paused(self.out.wall, have, need)
+            self.out.emit(self.paused)
+
+    # Assign: lay the workers out, and load their state.
+
+    def _assign(self, state: m.StateHashes | None) -> None:
+        """Lays out the members to continue from `state`, or from a checkpoint if it is None."""
+        members, reports, avoided = self.round.members, self.round.reports(), self.recovery.avoided(self.round.members)
+        workers = self.balancer.usable(members - self.membership.leaving - avoided)
+        if not workers and state and state.step > self.log.saved:
+            workers = self.balancer.usable(members)  # Workers that are leaving stay for one more checkpoint.
+        if not workers:
+            return self._pause(state_is_held=state is not None)
+        if (state := state or self.recovery.restore.state()) is None:
+            return None
+        previous = self.balancer.layout
+        layout, repair = self.recovery.lay_out(workers, {w: r for w, r in reports.items() if w not in avoided}, state)
+        transfers, results = self.catch_up.transfers(layout, state, reports, self.recovery.restore.readers)
+        self.round.members = {*layout.workers, *(transfer.sender for transfer in transfers)}
+        command = m.Assign(
+            self.round.next_seq(),
+            self.log.history(full=True),
+            layout,
+            addresses={worker: report.peer.address for worker, report in self.round.reports().items()},
+            step=state.step,
+            digests=state.digests,
+            transfers=transfers,
+            repair=repair,
+            results=results,
+            force_zeromq=self.recovery.failures.groups_given_up,
+            suspects=self.membership.suspects(left_out=set(previous.workers if previous else ()) - set(layout.workers)),
+        )
+        return self.round.start(command)
+
+    def _after_assign(self, command: m.Assign) -> None:
+        """Every worker has loaded its state. Checks the hashes, and puts the layout in force."""
+        if command.step < self.log.saved:
+            return self.quiesce()  # A later checkpoint was committed while they loaded.
+        layout, previous, out = command.layout, self.balancer.layout, self.out
+        loaded = {worker: self.membership.live[worker].state_hashes for worker in layout.workers}
+        agreement = agree(self.config.profile.layer_states(), loaded, m.StateHashes(command.step, command.digests))
+        if agreement.dissenters or agreement.state is None:
+            return self._discard_state(agreement.dissenters)
+        if self.recovery.restore.finish() == command.step and (command.step or previous):
+            out.emit(events.Restored(out.wall, command.step))
+        self.state, self.balancer.layout, self.round.members = agreement.state, layout, set(layout.workers)
+        self.dismiss(self.membership.leaving - self.round.members)
+        self.rendezvous.laid_out(previous)
+        self.membership.laid_out(layout.workers, previous.workers if previous else ())
+        if self.laid_out is None and command.step > self.log.saved:
+            self.checkpointing.inherit(self.log.saved, command.step)
+        generation, places = command.seq.generation, self.balancer.placements(layout)
+        repaired = command.repair is not None
+        self.laid_out = events.LaidOut(out.wall, generation, self.config.process, places, layout.schedule, repaired)
+        out.emit(self.laid_out)
+        self.paused, self.step_started_at = None, self.membership.now
+        return self._work(None)
+
+    # Faults.
+
+    def evict(self, evictions: dict[str, Eviction], announce_all: bool = False) -> None:
+        """Evicts workers, and abandons the round if it loses a member. A leaving non-member usually gets no event."""
+        disturbed = not self.round.members.isdisjoint(evictions)
+        for worker, eviction in evictions.items():
+            if announce_all or worker in self.round.members or worker not in self.membership.leaving:
+                self.membership.evictions.announce(worker, eviction)
+                self.balancer.follow_eviction()
+            self.membership.evict(worker, eviction)
+            self._remove(worker)
+        if disturbed and not self.round.is_quiesce:
+            self.quiesce()
+
+    def suspect(self, workers: Iterable[str]) -> None:
+        """Continues without these members, instead of waiting for their eviction."""
+        for worker in workers:
+            self.membership.suspect(worker)
+            self._remove(worker, still_writes=self.checkpointing.worth_waiting_for(worker))
+        if not self.round.is_quiesce:
+            self.quiesce()
+
+    def dismiss(self, leaving: Iterable[str]) -> None:
+        for worker in sorted(leaving):
+            self.out.send([worker], m.Shutdown())
+            self.membership.have_left([worker])
+            self.membership.evict(worker, Eviction(Reason.LEFT))
+            self._remove(worker)
+
+    def _remove(self, worker: str, still_writes: bool = False) -> None:
+        if not still_writes:
+            self.checkpointing.lose(worker)
+        self.catch_up.drop(worker)
+        self.round.remove(worker)
+
+    def note_corruption(self, workers: Iterable[str], what: str, generation: int) -> None:
+        for worker in workers:
+            self.membership.evictions.announce(worker, Eviction(Reason.CORRUPT, what))
+        self.checkpointing.abandon_if_unagreed()
+        if message := self.recovery.corruption(what, generation):
+            self.fail(JobFailed(message))
+
+    def _recompute(self, what: str, corrupt: Iterable[str] = ()) -> None:
+        """Something was miscomputed, so the step is computed again from its start."""
+        self.note_corruption(corrupt, what, self.round.command.seq.generation)
+        self.quiesce()
+
+    def _discard_state(self, dissenters: tuple[str, ...]) -> None:
+        """Tells the workers whose hashes are wrong to drop their state."""
+        self.recovery.discard_state(dissenters, self.round.state_hashes(), self.state)
+        self._recompute("the replicas' hashes differ", dissenters)
+
+    # The end of the run.
+
+    def finish(self, final_checkpoint: Manifest) -> None:
+        if not self._final_checkpoint:
+            self._final_checkpoint, self._finished_at = final_checkpoint, self.membership.now
+
+    def fail(self, error: UnbrokenError) -> None:
+        if not self._final_checkpoint:
+            self.end(events.Failed(self.out.wall, str(error), error.status))
+
+    def end(self, event: events.Finished | events.Failed) -> None:
+        if not self.out.ended:
+            self.out.emit(event)
+            self.out.send(self.membership.live, m.Shutdown())

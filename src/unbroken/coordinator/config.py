@@ -1,0 +1,28 @@
+"""The settings that a coordinator is given when it is elected."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+from unbroken.comm.settings import Cadence
+from unbroken.events import Process
+from unbroken.plan.layout import LayoutConfig
+from unbroken.preflight.profile import JobProfile
+
+
+@dataclass(frozen=True)
+class CoordinatorConfig:
+    profile: JobProfile
+    layout_config: LayoutConfig
+    cadence: Cadence
+    deadline: float
+    memory: int
+    """Bytes that a worker is assumed to have until one has reported."""
+    generation: int
+    process: Process
+    from_save: int | None = None
+    settle: float = 0.0
+    """Seconds to wait for more hosts at a cold start."""
+    vacancy: float = 0.0
+    """Seconds for which the previous coordinator had been silent at the election."""
+    speeds: Mapping[str, Sequence[float]] = field(default_factory=dict)
+    """By host, the workers' relative speeds from before the run lost all its processes. They are only a hint."""

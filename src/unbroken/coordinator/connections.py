@@ -1,0 +1,99 @@
+"""The coordinator's connections, direct or through a relay. The cost of a message does not grow with their number."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+import msgspec
+
+from unbroken.comm import messages as m
+from unbroken.comm.batching import Packer, UpstreamBatch
+from unbroken.comm.listener import Listener, RoutingId
+from unbroken.comm.sockets import Codec, encode, pack
+
+Incoming = m.Report | m.Disconnect | m.HostHeartbeat
+
+_LONG_BYTES = 1000
+_DELAYED = 0.1
+"""A multiple of --deadline. A relay's batch that is this old was held up by a network fault."""
+
+
+class Connections:
+    def __init__(self, listener: Listener, deadline: float) -> None:
+        self.listener = listener
+        self._codec = Codec[m.ToCoordinator | UpstreamBatch](m.ToCoordinator | UpstreamBatch)
+        self._relayed: dict[RoutingId, tuple[RoutingId, RoutingId]] = {}
+        """For each connection that ends at a relay: the route to that relay, and the route from there on."""
+        self._packers: dict[RoutingId, Packer] = defaultdict(Packer)
+        self._closed: list[RoutingId] = []
+        self._reports: dict[RoutingId, m.Report] = {}
+        self._packed: dict[type, tuple[msgspec.Struct, bytes]] = {}
+        self._deadline, self._newest = deadline, -math.inf
+
+    def receive(self, most: int) -> Iterator[tuple[RoutingId, Incoming]]:
+        for route, data in self.listener.receive(most):
+            message = self._codec.decode(data)
+            if isinstance(message, UpstreamBatch):
+                yield from self._unpack(route, message)
+            elif incoming := self._expand(route, message):
+                yield route, incoming
+
+    def has_read_all(self, now: float) -> None:
+        self._newest = max(self._newest, now)
+
+    def send(self, route: RoutingId, message: msgspec.Struct) -> None:
+        """A long message is encoded once for all its receivers. Messages that go through a relay wait for `flush`."""
+        known, data = self._packed.get(type(message), (None, b""))
+        if known is not message and known != message and len(data := pack(message)) > _LONG_BYTES:
+            self._packed[type(message)] = message, data
+        if hops := self._relayed.get(route):
+            seq = message.seq if isinstance(message, m.Quiesce | m.Assign | m.Work) else None
+            self._packers[hops[0]].add(hops[1], data, seq)
+        elif route in self.listener:  # Otherwise its relay has died, and it must not be taken for closed.
+            self.listener.send(route, data)
+
+    def flush(self, hold: float, now: float) -> None:
+        while self._packers:
+            relay, packer = self._packers.popitem()
+            for batch in packer.parcels(hold, now):
+                self.listener.send(relay, encode(batch))
+
+    def ended(self, now: float, ping: m.Ping) -> tuple[set[RoutingId], set[RoutingId]]:
+        """The routes that have closed since the last call, and those that are gone only because their relay is."""
+        own = set(self.listener.closed(now, encode(ping)))
+        closed, self._closed = own.union(self._closed), []
+        orphaned = {route for route, (relay, _) in self._relayed.items() if relay in own} if own else set()
+        for route in closed | orphaned:
+            self._reports.pop(route, None)
+            self._relayed.pop(route, None)
+        return closed, orphaned - closed
+
+    def _unpack(self, relay: RoutingId, batch: UpstreamBatch) -> Iterator[tuple[RoutingId, Incoming]]:
+        age = self._age(batch)
+        for route, data in batch.messages:
+            self._relayed[relay + route] = relay, route
+            incoming = self._expand(relay + route, self._codec.decode(data))
+            if age and isinstance(incoming, m.Report):  # Its worker may have stalled since.
+                incoming = msgspec.structs.replace(incoming, coordinator_silence=incoming.coordinator_silence + age)
+            if incoming:
+                yield relay + route, incoming
+        self._closed += [relay + route for route in batch.closed]
+
+    def _age(self, batch: UpstreamBatch) -> float:
+        """Seconds by which a batch was delayed. The coordinator's own backlog is not counted against it."""
+        if batch.sent is None:
+            return 0
+        self._newest = max(self._newest, batch.sent)
+        return age if (age := self._newest - batch.sent) > _DELAYED * self._deadline else 0
+
+    def _expand(self, route: RoutingId, message: object) -> Incoming | None:
+        """Turns a `Heartbeat` back into the report that it repeats."""
+        if isinstance(message, m.Heartbeat):
+            if (report := self._reports.get(route)) and report.serial == message.like:
+                return msgspec.structs.replace(
+                    report, serial=message.serial, coordinator_silence=message.coordinator_silence, stamp=message.stamp
+                )
+            self.send(route, m.Resend())
+        if isinstance(message, m.Report):
+            self._reports[route] = message
+        return message if isinstance(message, m.Report | m.Disconnect | m.HostHeartbeat) else None

@@ -1,0 +1,330 @@
+"""`Coordinator` routes the inputs (time, workers' reports, the store's answers) to the state machines.
+
+It returns their effects for the server to carry out. It does no I/O itself, so the simulation runs this very code.
+"""
+
+from collections.abc import Iterable
+
+from unbroken import events
+from unbroken.checkpoint.manifest import Manifest, manifest_path
+from unbroken.checkpoint.records.results import RecordedResults
+from unbroken.comm import messages as m
+from unbroken.comm.settings import DOUBT_STEPS
+from unbroken.comm.timings import Stopwatch, timeout_scale
+from unbroken.coordinator.admission import Admission
+from unbroken.coordinator.balancer import Balancer
+from unbroken.coordinator.catch_up import CatchUpTracker
+from unbroken.coordinator.checkpointing import Checkpointing
+from unbroken.coordinator.commit import CommitProtocol
+from unbroken.coordinator.config import CoordinatorConfig
+from unbroken.coordinator.effects import CleanUp, Effect, EffectQueue, Resign, Topic
+from unbroken.coordinator.liveness import Eviction, Reason
+from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.recovery import Recovery
+from unbroken.coordinator.rendezvous import Rendezvous
+from unbroken.coordinator.round import Round
+from unbroken.coordinator.step_log import StepLog
+from unbroken.errors import JobFailed, UnbrokenError
+
+_MAX_CHECK_SECONDS = 0.05
+"""A cap on `_CHECK_INTERVAL`, because a call timeout can be far shorter than the deadline."""
+# The durations below are multiples of --deadline.
+_CHECK_INTERVAL = 0.01
+"""Between two checks of the timeouts."""
+_PLAN_INTERVAL = 0.15
+"""Between two plans, per unit of timeout scale above 1. Otherwise each newcomer of a rack would cause its own plan."""
+_LATE_TICK = 0.06
+"""A longer gap between two ticks means that the coordinator itself was delayed."""
+_MAX_BUSY = 0.3
+"""At most this much of one computation counts as elapsed time. With more, unread reports would appear late."""
+_PAUSED_POLL_INTERVAL = 4
+"""How often a paused coordinator asks the store whether a rival has finished the run and exited."""
+
+_TIMEOUT_GROWTH = 1.5
+"""The factor by which a call timeout must grow to be worth another warning."""
+
+
+class Coordinator:
+    """Call `tick`, then any input methods, then `effects`."""
+
+    def __init__(self, config: CoordinatorConfig) -> None:
+        self.config = config
+        self.out = out = EffectQueue(config.deadline, lambda: self.membership.now)
+        self.membership: Membership = Membership(config.deadline, self._emit_eviction)
+        self.round = Round(self.membership, out, config.generation)
+        self.log = StepLog(config.profile.order)
+        self.rendezvous = Rendezvous(config, self.membership)
+        self.catch_up = CatchUpTracker(config.profile)
+        self.balancer = Balancer(config, self.membership)
+        self.admission = Admission(config.profile, self.membership, self.balancer, self.catch_up, out)
+        self.recovery = Recovery(config, self.membership, self.balancer, self.log, out)
+        self.checkpointing = Checkpointing(config, self.membership, out)
+        parts = self.membership, self.rendezvous, self.admission, self.catch_up, self.balancer, self.recovery
+        self.commit = CommitProtocol(config, out, self.round, self.log, *parts, self.checkpointing)
+        self._clock = Stopwatch(config.deadline)
+        self._checked_at = self._plan_at = self._warned_timeout = 0.0
+        self._inherited_from = m.SequenceNumber(0, 0)
+        """The latest command of an earlier coordinator that a worker has reported. Its layout is the one inherited."""
+
+    @property
+    def command(self) -> m.Command:
+        return self.round.command
+
+    @property
+    def ended(self) -> events.Finished | events.Failed | None:
+        return self.out.ended
+
+    @property
+    def weak(self) -> bool:
+        """Whether a host that cannot reach this coordinator might be able to coordinate more workers."""
+        return self.commit.paused is not None or self.membership.outnumbered()
+
+    @property
+    def _idle(self) -> bool:
+        return isinstance(self.command, m.Work) and not self.command.compute
+
+    def owes_checkpoint(self) -> bool:
+        """Whether a closing coordinator must stay until a checkpoint is committed."""
+        done = self.commit.paused or (self._idle and self.log.progress <= self.log.saved)
+        return self.commit.closing and bool(self.checkpointing.checkpoint or (self.round.members and not done))
+
+    def effects(self) -> list[Effect]:
+        if not self.ended and (seq := self.checkpointing.clean_up_if_due()):
+            self.out.request(CleanUp(seq))
+        return self.out.collect()
+
+    # Time.
+
+    def tick(self, reading: float, wall: float, busy: float = 0.0) -> None:
+        """Call this at least twenty times per --deadline, with a monotonic clock's `reading` and the Unix time.
+
+        `busy` is the seconds since the last tick that the coordinator spent computing, as opposed to frozen.
+        """
+        membership, before, deadline = self.membership, self.membership.now, self.config.deadline
+        busy = min(busy, _MAX_BUSY * deadline)
+        now = membership.now = self._clock.advance(reading, busy)
+        self.out.wall = wall
+        frozen = max(now - before - busy, 0) if now - before > _LATE_TICK * deadline else 0.0
+        self.rendezvous.was_frozen(frozen)
+        # Reports wait unread while the coordinator plans, which adds to the usual gap between two of them.
+        if now - before > min(_LATE_TICK * deadline, membership.min_patience() / 3):
+            membership.resumed_at = now
+        interval = min(_CHECK_INTERVAL * deadline, _MAX_CHECK_SECONDS) * min(timeout_scale(membership.world_size), 2)
+        if self.ended or now - self._checked_at < interval:
+            return
+        self._checked_at = now
+        self._detect_failures(frozen)
+        if isinstance(self.command, m.Work) and self.command.compute and now >= self._plan_at:
+            self._plan_ahead()
+        if self.commit.paused:
+            self.recovery.restore.poll(now, _PAUSED_POLL_INTERVAL * deadline)
+        unable = self.checkpointing.check_progress(self.balancer.layout, self._idle)
+        if unable and (newcomers := membership.outsiders(self.round.members) - unable):
+            # The last checkpoint lacks a writer, and no step will come at which these newcomers could join.
+            self.round.members |= newcomers
+            self.commit.quiesce()
+        self.commit.advance()
+
+    def _detect_failures(self, frozen: float) -> None:
+        membership, learners = self.membership, self.catch_up.learners
+        self.commit.evict(membership.stalled(unread=frozen))
+        if not self.round.is_quiesce:
+            layout = self.command.layout if isinstance(self.command, m.Assign) else self.balancer.layout
+            groups = layout.dp_groups if layout else ()
+            placed = [worker for worker in (*self.round.members, *learners) if self.round.has_reached(worker, 1)]
+            cut_off = membership.cut_off(placed, lambda w: next((len(g) for g in groups if w in g), len(placed)))
+            self.commit.evict(cut_off)
+        if overdue := self.rendezvous.overdue():
+            membership.give_up(overdue)
+            if isinstance(self.command, m.Work):
+                self.balancer.follow_eviction()
+        for learner in membership.unresponsive(self.catch_up.being_fed()):
+            self.catch_up.drop(learner)
+        unresponsive = membership.unresponsive(self.round.members)
+        if unresponsive and self.recovery.can_do_without(unresponsive, self.round.members, self.commit.state.step):
+            self.commit.suspect(unresponsive)
+
+    def _plan_ahead(self) -> None:
+        membership, step = self.membership, self.commit.state.step
+        if membership.is_large_run and (membership.awaited or membership.eviction_is_near()):
+            return  # Planning for a large run takes so long that it would delay the eviction.
+        interval = _PLAN_INTERVAL * self.config.deadline * (timeout_scale(membership.world_size) - 1)
+        self._plan_at = membership.now + interval
+        self.admission.plan_ahead(self.round.members, step, self.command.seq.generation)
+        if self.balancer.should_restart_step(step, membership.now - self.commit.step_started_at):
+            self.recovery.may_repair = False
+            self.commit.quiesce()
+
+    # Workers and hosts.
+
+    def hear(self, report: m.Report) -> None:
+        worker, membership = report.peer.id, self.membership
+        was_live, was_suspected = worker in membership.live, worker in membership.suspected
+        if self._resign_for_rival(report.seq.generation):
+            return
+        if self.ended:
+            self.out.send([worker], m.Shutdown())
+        elif report.problem and report.problem.kind == "mismatch":
+            self._fail_spot_check(report.problem)
+        elif membership.hear(report, needed=self.commit.paused is not None):
+            if not was_live:
+                self.rendezvous.arrived(report)
+            if was_suspected and worker not in membership.suspected and self.round.is_quiesce:
+                # The others have not moved on yet, so the worker keeps its place and its finished passes.
+                self.round.add({worker}.intersection(self.balancer.layout.workers if self.balancer.layout else ()))
+            # A quiesce that all have answered waits for time or for the store, which is left to `tick`. Advancing scans
+            # all workers, and one core cannot do that for each heartbeat of a thousand.
+            waiting = was_live and self.round.is_quiesce and not self.round.unanswered
+            self._route(worker, report)
+            if not waiting:
+                self.commit.advance()
+        elif not was_live:
+            self.out.send([worker], m.Shutdown() if report.leaving else m.Probe(membership.to_probe(worker)))
+
+    def closed(self, workers: Iterable[str]) -> None:
+        """These workers' connections have closed."""
+        if not self.ended:
+            self.commit.evict({worker: Eviction(Reason.CLOSED) for worker in workers if worker in self.membership.live})
+        self.commit.advance()
+
+    def disconnect(self, disconnect: m.Disconnect) -> None:
+        """A worker is switching connections. This reveals a rival coordinator even while etcd is unreachable."""
+        self._resign_for_rival(disconnect.generation)
+
+    def expect(self, workers: int) -> None:
+        """The hosts have started this many workers."""
+        self.rendezvous.expect(workers)
+
+    def incident(self, incident: m.Incident) -> None:
+        if message := self.recovery.incident(incident):
+            self.fail(JobFailed(message))
+
+    def _emit_eviction(self, worker: str, reason: str) -> None:
+        self.out.emit(events.Evicted(self.out.wall, worker, reason))
+
+    def _resign_for_rival(self, generation: int) -> bool:
+        if superseded := m.coordinator_of(generation) > m.coordinator_of(self.config.generation):
+            self.out.request(Resign(m.term_of(generation)))
+        return superseded
+
+    def _route(self, worker: str, report: m.Report) -> None:
+        """Passes each part of a live worker's report to the state machine that it concerns."""
+        command, members = self.command, self.round.members
+        if report.writing:
+            cannot_write = isinstance(command, m.Work) and worker in command.cannot_write and worker in members
+            self.checkpointing.hear(worker, report.writing, cannot_write)
+        if (slow := report.slow_call) and slow.timeout > _TIMEOUT_GROWTH * self._warned_timeout:
+            self._warned_timeout = slow.timeout
+            self.out.emit(events.Warned(self.out.wall, _describe_slow_call(worker, slow)))
+        if worker not in members and self.round.accepts_newcomers:
+            self.round.add([worker])
+        if worker in members:
+            self._hear_member(worker, report)
+        elif report.leaving and isinstance(command, m.Work):
+            self.commit.dismiss([worker])
+        elif worker in self.catch_up.learners and (learn := self.catch_up.hear(report)):
+            self.out.send([worker], learn)
+
+    def _hear_member(self, worker: str, report: m.Report) -> None:
+        if report.seq != self.round.command.seq:
+            self.membership.lags(worker)
+            self.out.send([worker], self.command)
+        repeated = self.round.is_quiesce and worker not in self.round.unanswered
+        if (problem := report.problem) and self.round.has_reached(worker, 0) and not repeated:
+            if problem.kind == "corrupt":
+                self.commit.note_corruption([worker], problem.message, problem.generation)
+            else:
+                self.recovery.problem(report.peer, problem, self.commit.state.step, self.round)
+            if not self.round.is_quiesce:
+                self.commit.quiesce()
+        if self.round.take_answer(report, self.commit.state.step) and isinstance(report.answer, m.Inventory):
+            self._take_inventory(report, report.answer)
+
+    def _take_inventory(self, report: m.Report, inventory: m.Inventory) -> None:
+        """A new coordinator has no log of its own to read. It learns the run's past from the answers to `Quiesce`."""
+        membership, generation = self.membership, self.config.generation
+        self.log.learn(inventory)
+        membership.have_left(inventory.departed)
+        self.recovery.corrupt.discard(report.peer.id)
+        # A worker that was away knows only an old layout, and may well be the first to report.
+        newer = not self.commit.laid_out and self._inherited_from < inventory.as_of < m.SequenceNumber(generation, 0)
+        if (layout := inventory.layout) and (newer or self.balancer.layout is None):
+            self.balancer.layout, self._inherited_from = layout, inventory.as_of
+            membership.world_size = max(membership.world_size, m.size_of(layout))
+            self.rendezvous.inherit(layout, inventory.suspects, self.command.seq.generation == generation + 1)
+        if not self.checkpointing.is_current(report.writing):
+            self.checkpointing.lose(report.peer.id)
+
+    def _fail_spot_check(self, problem: m.Problem) -> None:
+        """Ends the run. Spot checks only sample, so some steps before the one that failed are in doubt too."""
+        last = min(max(problem.step, self.commit.state.step, self.log.progress) + 1, self.config.profile.steps)
+        first = max(min(problem.step, last) - DOUBT_STEPS + 1, 1)
+        message = f"{events.describe_doubt(first, last)}{problem.message}"
+        self.commit.end(events.Failed(self.out.wall, message, JobFailed.status, (first, last)))
+
+    # The store.
+
+    def recorded(self, step: int) -> None:
+        self.log.recorded(step)
+
+    def must_reproduce(self, recorded: RecordedResults) -> None:
+        self.log.earlier = recorded
+
+    def found(self, checkpoint: Manifest | UnbrokenError | None) -> None:
+        restore = self.recovery.restore
+        if not isinstance(checkpoint, UnbrokenError):
+            restore.take_answer(checkpoint)
+            if checkpoint and checkpoint.step >= self.config.profile.steps:
+                self.commit.finish(checkpoint)
+            self.commit.advance()
+        elif restore.needed:
+            self.fail(checkpoint)
+        restore.drop_answer()
+
+    def found_doubt(self, failure: events.Failed) -> None:
+        """An earlier coordinator marked a failed spot check in the store, and may have died before recording it."""
+        self.commit.end(events.Failed(self.out.wall, failure.message, failure.status, failure.in_doubt))
+
+    def cleaned_up(self, seq: m.SequenceNumber, error: UnbrokenError | None) -> None:
+        self.checkpointing.cleaned_up(seq, error)
+
+    def checkpoint_committed(self, manifest: Manifest, newest: int) -> None:
+        """`newest` is the step of the store's newest checkpoint, which a rival may have written."""
+        self.checkpointing.committed()
+        if newest == manifest.step >= self.log.saved:
+            self.out.emit(events.Saved(self.out.wall, newest, manifest_path(newest)))
+            self.out.resolved("store fails", "store silent", "store slow")
+            if newest == self.config.profile.steps:
+                self.commit.finish(manifest)
+        self.log.saved = max(self.log.saved, newest)
+        self.commit.advance()
+
+    def store_failed(self, error: UnbrokenError, topic: Topic = "store fails") -> None:
+        """The coordinator's own request failed. If that alone holds the run up, another host should take over."""
+        self.out.warn(topic, f"Checkpoints and restores are delayed. {error}")
+        others = {w: r for w, r in self.membership.live.items() if r.peer.host != self.config.process.host}
+        delays_checkpoint = self.checkpointing.store_failed(others)
+        # No worker writes before a restore, so only a successor can find out whether other hosts reach the store.
+        delays_restore = self.recovery.restore.store_failed(self.membership.now) > self.config.deadline and others
+        if delays_checkpoint or delays_restore:
+            self._resign_as_unfit()
+
+    def store_silent(self, error: UnbrokenError, silence: float) -> None:
+        """The coordinator's requests have hung for `silence` seconds. It resigns if another host wrote meanwhile."""
+        self.store_failed(error, "store silent")
+        if self.checkpointing.hosts_that_wrote(silence) - {self.config.process.host}:
+            self._resign_as_unfit()
+
+    def fail(self, error: UnbrokenError) -> None:
+        self.commit.fail(error)
+
+    def _resign_as_unfit(self) -> None:
+        if not self.commit.closing:
+            self.out.request(Resign(m.term_of(self.config.generation), unfit=True))
+
+
+def _describe_slow_call(worker: str, slow: m.SlowCall) -> str:
+    return (
+        f"On worker {worker}, {slow.name} takes {slow.seconds:.1f} s, so its call timeout is raised above --deadline, "
+        f"to {slow.timeout:.1f} s. A hang in a slow call is noticed that late. Set --call-timeout to choose the limit."
+    )

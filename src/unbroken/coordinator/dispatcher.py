@@ -1,0 +1,132 @@
+"""Maps workers and hosts to connections, and passes their messages to and from `Coordinator`."""
+
+from msgspec.structs import replace
+
+from unbroken.comm import messages as m
+from unbroken.comm import timings
+from unbroken.comm.listener import Listener, RoutingId
+from unbroken.coordinator.connections import Connections
+from unbroken.coordinator.coordinator import Coordinator
+from unbroken.coordinator.election import Candidacy
+from unbroken.coordinator.lease import Lease
+from unbroken.coordinator.relays import Relays
+from unbroken.coordinator.subscribers import Subscribers
+
+CHECK_SECONDS = 1.0
+"""Between two calls of `check_connections`."""
+_MAX_DEAF, _MAX_STAMP_AGE = 0.05, 0.1
+"""Multiples of --deadline. A report gets a `Ping` if its worker heard nothing for so long, or its stamp is so old."""
+_REPEAT = 0.2
+"""A multiple of --deadline. A command is not repeated sooner on a connection that is still open."""
+
+
+class Dispatcher:
+    def __init__(
+        self, candidacy: Candidacy, coordinator: Coordinator, lease: Lease, listener: Listener, address: str
+    ) -> None:
+        deadline, generation = coordinator.config.deadline, coordinator.config.generation
+        self._candidacy, self._coordinator, self._lease = candidacy, coordinator, lease
+        self._membership, self._connections = coordinator.membership, Connections(listener, deadline)
+        self.relays = Relays(address, candidacy.relays, candidacy.settings.fan_in, deadline)
+        self.subscribers = Subscribers(generation, deadline, self._connections.send, self.relays, candidacy.hosts)
+        self._routes: dict[str, RoutingId] = {}
+        self._serials: dict[str, int] = {}
+        self._last_sent: dict[RoutingId, tuple[m.ToWorker, float]] = {}
+        self._heard_at: dict[RoutingId, float] = {}
+
+    def take_messages(self, now: float, most: int) -> int:
+        """Handles up to `most` waiting messages, and returns their number."""
+        messages, ping = list(self._connections.receive(most)), self._ping()
+        for route, message in messages:
+            match message:
+                case m.Report():
+                    self._take_report(route, message, now, ping)
+                case m.HostHeartbeat():
+                    self._take_heartbeat(route, message)
+                case m.Disconnect():
+                    if self._routes.get(message.worker) == route:
+                        self._forget_route(message.worker)
+                    self._coordinator.disconnect(message)
+        if not messages:
+            self._connections.has_read_all(now)
+        return len(messages)
+
+    def check_connections(self, now: float) -> None:
+        """Pings idle connections, to find any whose closing was missed. Also reviews the hosts and the relays."""
+        for route in [route for route, heard in self._heard_at.items() if now - heard > CHECK_SECONDS]:
+            self._connections.send(route, self._ping())
+        self.subscribers.forget((), self._membership.now)
+        if not self._coordinator.ended:
+            self.subscribers.review_relays(self._membership.now)
+        self._coordinator.expect(self.subscribers.workers)
+
+    def take_closed(self, now: float, unsure: bool) -> int:
+        """Handles closed connections. If a rival coordinator has taken those workers, returns its term, and else 0.
+
+        `unsure` says that a rival may have been elected unnoticed.
+        """
+        closed, orphaned = self._connections.ended(now, self._ping())
+        if not closed:
+            return 0
+        gone = [worker for worker, route in self._routes.items() if route in closed]
+        orphans = [worker for worker, route in self._routes.items() if route in orphaned]
+        for worker in (*gone, *orphans):
+            self._forget_route(worker)
+        self._membership.relay_died(orphans)
+        term = self._lease.rival_for_closed(unsure, self._membership.out_of_touch(gone)) if gone else 0
+        if not term:
+            self._coordinator.closed(gone)
+        self.subscribers.forget(closed, self._membership.now)
+        self._coordinator.expect(self.subscribers.workers)
+        return term
+
+    def command(self, worker: str, message: m.ToWorker, now: float) -> None:
+        """Sends a message, but skips quick repeats: each report that crosses a command asks for that command again."""
+        if (route := self._routes.get(worker)) is not None:
+            last, then = self._last_sent.get(route, (None, now))
+            if last is not message or now - then > _REPEAT * self._coordinator.config.deadline:
+                self._last_sent[route] = message, now
+                self._connections.send(route, message)
+
+    def flush(self, now: float, at_once: bool) -> None:
+        self.subscribers.flush(now, at_once)
+        self._connections.flush(timings.hold(self._coordinator.config.deadline, self._membership.world_size), now)
+
+    def _take_report(self, route: RoutingId, report: m.Report, now: float, ping: m.Ping) -> None:
+        worker = report.peer.id
+        if report.serial <= self._serials.get(worker, 0):
+            return  # It was delayed in a relay that the worker has since left.
+        if self._routes.get(worker, route) != route:
+            self._forget_route(worker)
+        self._routes[worker], self._serials[worker], self._heard_at[route] = route, report.serial, now
+        coordinator, deadline = self._coordinator, self._coordinator.config.deadline
+        if report.stamp and report.stamp.generation != coordinator.config.generation:
+            report = replace(report, stamp=None)
+        coordinator.hear(report)
+        unstamped = report.stamp is None or self._membership.now - report.stamp.time > _MAX_STAMP_AGE * deadline
+        if unstamped or report.coordinator_silence > _MAX_DEAF * deadline:
+            self._connections.send(route, ping)
+
+    def _forget_route(self, worker: str) -> None:
+        route = self._routes.pop(worker)
+        del self._serials[worker]
+        self._heard_at.pop(route, None)
+        self._last_sent.pop(route, None)
+
+    def _take_heartbeat(self, route: RoutingId, heartbeat: m.HostHeartbeat) -> None:
+        coordinator, steps = self._coordinator, self._candidacy.profile.steps
+        if heartbeat.steps != steps:
+            refusal = m.Refusal(f"steps is {steps} in the live run and {heartbeat.steps} here. Stop it first.")
+            self._connections.send(route, refusal)
+        elif heartbeat.job != self._candidacy.job:
+            refusal = m.Refusal("--deadline or --exchange is not that of the live run. Use the same.")
+            self._connections.send(route, refusal)
+        else:
+            present = tuple(filter(None, (coordinator.commit.paused or coordinator.commit.laid_out, coordinator.ended)))
+            self.subscribers.hear(route, heartbeat, self._membership.now, present)
+            coordinator.expect(self.subscribers.workers)
+            for incident in heartbeat.incidents:
+                coordinator.incident(incident)
+
+    def _ping(self) -> m.Ping:
+        return m.Ping(self._membership.world_size, m.Stamp(self._coordinator.config.generation, self._membership.now))

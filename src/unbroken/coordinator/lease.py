@@ -1,0 +1,85 @@
+"""A coordinator's side of the election: wins the leadership, renews its etcd lease, and watches for rivals."""
+
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+
+from unbroken.comm.etcd import EtcdAway
+from unbroken.comm.messages import term_of
+from unbroken.comm.timings import doubt_seconds, timeout_scale
+from unbroken.coordinator.election import Claim, Election, lease_seconds
+
+
+class Lease:
+    def __init__(self, election: Election, claim: Claim, deadline: float) -> None:
+        self.weak, self.hosts = False, 0
+        """Published in the claim. See `Claim`."""
+        self.yielding = False
+        """Set when losing touch with most workers. A host that doubts the claim is then probably right, and may win."""
+        self.replaceable = True
+        """Whether etcd answered the last request. If not, stepping down would leave the run with no coordinator."""
+        self.lapsed = False
+        """The claim has been missing from etcd, so a rival may have come and gone. The server clears this."""
+        self.contested = False
+        """The entry has been found empty. If that is because etcd lost its data, a rival may have won too."""
+        self._election, self._claim = election, claim
+        self.renewal_seconds = doubt_seconds(deadline) / 3
+        self._seconds = self._granted = lease_seconds(deadline)
+        self._lease = 0
+
+    def win(self, revision: int) -> bool:
+        self.contested = revision == 0
+        try:
+            self._lease = self._election.etcd.grant(self._seconds)
+            return self._election.take(self._claim, revision, self._lease)
+        except EtcdAway:
+            return False
+
+    def keep(self, lost: Callable[[int], None]) -> None:
+        """Renews the claim in a thread, and calls `lost` with a rival's term. An unreachable etcd ends nothing."""
+
+        def watch() -> None:
+            while not (rival := self.rival()):
+                time.sleep(self.renewal_seconds)
+            lost(rival)
+
+        threading.Thread(target=watch, name="lease", daemon=True).start()
+
+    def rival(self) -> int:
+        """Renews the claim. Returns the term of a later claim if there is one, and otherwise 0."""
+        try:
+            leadership = self._election.look()
+        except EtcdAway:
+            self.replaceable = False
+            return 0
+        self.replaceable, claim = True, leadership.claim
+        with suppress(EtcdAway):
+            if claim and claim.generation > self._claim.generation:
+                return term_of(claim.generation)
+            lapsed = claim is None or claim.generation != self._claim.generation
+            self.lapsed |= lapsed
+            self.contested |= self.lapsed
+            own = msgspec.structs.replace(self._claim, weak=self.weak, hosts=self.hosts - self.hosts % 50)
+            # A large run that starts can keep etcd busy for seconds, and any host would replace an expired claim.
+            seconds = self._seconds * (2 if timeout_scale(self.hosts) > 1 else 1)
+            if seconds != self._granted or not self._election.etcd.renew(self._lease):
+                self._lease, self._granted = self._election.etcd.grant(seconds), seconds
+            elif claim == own or (self.yielding and claim and claim.doubted and not lapsed):
+                return 0
+            self._election.take(own, leadership.revision, self._lease)
+        return 0
+
+    def doubt(self) -> int:
+        """Like `rival`, but returns this coordinator's term if its claim has lapsed: anyone may have led meanwhile."""
+        return self.rival() or (term_of(self._claim.generation) if self.lapsed else 0)
+
+    def rival_for_closed(self, unsure: bool, out_of_touch: bool) -> int:
+        """The term of a rival to which disconnected workers may have gone, or 0. A plain crash waits for no etcd."""
+        return self.doubt() if unsure else self.rival() if out_of_touch else 0
+
+    def give_up(self) -> None:
+        with suppress(EtcdAway):
+            self._election.etcd.revoke(self._lease)

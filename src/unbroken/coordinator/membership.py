@@ -1,0 +1,303 @@
+"""Failure detection: which workers are alive, which must be evicted, and which may return.
+
+This module knows nothing about steps. It is the only one that changes a worker's state in liveness.py.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Callable, Collection, Container, Iterable, Sequence, Set
+from dataclasses import dataclass, field
+
+from unbroken.comm.messages import Report, StateHashes, Suspects
+from unbroken.comm.timings import heartbeat, timeout_scale
+from unbroken.coordinator.liveness import Eviction, EvictionLog, Liveness, LivenessTable, Reason
+
+# Durations, as multiples of --deadline.
+SILENCE, _HEARTBEAT = 0.8, 0.1
+"""The silence for which a worker is evicted, and the longest gap between reports. Both fit within the deadline."""
+_STALE = 0.97
+"""The age of a report's stamp at which its worker is evicted. A stamp is a heartbeat or two older than its report."""
+_DEAF = 0.7
+"""How long a worker may keep reporting without taking the command that each of its reports is answered with."""
+_RECENT = 0.4
+"""A worker that the coordinator has not heard for this long either is gone, and not merely cut off from one peer."""
+_COMPLAINTS = 0.2
+"""How long complaints about unreachable peers are collected before any worker is evicted for them."""
+_RELAY_SWITCH = 0.12
+"""How long a worker takes to switch to another relay when its own has died."""
+_ALARM_MEMORY, _EVICTION_MEMORY = 12, 60
+"""How long a false suspicion makes the coordinator more patient, and how long an eviction counts against a worker."""
+_FIRST_BACKOFF, _MAX_BACKOFF = 0.04, 12
+_JUST_NOW = 0.002
+
+_MISSED_HEARTBEATS, _MIN_PATIENCE_SECONDS = 3.5, 0.3
+_AWAITED = Liveness.AWAITED, Liveness.AWAITED_SUSPECT
+
+
+@dataclass
+class _Record:
+    """What is known about a worker that has reported to this coordinator."""
+
+    report: Report
+    heard_at: float
+    evicted_at: list[float] = field(default_factory=list)
+    eviction: Eviction | None = None
+    """Set while the worker is evicted."""
+    must_reach: frozenset[str] = frozenset()
+    """The peers that it was cut off from. It may return only once it reaches them."""
+    lagging_since: float = math.inf
+    relay_died_at: float = math.inf
+
+
+class Membership:
+    """Tracks every worker's liveness from its reports. `emit` is called with each eviction that the user is told of."""
+
+    def __init__(self, deadline: float, emit: Callable[[str, str], None] = lambda worker, reason: None) -> None:
+        self.now = 0.0
+        """The coordinator's clock: seconds since its election, without the time for which it was frozen."""
+        self.resumed_at = 0.0
+        """When the coordinator last resumed after a delay of its own. No worker is suspected for that delay."""
+        self.liveness, self.evictions = LivenessTable(), EvictionLog(emit)
+        self.suspected = self.liveness.workers(Liveness.SUSPECTED)
+        self.live: dict[str, Report] = {}
+        """The latest report of each active or suspected worker."""
+        self.leaving: set[str] = set()
+        """The live workers whose reports ask to leave."""
+        self.departed: set[str] = set()
+        """Workers known to have left on purpose since the last layout. No successor should wait for them."""
+        self.extended: frozenset[str] = frozenset()
+        """The workers that the previous coordinator was already waiting for."""
+        self.world_size = 0
+        """The most workers that the run is known to have had. It never falls, since workers would learn that late."""
+        self._deadline = deadline
+        self._records: dict[str, _Record] = {}
+        self._false_alarms: list[float] = []
+        self._cuts: dict[tuple[str, str], float] = {}
+        """For each pair of workers of which one cannot hear the other, when that was first reported."""
+
+    @property
+    def is_large_run(self) -> bool:
+        return timeout_scale(self.world_size) > 1
+
+    @property
+    def awaited(self) -> set[str]:
+        return {worker for state in _AWAITED for worker in self.liveness.workers(state)}
+
+    # Transitions.
+
+    def hear(self, report: Report, needed: bool) -> bool:
+        """Returns whether this is a new report from a live worker. A `needed` worker skips its backoff."""
+        worker = report.peer.id
+        record = self._records.get(worker)
+        if record is None:
+            record = self._records[worker] = _Record(report, self.now)
+        elif report.serial <= record.report.serial:
+            return False
+        if record.eviction or report.seq != record.report.seq:
+            record.lagging_since = math.inf
+        # TCP delivers reports for a while after a one-way cut, so they count only if the worker hears the replies.
+        stale = 0.0 if record.eviction else max(report.coordinator_silence - self._reply_interval(), 0.0)
+        record.report, record.heard_at, record.relay_died_at = report, max(record.heard_at, self.now - stale), math.inf
+        if worker not in self.live:
+            if record.eviction and not self._may_return(record, record.eviction, needed):
+                return False
+            record.eviction, record.must_reach = None, frozenset()
+            self.liveness.move(worker, Liveness.ACTIVE, self.now)
+        elif worker in self.suspected and not stale:
+            self.liveness.move(worker, Liveness.ACTIVE, self.now)
+            if not self._false_alarms or self.now - self._false_alarms[-1] > _HEARTBEAT * self._deadline:
+                self._false_alarms.append(self.now)  # A whole rack that returns together counts once.
+        self.live[worker] = report
+        self.world_size = max(self.world_size, len(self.live))
+        if report.leaving:
+            self.leaving.add(worker)
+        return True
+
+    def suspect(self, worker: str) -> None:
+        if worker not in self.suspected:
+            self.liveness.move(worker, Liveness.SUSPECTED, self.now)
+        self._records[worker].lagging_since = math.inf  # Its command is no longer repeated.
+
+    def evict(self, worker: str, eviction: Eviction) -> None:
+        self.liveness.move(worker, Liveness.EVICTED, self.now)
+        record, forgiven = self._records[worker], self.now - _EVICTION_MEMORY * self._deadline
+        record.eviction, record.evicted_at = eviction, [*(t for t in record.evicted_at if t > forgiven), self.now]
+        record.must_reach = frozenset(a if b == worker else b for a, b in self._cuts if worker in (a, b))
+        self._cuts = {pair: since for pair, since in self._cuts.items() if worker not in pair}
+        del self.live[worker]
+        self.leaving.discard(worker)
+
+    def wait_for(self, workers: Iterable[str], state: Liveness = Liveness.AWAITED) -> None:
+        """Awaits those of a previous coordinator's workers that are not accounted for."""
+        for worker in set(workers) - self.departed - self.evictions.announced:
+            if self.liveness.of(worker) is Liveness.UNKNOWN:
+                self.liveness.move(worker, state, self.now)
+
+    def stop_waiting_for(self, workers: Iterable[str]) -> None:
+        for worker in workers:
+            if self.liveness.of(worker) in _AWAITED:
+                self.liveness.move(worker, Liveness.UNKNOWN, self.now)
+
+    def give_up(self, awaited: Iterable[str]) -> None:
+        for worker in sorted(awaited):
+            self.evictions.announce(worker, Eviction(Reason.NEVER_REPORTED))
+            self.liveness.move(worker, Liveness.GIVEN_UP, self.now)
+
+    def have_left(self, workers: Collection[str]) -> None:
+        self.departed.update(workers)
+        self.stop_waiting_for(workers)
+
+    def laid_out(self, workers: Sequence[str], previous: Sequence[str]) -> None:
+        self.evictions.laid_out(workers, previous)
+        self.departed.clear()
+
+    # Failure detection.
+
+    def lags(self, worker: str) -> None:
+        """Notes that the worker's latest report shows that it has not taken its command."""
+        record = self._records[worker]
+        record.lagging_since = min(record.lagging_since, self.now)
+
+    def relay_died(self, workers: Iterable[str]) -> None:
+        """Notes that the relay of these workers has died. Some of them may have died with it."""
+        for worker in self.live.keys() & workers:
+            self._records[worker].relay_died_at = self.now
+
+    def min_patience(self) -> float:
+        """Seconds of silence after which a worker is unresponsive, unless there have been false alarms."""
+        return max(_MISSED_HEARTBEATS * heartbeat(self._deadline, self.world_size), _MIN_PATIENCE_SECONDS)
+
+    def unresponsive(self, workers: Iterable[str]) -> set[str]:
+        """The `workers` that have missed a few heartbeats. If false alarms are common, it takes more heartbeats."""
+        weight = timeout_scale(self.world_size)  # A false alarm costs a large run more.
+        self._false_alarms = [t for t in self._false_alarms if self.now - t < weight * _ALARM_MEMORY * self._deadline]
+        patience = self.min_patience() * 2 ** min(weight * len(self._false_alarms) // 3, 8)
+        return {
+            worker
+            for worker in workers
+            if max((record := self._records[worker]).heard_at, self.resumed_at) < self.now - patience
+            or max(record.relay_died_at, self.resumed_at) < self.now - _RELAY_SWITCH * self._deadline
+        }
+
+    def stalled(self, unread: float = 0.0) -> dict[str, Eviction]:
+        """The workers to evict for silence, a hung call, or not hearing commands. Also forgets the long evicted.
+
+        The reports of the last `unread` seconds are still waiting, so those seconds do not count as silence yet.
+        """
+        found, replies, usual = {}, self._reply_interval(), _HEARTBEAT * self._deadline
+        for worker, record in list(self._records.items()):
+            # In a large run heartbeats are further apart, so a cut may be older than it looks. That counts as silence.
+            older = max(min(record.report.coordinator_silence, replies) - usual, 0)
+            silence = (self.now - unread - record.heard_at + older) / self._deadline
+            if record.eviction:
+                if silence > _EVICTION_MEMORY:
+                    self.liveness.move(worker, Liveness.UNKNOWN, self.now)
+                    del self._records[worker]
+            elif silence > SILENCE:
+                found[worker] = Eviction(Reason.SILENT, self.now - record.heard_at)
+            elif (age := self._age(record.report)) - unread > _STALE * self._deadline:
+                found[worker] = Eviction(Reason.STALE, age)
+            elif record.report.hung_call:
+                found[worker] = Eviction(Reason.STUCK, record.report.hung_call)
+            elif record.heard_at - record.lagging_since > _DEAF * self._deadline - (replies - usual):
+                found[worker] = Eviction(Reason.DEAF)
+        return found
+
+    def cut_off(self, workers: Collection[str], replicas: Callable[[str], int]) -> dict[str, Eviction]:
+        """A small set of `workers` whose eviction leaves no broken link. Ties go against the most `replicas`."""
+        heard = {w for w in workers if self.now - self._records[w].heard_at < _RECENT * self._deadline}
+        pairs = {(min(w, p), max(w, p)) for w in heard for p in self.live[w].unreachable if p in heard}
+        self._cuts = {pair: self._cuts.get(pair, self.now) for pair in sorted(pairs)}
+        if all(self.now - since < _COMPLAINTS * self._deadline for since in self._cuts.values()):
+            return {}
+        found = {}
+        while pairs:
+            counts = Counter(worker for pair in pairs for worker in pair)
+            worst = max(counts, key=lambda worker: (counts[worker], replicas(worker), worker))
+            others = sorted(a if b == worst else b for a, b in pairs if worst in (a, b))
+            found[worst] = Eviction(Reason.CUT_OFF, ", ".join(others[:3]))
+            pairs = {pair for pair in pairs if worst not in pair}
+        return found
+
+    def eviction_is_near(self) -> bool:
+        long_ago = self.now - (SILENCE - _COMPLAINTS) * self._deadline
+        return bool(self._cuts) or any(self._records[worker].heard_at < long_ago for worker in self.live)
+
+    # Queries.
+
+    def outsiders(self, members: Set[str]) -> set[str]:
+        """The responsive workers that are not among `members`."""
+        others = self.live.keys() - members - self.suspected
+        return others - self.unresponsive(others)
+
+    def suspects(self, left_out: Set[str] = frozenset()) -> Suspects:
+        """The workers whose fate is still open, for a successor.
+
+        `left_out` are those that an `Assign` drops. Until its layout takes effect, their death must still be reported.
+        """
+        silent = self.suspected | self.liveness.workers(Liveness.AWAITED_SUSPECT)
+        awaited = self.liveness.workers(Liveness.AWAITED) | ((left_out & self.live.keys()) - self.leaving - silent)
+        return Suspects(tuple(sorted(silent)), tuple(sorted(awaited)), not self.extended.isdisjoint(self.awaited))
+
+    def has_suspects_from(self, time: float) -> bool:
+        return any(self.liveness.any_since(state, time) for state in (Liveness.SUSPECTED, *_AWAITED))
+
+    def evicted_for(self, worker: str, *reasons: Reason) -> bool:
+        return bool((record := self._records.get(worker)) and record.eviction and record.eviction.reason in reasons)
+
+    def to_probe(self, worker: str) -> dict[str, str]:
+        """The peers that an evicted worker was cut off from, with their addresses."""
+        peers = self._records[worker].must_reach
+        return {peer: self.live[peer].peer.address for peer in sorted(peers) if peer in self.live}
+
+    def may_rejoin(self, present: Container[str]) -> list[StateHashes]:
+        """The last reported state of each worker that is not `present`, unless that worker has died or left."""
+        others = (w for w in self._records if w not in present and not self.evicted_for(w, Reason.CLOSED))
+        return [report.state_hashes for w in others if not (report := self._records[w].report).leaving]
+
+    def outnumbered(self) -> bool:
+        """Whether most workers fell silent or never reported. Then the coordinator itself may be cut off."""
+        never_reported = self.liveness.workers(Liveness.GIVEN_UP) & self.evictions.missing.keys()
+        silent = sum(self.evicted_for(w, Reason.SILENT, Reason.STALE) for w in self.liveness.workers(Liveness.EVICTED))
+        return silent + len(never_reported) * (self.now < _EVICTION_MEMORY * self._deadline) > len(self.live)
+
+    def losing_touch(self) -> bool:
+        """Whether most live workers are `out_of_touch`."""
+        return 2 * sum(self.out_of_touch([worker]) for worker in self.live) > len(self.live)
+
+    def out_of_touch(self, workers: Iterable[str]) -> bool:
+        """Whether any of `workers` has lacked contact for so long that its host may have found another coordinator."""
+        records = (self._records[worker] for worker in workers if worker in self.live)
+        return any(
+            max(self.now - r.heard_at, r.report.coordinator_silence) > 2 * self._reply_interval() for r in records
+        )
+
+    def is_listening(self, worker: str) -> bool:
+        """Whether the worker is known to have heard the coordinator just now."""
+        record = self._records[worker]
+        return self.now - record.heard_at + record.report.coordinator_silence <= _JUST_NOW * self._deadline
+
+    def vouched_for(self) -> set[str]:
+        """The workers that more peers hear than miss. A vote is needed because a starved peer notices silence late."""
+        voters = [r for w, r in self.live.items() if self.now - self._records[w].heard_at < _RECENT * self._deadline]
+        live_peers = Counter(peer for report in voters for peer in report.live_peers)
+        return set(live_peers - Counter(peer for report in voters for peer in report.unreachable))
+
+    def _age(self, report: Report) -> float:
+        """Upper bound on this report's age, in seconds."""
+        return self.now - report.stamp.time if report.stamp else 0.0
+
+    def _reply_interval(self) -> float:
+        """The longest that a healthy worker goes without hearing from the coordinator, in seconds."""
+        return max(_HEARTBEAT * self._deadline, 1.2 * heartbeat(self._deadline, self.world_size))
+
+    def _may_return(self, record: _Record, eviction: Eviction, needed: bool) -> bool:
+        repeats = 0 if needed else min(len(record.evicted_at) - 1, 8)
+        backoff = min(_FIRST_BACKOFF * 3**repeats, _MAX_BACKOFF) * self._deadline
+        backoff = backoff if needed else max(backoff, eviction.backoff)
+        unreached = (record.must_reach & self.live.keys()) - set(record.report.reached)
+        unwell = (
+            record.report.hung_call
+            or max(record.report.coordinator_silence, self._age(record.report)) > _RECENT * self._deadline
+        )
+        return self.now - record.evicted_at[-1] >= backoff and not (unwell or unreached)

@@ -1,0 +1,74 @@
+"""One round of the commit protocol: a command, the workers that it is for, and which of them have yet to answer."""
+
+from collections.abc import Collection, Iterable
+
+from unbroken.comm import messages as m
+from unbroken.coordinator.effects import EffectQueue
+from unbroken.coordinator.membership import Membership
+
+
+class Round:
+    def __init__(self, membership: Membership, out: EffectQueue, generation: int) -> None:
+        self.command: m.Quiesce | m.Assign | m.Work = m.Quiesce(
+            m.SequenceNumber(generation + 1, 0), m.RecentHistory(), (), ()
+        )
+        self.members: set[str] = set()
+        self.unanswered: set[str] = set()
+        self.unapplied: set[str] = set()
+        """The members that have not yet reported their state hashes after applying the command's decision."""
+        self.confirming: set[str] = set()
+        """The members whose answer counts only once they show that they still hear the coordinator."""
+        self.accepts_newcomers = True
+        """Whether every worker that reports joins this quiesce. Otherwise newcomers catch up later, as learners."""
+        self._membership, self._out = membership, out
+
+    @property
+    def is_quiesce(self) -> bool:
+        return isinstance(self.command, m.Quiesce)
+
+    def next_seq(self) -> m.SequenceNumber:
+        return m.SequenceNumber(self.command.seq.generation, self.command.seq.number + 1)
+
+    def start(self, command: m.Quiesce | m.Assign | m.Work) -> None:
+        """Starts the next round, by sending `command` to all members."""
+        self.accepts_newcomers &= isinstance(command, m.Quiesce)
+        self.command, self.unanswered, self.confirming = command, set(self.members), set()
+        self.unapplied = set(self.members) if isinstance(command, m.Work) and command.decision else set()
+        self._out.send(self.members, command)
+
+    def add(self, workers: Collection[str]) -> None:
+        self.members.update(workers)
+        self.unanswered.update(workers)
+
+    def remove(self, worker: str) -> None:
+        self.members.discard(worker)
+        self.unanswered.discard(worker)
+
+    def take_answer(self, report: m.Report, agreed_step: int) -> bool:
+        """Takes a member's report. Returns whether it has that member's awaited answer to this round's command."""
+        worker = report.peer.id
+        if report.seq != self.command.seq:
+            return False
+        if report.state_hashes.step > agreed_step:
+            self.unapplied.discard(worker)
+        if answered := report.answer is not None and worker in self.unanswered:
+            self.unanswered.remove(worker)
+            self.request_confirmation(self.confirming & {worker})
+        return answered
+
+    def request_confirmation(self, workers: Iterable[str]) -> None:
+        """Asks the `workers` that have not heard the coordinator just now to answer again, and waits for them."""
+        if doubtful := {worker for worker in workers if not self._membership.is_listening(worker)}:
+            self.confirming |= doubtful
+            self.unanswered |= doubtful
+            self._out.send(doubtful, m.Resend())
+
+    def has_reached(self, worker: str, number: int) -> bool:
+        """Whether the worker has taken command `number` of this generation."""
+        return self._membership.live[worker].seq >= m.SequenceNumber(self.command.seq.generation, number)
+
+    def reports(self) -> dict[str, m.Report]:
+        return {worker: self._membership.live[worker] for worker in sorted(self.members)}
+
+    def state_hashes(self) -> dict[str, m.StateHashes]:
+        return {worker: self._membership.live[worker].state_hashes for worker in self.members}

@@ -1,0 +1,241 @@
+"""The coordinator process: the event loop that connects `Coordinator` to sockets, a clock, the store and etcd."""
+
+import math
+import os
+import secrets
+import socket
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from typing import TypeVar
+
+import zmq
+from msgspec.structs import replace
+
+from unbroken import events
+from unbroken.checkpoint.records.logs import highest_term
+from unbroken.checkpoint.records.run import Status, open_registered, read_status
+from unbroken.checkpoint.store import Store
+from unbroken.comm import messages as m
+from unbroken.comm import timings
+from unbroken.comm.etcd import Etcd
+from unbroken.comm.listener import Listener
+from unbroken.comm.sockets import Keys, Network, Socket, encode
+from unbroken.comm.system import Inbox
+from unbroken.coordinator.config import CoordinatorConfig
+from unbroken.coordinator.coordinator import Coordinator
+from unbroken.coordinator.dispatcher import CHECK_SECONDS, Dispatcher
+from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, Effect, Emit, FindCheckpoint, Resign, Send
+from unbroken.coordinator.election import Candidacy, Claim, Election, directory_tag
+from unbroken.coordinator.lease import Lease
+from unbroken.coordinator.status import describe
+from unbroken.coordinator.storage_thread import StorageThread
+from unbroken.errors import UnbrokenError
+
+T = TypeVar("T")
+
+_TICKS_PER_DEADLINE, _MAX_TICK_MS = 100, 100
+"""The time between two ticks is capped, because a call timeout can be far shorter than the deadline."""
+_FREEZE = 0.06
+"""A multiple of --deadline. If etcd has lost its data, a freeze this short is enough for a rival to be elected."""
+_LEASE_UPDATE = 0.04
+"""Deadlines between two updates of what the lease tells the hosts about this coordinator's health."""
+_NAP_SECONDS = 0.002
+"""Per unit of timeout scale. Waking up costs more than a message does, so a large run lets a few messages gather."""
+_BATCH = 256
+_LINGER_SECONDS = 0.3
+"""How long the coordinator stays after its host begins to stop, in case all hosts do and a checkpoint is needed."""
+
+
+def stand(candidacy: Candidacy, agent: socket.socket) -> None:
+    """Stands for election, and coordinates the run if it wins.
+
+    `agent` is a socket to this host's agent. The agent is told the term of a successor, and can stop this process.
+    """
+    settings, credentials = candidacy.settings, candidacy.credentials
+    keys = Keys(credentials.token, credentials.run)
+    router, address = Network(keys, settings).listen(zmq.ROUTER)
+    store = open_registered(settings.directory)
+    # Falling back to 0 is safe: a worker that has seen a later term makes this coordinator resign.
+    term = max(candidacy.term, _ask_store(0, partial(highest_term, store), settings.deadline / 10)) + 1
+    generation = m.first_generation(term, secrets.randbits(32))
+    election = Election(Etcd(settings.etcd, timeout=max(1.0, settings.deadline / 5)), credentials.run, keys)
+    claim = Claim(generation, address, directory=directory_tag(settings.directory))
+    lease = Lease(election, claim, settings.deadline)
+    if lease.win(candidacy.revision):
+        agent.send(encode(Claim(generation, address)))
+        if timings.timeout_scale(candidacy.hosts) > 1:  # A large run slows etcd and the store, and that time counts.
+            candidacy = replace(candidacy, vacancy=candidacy.vacancy + time.monotonic() - candidacy.made)
+        _Server(candidacy, claim, router, store, lease, agent).run()
+        lease.give_up()
+
+
+def _ask_store(default: T, request: Callable[[], T], seconds: float) -> T:
+    """The result of a request to the store, or `default` if it fails or takes more than `seconds`."""
+    found = [default]
+
+    def read() -> None:
+        with suppress(UnbrokenError):
+            found.append(request())
+
+    thread = threading.Thread(target=read, daemon=True)
+    thread.start()
+    thread.join(seconds)
+    return found[-1]
+
+
+class _BusyTimer:
+    """Measures the time for which this thread runs or waits for a core. Unlike a freeze, both count as elapsed."""
+
+    def __init__(self) -> None:
+        self._schedstat, self._total = -1, 0.0
+        with suppress(OSError):
+            self._schedstat = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
+        self.since_last()
+
+    def since_last(self) -> float:
+        before, self._total = self._total, time.thread_time()
+        with suppress(OSError, IndexError):
+            self._total += int(os.pread(self._schedstat, 64, 0).split()[1]) / 1e9
+        return self._total - before
+
+
+def _config(candidacy: Candidacy, generation: int, store: Store) -> CoordinatorConfig:
+    s = candidacy.settings
+    last = _ask_store(None, partial(read_status, store), s.deadline / 10) if candidacy.started else None
+    return CoordinatorConfig(
+        profile=candidacy.profile,
+        layout_config=s.layout_config,
+        cadence=s.cadence,
+        deadline=s.deadline,
+        memory=s.memory,
+        generation=generation,
+        process=events.Process(socket.gethostname(), os.getpid()),
+        from_save=s.from_save if candidacy.started else None,
+        settle=candidacy.settle,
+        vacancy=candidacy.vacancy,
+        speeds=last.speeds if last and last.live else {},
+    )
+
+
+class _Server:
+    """The event loop of an elected coordinator."""
+
+    def __init__(
+        self, candidacy: Candidacy, claim: Claim, router: Socket, store: Store, lease: Lease, agent: socket.socket
+    ) -> None:
+        self._candidacy, self._lease, self._agent = candidacy, lease, agent
+        self._coordinator = Coordinator(_config(candidacy, claim.generation, store))
+        self._inbox, self._listener = Inbox(), Listener(router)
+        self._storage = StorageThread(store, self._coordinator, self._inbox.post, candidacy.settings.keep_saves)
+        self._dispatcher = Dispatcher(candidacy, self._coordinator, lease, self._listener, claim.address)
+        self._subscribers = self._dispatcher.subscribers
+        self._leave_at: float | None = None
+        self._resigned = False
+        self._resumed_at = time.monotonic()
+        """The election, or the end of the last freeze. For a deadline after either, a rival may have won too."""
+        if candidacy.started:
+            self._storage.record(candidacy.started)
+
+    def run(self) -> None:
+        coordinator, poller, listener = self._coordinator, zmq.Poller(), self._listener
+        deadline = coordinator.config.deadline
+        for source in (listener.router, listener.monitor, self._inbox.bell, self._agent.fileno()):
+            poller.register(source, zmq.POLLIN)
+        self._lease.keep(lambda term: self._inbox.post(partial(self._resign, term)))
+        tick_ms = min(math.ceil(1000 * deadline / _TICKS_PER_DEADLINE), _MAX_TICK_MS)
+        last, busy, lease_due = time.monotonic(), _BusyTimer(), 0.0
+        status_due = last + (0 if self._candidacy.started else CHECK_SECONDS / 2)  # A successor knows nothing yet.
+        while not self._resigned and not self._may_leave(last):
+            ready = dict(poller.poll(1 if listener.calling else tick_ms))
+            if time.monotonic() - last > deadline / 2 and (term := self._lease.rival()):
+                return self._resign(term)  # This process was frozen, so closed connections are not deaths.
+            now = time.monotonic()  # Read only now, or a slow etcd would look like another freeze.
+            self._resumed_at, last = now if now - last > _FREEZE * deadline else self._resumed_at, now
+            if now - self._resumed_at > deadline:
+                self._lease.lapsed = False
+            if self._lease.contested:
+                coordinator.rendezvous.allow_for_a_rival()
+            coordinator.tick(now, time.time(), busy.since_last())
+            if self._agent.fileno() in ready:
+                poller.unregister(self._agent.fileno())
+                self._leave_at = now + (0 if coordinator.ended else _LINGER_SECONDS)
+                coordinator.commit.closing = self._candidacy.owns_etcd
+            taken = self._take_input(ready, now)
+            if now >= status_due:
+                status_due, self._storage.status = now + CHECK_SECONDS, self._status()
+                self._dispatcher.check_connections(now)
+            # A rival that stood during a freeze may win only after its end, and take the workers then.
+            if term := self._dispatcher.take_closed(now, unsure=now - self._resumed_at < deadline):
+                self._resign(term)
+            self._carry_out(now)
+            if now >= lease_due:
+                lease_due = now + _LEASE_UPDATE * deadline
+                self._lease.weak, self._lease.yielding = coordinator.weak, coordinator.membership.losing_touch()
+                self._lease.hosts = self._subscribers.size
+            if taken < _BATCH and (timeout_scale := timings.timeout_scale(coordinator.membership.world_size)) > 1:
+                time.sleep(_NAP_SECONDS * timeout_scale)
+        if not self._resigned:
+            # If other hosts' workers remain, one of those hosts takes over. It must wait until this process has exited,
+            # so the wait for the store is short then. Its workers know the steps that are not yet written.
+            is_last = coordinator.commit.closing or not coordinator.membership.live
+            self._storage.status = self._status(stopped=is_last)
+            self._storage.close(deadline if is_last or coordinator.ended else _LINGER_SECONDS)
+        return None
+
+    def _take_input(self, ready: dict[object, int], now: float) -> int:
+        if self._inbox.bell in ready:
+            self._inbox.run()
+        if self._listener.monitor in ready:
+            self._listener.note_hang_ups(now)
+        return self._dispatcher.take_messages(now, _BATCH)
+
+    def _carry_out(self, now: float) -> None:
+        effects = [self._mark_in_doubt(effect) for effect in self._coordinator.effects()]
+        if any(isinstance(effect, Emit) and not isinstance(effect.event, events.Stepped) for effect in effects):
+            self._storage.status = self._status()  # A user who sees a pause may ask for the status at once.
+        for effect in effects:
+            match effect:
+                case Send():
+                    for worker in effect.workers:
+                        self._dispatcher.command(worker, effect.message, now)
+                case Emit():
+                    self._storage.record(effect.event)
+                    self._subscribers.publish(effect.event)
+                    if self._coordinator.ended:  # Before the workers are dismissed, or their hosts would restart them.
+                        self._subscribers.flush(now, at_once=True)
+                case FindCheckpoint() | CommitCheckpoint():
+                    self._storage.submit(effect)
+                case CleanUp():
+                    self._storage.clean_up(effect)
+                case Resign() if self._lease.replaceable or not effect.unfit:
+                    self._resign(effect.term, effect.unfit)
+                    break
+        self._dispatcher.flush(now, at_once=self._resigned or self._leave_at is not None)
+
+    def _mark_in_doubt(self, effect: Effect) -> Effect:
+        """Before a failed spot check is published, marks it in the store, and adds which checkpoint is safe."""
+        if not (isinstance(effect, Emit) and isinstance(event := effect.event, events.Failed) and event.in_doubt):
+            return effect
+        vague = replace(event, message=f"{event.message} Then resume with a --from-save before {event.in_doubt[0]}.")
+        failure = _ask_store(vague, partial(self._storage.mark_in_doubt, event), self._coordinator.config.deadline / 2)
+        self._coordinator.out.ended = failure
+        return Emit(failure)
+
+    def _resign(self, term: int, unfit: bool = False) -> None:
+        self._resigned = True
+        self._agent.send(encode(Claim(m.first_generation(term, 0), address="", weak=unfit)))
+
+    def _may_leave(self, now: float) -> bool:
+        if self._leave_at is None:
+            return False
+        if self._coordinator.ended:
+            return self._subscribers.has_been_told(now - self._leave_at)
+        needed = self._coordinator.membership.leaving or self._coordinator.owes_checkpoint()
+        return now > self._leave_at and not needed
+
+    def _status(self, stopped: bool = False) -> Status:
+        table, etcd = self._dispatcher.relays.table, self._candidacy.settings.etcd
+        return describe(self._coordinator, time.time(), table, etcd, stopped)

@@ -1,0 +1,82 @@
+"""The log of decided and reported steps, kept so that no failover leaves a gap in the run's history.
+
+Workers keep a copy of the steps that are not in the store yet, and give it to the next coordinator. The copy omits each
+step's examples, which would be most of the coordinator's traffic. A successor takes them from the data order instead,
+and `verify` compares those with what the workers loaded.
+"""
+
+from msgspec.structs import replace
+
+from unbroken.checkpoint.records.results import RecordedResults
+from unbroken.comm.messages import Decision, Inventory, RecentHistory, SequenceNumber, StateHashes
+from unbroken.events import Stepped
+from unbroken.numerics.data_order import DataOrder
+from unbroken.numerics.digests import model_hash
+
+
+class StepLog:
+    """A step is decided, then reported as an event once the replicas' hashes agree, then recorded in the store."""
+
+    def __init__(self, order: DataOrder) -> None:
+        self.decisions: dict[SequenceNumber, Decision] = {}
+        """The latest decisions, by the command that was voted on. A worker that voted on one can still apply it."""
+        self.earlier = RecordedResults()
+        """What earlier coordinators recorded. A step that is computed again must match it."""
+        self.last: Stepped | None = None
+        self.saved = 0
+        """The step of the newest checkpoint."""
+        self._order = order
+        self._examples: dict[int, tuple[int, ...]] = {}
+        self._agreed = self._recorded = 0
+        self._unagreed: dict[int, Decision] = {}
+        self._unrecorded: dict[int, Stepped] = {}
+        self._unsent: list[Stepped] = []
+
+    @property
+    def progress(self) -> int:
+        """The highest step that this coordinator has reported, or that has a checkpoint."""
+        return max(self._agreed, self.saved)
+
+    def decide(self, decision: Decision) -> Decision:
+        """Logs a decision, and returns it without its examples, for the workers."""
+        self._examples = {decision.result.step: decision.result.examples}
+        decision = replace(decision, result=replace(decision.result, examples=()))
+        self.decisions, self._unagreed = {decision.voted_seq: decision}, {decision.result.step: decision}
+        return decision
+
+    def learn(self, inventory: Inventory) -> None:
+        """Merges in what a worker remembers from earlier coordinators."""
+        self.saved = max(self.saved, inventory.history.saved)
+        self._unrecorded |= {event.step: event for event in inventory.history.steps if event.step > self._agreed}
+        self.recorded(inventory.history.recorded)  # An idle worker remembers steps that have long been in the store.
+        if decision := inventory.decision:
+            self.decisions[decision.voted_seq] = decision
+            if decision.result.step > self._agreed:
+                self._unagreed[decision.result.step] = decision
+
+    def publish(self, state: StateHashes, time: float) -> list[Stepped]:
+        """The step events that are due, now that the replicas agree on `state`."""
+        events = {step: event for step, event in self._unrecorded.items() if self._agreed < step <= state.step}
+        if decision := self._unagreed.pop(state.step, None):
+            result = decision.result
+            figures = result.loss, result.grad_norm, result.count, model_hash(state.digests), decision.seconds
+            events[result.step] = Stepped(time, result.step, *figures, evaluated=decision.evaluated, data=result.data)
+        due = [events[step] for step in sorted(events)]
+        self._unrecorded |= {event.step: event for event in due if event.step > self._recorded}
+        self._unsent += due
+        if due:
+            self.last, self._agreed = due[-1], max(self._agreed, due[-1].step)
+        return [replace(e, examples=self._examples.get(e.step) or self._order.examples(e.step)) for e in due]
+
+    def recorded(self, step: int) -> None:
+        self._recorded = max(self._recorded, step)
+        self._unrecorded = {s: event for s, event in self._unrecorded.items() if s > self._recorded}
+
+    def unrecorded(self) -> RecentHistory:
+        """Every reported step that is not in the store yet."""
+        return RecentHistory(tuple(self._unrecorded.values()), self._recorded, self.saved)
+
+    def history(self, full: bool = False) -> RecentHistory:
+        """For the members' next command: the steps reported since their last one, or if `full`, all `unrecorded`."""
+        unsent, self._unsent = tuple(self._unsent), []
+        return self.unrecorded() if full else RecentHistory(unsent, self._recorded, self.saved)

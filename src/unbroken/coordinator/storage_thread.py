@@ -1,0 +1,200 @@
+"""The coordinator's requests to the store: history, status and checkpoints. They run in background threads."""
+
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+
+from unbroken.checkpoint import attempts, catalog
+from unbroken.checkpoint.manifest import Manifest
+from unbroken.checkpoint.records import in_doubt
+from unbroken.checkpoint.records.logs import history_log, read_recorded_results
+from unbroken.checkpoint.records.run import Status, write_status
+from unbroken.checkpoint.store import Store, StoreError
+from unbroken.checkpoint.store.timeouts import StoreWatchdog
+from unbroken.comm.messages import SequenceNumber
+from unbroken.coordinator.coordinator import Coordinator
+from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint
+from unbroken.errors import Damaged, Refused, UnbrokenError, vital
+from unbroken.events import Event, Failed, Stepped
+
+_FLUSH_SECONDS = 1.0
+_RETRY_SECONDS = 0.5
+_MAX_INCOMPLETE = 3
+"""The run fails once this many checkpoint attempts in a row have had shards that the coordinator cannot see."""
+
+
+class StorageThread:
+    def __init__(
+        self, store: Store, coordinator: Coordinator, post: Callable[[Callable[[], None]], None], keep: int
+    ) -> None:
+        """`post` schedules a call on the coordinator's own thread. `keep` is `--keep-saves`."""
+        self.status: Status | None = None
+        """Written with the next flush."""
+        self._store, self._coordinator, self._post, self._keep = store, coordinator, post, keep
+        self._log = history_log(store, coordinator.config.generation)
+        self._changed = threading.Condition()
+        self._events: list[Event] = []
+        self._requests: list[FindCheckpoint | CommitCheckpoint] = []
+        self._logged = self._incomplete = 0
+        self._urgent = self._closing = self._in_doubt = self._has_read_recorded = False
+        self._refused = False
+        """Whether the run has been refused, and the checkpoints that --from-save set aside are yet to be reinstated."""
+        self._clean_up_due = threading.Event()
+        self._cleaning = threading.Lock()
+        self._attempt = SequenceNumber(0, 0)
+        """The latest checkpoint attempt that has asked for a clean-up."""
+        self._watchdog = StoreWatchdog(
+            store, coordinator.config.deadline, lambda *silence: post(partial(coordinator.store_silent, *silence))
+        )
+        self._thread = threading.Thread(target=vital, args=(self._run,), name="storage", daemon=True)
+        self._thread.start()
+        threading.Thread(target=vital, args=(self._run_clean_ups,), name="clean-up", daemon=True).start()
+
+    def record(self, event: Event) -> None:
+        with self._changed:
+            self._events.append(event)
+            self._refused |= isinstance(event, Failed) and event.status == Refused.status
+            if not isinstance(event, Stepped):
+                self._urgent = True
+                self._changed.notify()
+
+    def submit(self, request: FindCheckpoint | CommitCheckpoint) -> None:
+        with self._changed:
+            self._requests.append(request)
+            self._changed.notify()
+
+    def clean_up(self, request: CleanUp) -> None:
+        self._attempt = request.seq
+        self._clean_up_due.set()
+
+    def mark_in_doubt(self, failure: Failed) -> Failed:
+        """Blocks until the store has the mark. Ends all clean-ups, so that the checkpoint named in the result stays."""
+        self._in_doubt = True
+        with self._cleaning:
+            while True:
+                with suppress(StoreError):
+                    return in_doubt.mark(self._store, failure, catalog.saved_steps(self._store))
+                time.sleep(_RETRY_SECONDS)
+
+    def close(self, seconds: float) -> None:
+        """Writes what is left, waiting at most `seconds` for it."""
+        with self._changed:
+            self._closing = True
+            self._changed.notify()
+        self._thread.join(seconds)
+
+    def _run(self) -> None:
+        while True:
+            with self._changed:
+                self._changed.wait_for(lambda: self._requests or self._urgent or self._closing, _FLUSH_SECONDS)
+                closing, requests, self._urgent = self._closing, list(self._requests), False
+            try:
+                with self._watchdog.watching():
+                    self._work(requests)
+                if closing:
+                    return self._clean_up_if_due()
+            except StoreError as error:
+                self._post(partial(self._coordinator.store_failed, error))
+                time.sleep(_RETRY_SECONDS)
+            except UnbrokenError as error:
+                self._requests.clear()
+                self._post(partial(self._coordinator.fail, error))
+                time.sleep(_RETRY_SECONDS)
+
+    def _work(self, requests: list[FindCheckpoint | CommitCheckpoint]) -> None:
+        # A full store can still be read, so a restore does not wait for the history.
+        for request in (request for request in requests if isinstance(request, FindCheckpoint)):
+            # A host that was cut off when a spot check failed must not continue the run, or delete its checkpoints.
+            if request.go_back_to is None and (failure := in_doubt.marked(self._store)):
+                self._in_doubt = True
+                self._finish(request, partial(self._coordinator.found_doubt, failure))
+                continue
+            checkpoint = self._find(request)
+            self._read_recorded(checkpoint, going_back=request.go_back_to is not None)
+            self._finish(request, partial(self._coordinator.found, checkpoint))
+        self._flush()
+        for commit in (request for request in requests if isinstance(request, CommitCheckpoint)):
+            visible = self._shards_are_visible(commit)
+            newest = attempts.commit(self._store, commit.manifest, commit.seq) if visible else attempts.ABORTED
+            self._clean_up_due.set()
+            self._finish(commit, partial(self._coordinator.checkpoint_committed, commit.manifest, newest))
+        if self._refused:
+            with self._cleaning:
+                catalog.reinstate(self._store)
+            self._refused = False
+        if status := self.status:
+            self.status = None
+            write_status(self._store, status)
+
+    def _shards_are_visible(self, commit: CommitCheckpoint) -> bool:
+        """A mount may have been away for a moment, so the first attempts with missing shards get only a warning."""
+        try:
+            attempts.check_shards_visible(self._store, commit.manifest, commit.seq)
+        except Damaged as error:
+            self._incomplete += 1
+            if self._incomplete >= _MAX_INCOMPLETE:
+                raise
+            self._post(partial(self._coordinator.out.warn, "shards", f"A checkpoint attempt was abandoned. {error}"))
+            return False
+        self._incomplete = 0
+        return True
+
+    def _finish(self, request: FindCheckpoint | CommitCheckpoint, answer: Callable[[], None]) -> None:
+        with self._changed:
+            self._requests.remove(request)
+        self._post(answer)
+
+    def _find(self, request: FindCheckpoint) -> Manifest | UnbrokenError | None:
+        try:
+            if request.go_back_to is not None:
+                checkpoint = catalog.go_back(self._store, request.go_back_to, in_doubt.first_step(self._store))
+                in_doubt.unmark(self._store, request.go_back_to)
+                return checkpoint
+            checkpoint = catalog.newest_checkpoint(self._store)
+            # No worker will read the checkpoint of a finished run, so its shards are verified here.
+            if checkpoint and checkpoint.step >= self._coordinator.config.profile.steps:
+                for shard in checkpoint.shards:
+                    catalog.read_shard(self._store, shard)
+        except StoreError:
+            raise
+        except UnbrokenError as error:
+            return error
+        return checkpoint
+
+    def _read_recorded(self, checkpoint: Manifest | UnbrokenError | None, going_back: bool) -> None:
+        """Reads the history once, before the first restore. If it is damaged, that is left for `verify` to report."""
+        if not self._has_read_recorded and not isinstance(checkpoint, UnbrokenError):
+            with suppress(Damaged):
+                recorded = read_recorded_results(self._store, checkpoint.step if checkpoint else 0, going_back)
+                self._post(partial(self._coordinator.must_reproduce, recorded))
+            self._has_read_recorded = True
+
+    def _flush(self) -> None:
+        with self._changed:
+            events, self._events = self._events, []
+        for event in events:
+            self._log.append(event)
+            self._logged = max(self._logged, event.step if isinstance(event, Stepped) else 0)
+        self._log.flush()
+        self._post(partial(self._coordinator.recorded, self._logged))
+
+    def _run_clean_ups(self) -> None:
+        """Runs on its own thread, so that slow deletes delay neither the history nor a restore."""
+        while True:
+            self._clean_up_due.wait()
+            self._clean_up_if_due()
+
+    def _clean_up_if_due(self) -> None:
+        with self._cleaning:
+            if not self._clean_up_due.is_set():
+                return
+            self._clean_up_due.clear()
+            if not self._in_doubt:
+                seq = self._attempt
+                try:
+                    attempts.clean_up(self._store, self._keep, seq)
+                    self._post(partial(self._coordinator.cleaned_up, seq, None))
+                except UnbrokenError as error:
+                    self._post(partial(self._coordinator.cleaned_up, seq, error))

@@ -1,0 +1,105 @@
+"""Publishes the run's events to the hosts, and repeats them for a host that has missed some."""
+
+from collections import deque
+from collections.abc import Callable, Container
+from dataclasses import dataclass
+from itertools import islice
+
+from msgspec.structs import replace
+
+from unbroken.comm.messages import EventBatch, HostHeartbeat, SequenceNumber
+from unbroken.comm.timings import timeout_scale
+from unbroken.coordinator.relays import Relays
+from unbroken.events import Event, Stepped
+
+_BACKLOG = 2000
+_FORGET_AFTER, _ALL_FOUND = 2, 12
+"""Deadlines after which a silent host is forgotten, and after which every host has found a new coordinator."""
+_END_WAIT, _END_WAIT_WITH_RELAYS = 0.5, 0.8
+"""Deadlines to wait for the hosts to acknowledge the run's last event."""
+_BATCH_SECONDS = 0.1
+"""Between two batches to all hosts, per unit of timeout scale above 1. The loss of 125 workers is 125 events."""
+
+
+@dataclass
+class _Host:
+    route: bytes
+    heard_at: float
+    heartbeat: HostHeartbeat
+    old_route: bytes
+    """The host's previous route, if that is still open."""
+
+
+class Subscribers:
+    def __init__(
+        self, generation: int, deadline: float, send: Callable[[bytes, EventBatch], None], relays: Relays, size: int = 0
+    ) -> None:
+        self._generation, self._deadline, self._send, self._relays = generation, deadline, send, relays
+        self._backlog: deque[Event] = deque(maxlen=_BACKLOG)
+        self._count = 0
+        self._unsent: list[Event] = []
+        self._due = 0.0
+        self._hosts: dict[str, _Host] = {}
+        self._expected = size if relays.table.relays else 0
+        """Hosts that have yet to find this coordinator. If it exited, each would elect another to learn of the end."""
+        self.workers = 0
+        """The number of workers that the hosts say they have."""
+        self.size = size
+        """The number of hosts. They take a while to find a successor, so it falls only when most have gone."""
+
+    def publish(self, event: Event) -> None:
+        self._unsent.append(replace(event, examples=None) if isinstance(event, Stepped) else event)
+
+    def flush(self, now: float, at_once: bool = False) -> None:
+        if not self._unsent or (now < self._due and not at_once):
+            return
+        batch = EventBatch(SequenceNumber(self._generation, self._count), tuple(self._unsent), hosts=self.size)
+        self._backlog += self._unsent
+        self._count += len(self._unsent)
+        self._unsent, self._due = [], now + _BATCH_SECONDS * (timeout_scale(self.size) - 1)
+        for host in self._hosts.values():
+            self._send(host.route, batch)
+
+    def hear(self, route: bytes, heartbeat: HostHeartbeat, now: float, present: tuple[Event, ...]) -> None:
+        """Answers a heartbeat with the events that the host has missed. A new host gets the `present` events."""
+        known = self._hosts.get(heartbeat.host)
+        self.workers += heartbeat.workers - (known.heartbeat.workers if known else 0)
+        self._expected -= known is None
+        old = b"" if known is None else known.old_route if known.route == route else known.route or known.old_route
+        self._hosts[heartbeat.host] = _Host(route, now, heartbeat, old)
+        self.size = max(self.size, len(self._hosts))
+        missed: tuple[Event, ...]
+        if known and known.route == route:  # Any events that it has not seen are on their way.
+            start, missed = self._count, ()
+        elif heartbeat.seen.generation == 0:
+            missed = tuple(event for event in present if event not in self._unsent)
+            start = self._count - len(missed)
+        else:
+            oldest = self._count - len(self._backlog)
+            start = max(heartbeat.seen.number if heartbeat.seen.generation == self._generation else 0, oldest)
+            missed = tuple(islice(self._backlog, start - oldest, None)) if start < self._count else ()
+        table = self._relays.table if heartbeat.ways != self._relays.table.edition else None
+        start_relay = heartbeat.relay == "" and heartbeat.host in self._relays.appointed
+        after = SequenceNumber(self._generation, start)
+        self._send(route, EventBatch(after, missed, True, self.size, table, start_relay))
+
+    def review_relays(self, now: float) -> None:
+        self._relays.review({name: (host.heartbeat, host.heard_at) for name, host in self._hosts.items()}, now)
+
+    def forget(self, closed: Container[bytes], now: float) -> None:
+        """Forgets hosts that are silent or have no open route. A host that changes relays closes only one of two."""
+        for name, host in list(self._hosts.items()):
+            host.route, host.old_route = (b"" if route in closed else route for route in (host.route, host.old_route))
+            if now - host.heard_at > _FORGET_AFTER * self._deadline or not (host.route or host.old_route):
+                self.workers -= self._hosts.pop(name).heartbeat.workers
+        if now > self._deadline:
+            self._expected = 0
+        if now > _ALL_FOUND * self._deadline and 2 * len(self._hosts) < self.size:
+            self.size = len(self._hosts)
+
+    def has_been_told(self, waited: float) -> bool:
+        """Whether all hosts have seen the last event, or have had the time to. That takes longer if relays fail."""
+        if waited > self._deadline * (_END_WAIT_WITH_RELAYS if self._relays.table.relays else _END_WAIT):
+            return True
+        seen = SequenceNumber(self._generation, self._count)
+        return not self._unsent and self._expected <= 0 and all(h.heartbeat.seen == seen for h in self._hosts.values())

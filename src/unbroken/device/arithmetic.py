@@ -1,0 +1,57 @@
+"""How a run does its arithmetic, and the environment variables that make the numeric libraries do it that way.
+
+The libraries read these variables once, as they load, so this module must not import any of them.
+"""
+
+from typing import Literal
+
+import msgspec
+
+
+class Arithmetic(msgspec.Struct, frozen=True):
+    """Fixed for the life of a run, since either field can change the bits."""
+
+    # "native" takes each processor's fastest kernels. "portable" takes kernels that give the same bits on
+    # every x86-64 processor with AVX2.
+    mode: Literal["native", "portable"] = "native"
+    threads: int = 1
+
+    @property
+    def device(self) -> str:
+        """The kind of processor, as `get_device` takes it."""
+        return "cpu"
+
+
+def environment(arithmetic: Arithmetic) -> dict[str, str]:
+    """The environment variables that must be set before Python starts."""
+    threads = str(arithmetic.threads)
+    common = {
+        "OMP_NUM_THREADS": threads,
+        "MKL_NUM_THREADS": threads,
+        # OpenBLAS never starts more threads than the host has cores, so any other number would vary by host.
+        "OPENBLAS_NUM_THREADS": "1",
+        # Otherwise the libraries use fewer threads when they see fit, and split their sums differently.
+        "OMP_DYNAMIC": "FALSE",
+        "MKL_DYNAMIC": "FALSE",
+        "PYTHONHASHSEED": "0",
+    }
+    return common | _portable_environment() if arithmetic.mode == "portable" else common
+
+
+def _portable_environment() -> dict[str, str]:
+    """Pins each library to one set of kernels. The width of a vector decides the order of a sum."""
+    return {
+        "ATEN_CPU_CAPABILITY": "avx2",
+        # MKL ignores every other value on processors that Intel did not make.
+        "MKL_CBWR": "COMPATIBLE",
+        # Even then, MKL's sqrt, log2, tan and others start from the processor's own estimate of a reciprocal,
+        # which differs by vendor. This picks the only set of MKL kernels that uses no such estimate. Intel does
+        # not document the variable, so `probe_kernels` checks each of those functions.
+        "MKL_VML_DEBUG_CPU_TYPE": "1",
+        "ONEDNN_MAX_CPU_ISA": "AVX2",
+        "FBGEMM_ENABLE_INSTRUCTIONS": "AVX2",
+        "OPENBLAS_CORETYPE": "Haswell",
+        # The first three are NumPy's names since 2.4, and the rest are its older ones.
+        "NPY_DISABLE_CPU_FEATURES": "X86_V4 AVX512_ICL AVX512_SPR AVX512F AVX512CD AVX512_KNL AVX512_KNM "
+        "AVX512_SKX AVX512_CLX AVX512_CNL",
+    }

@@ -1,0 +1,1 @@
+"""The CPU. device.py implements the `Device` interface with the other files here."""

@@ -1,0 +1,202 @@
+/* The CPU's kernels for the integer gradient sum, and for seeding. The main one takes one pass over a float32 gradient, where
+ * PyTorch's operations take five. All are optional: their callers give the same bits without them. */
+#define PY_SSIZE_T_CLEAN
+#define Py_LIMITED_API 0x030B0000
+#include <Python.h>
+#include <stdint.h>
+#include <string.h>
+
+#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 11
+#define FOR_EACH_PROCESSOR __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
+#else
+#define FOR_EACH_PROCESSOR
+#endif
+
+#define HIGH 0x1.8p84
+#define LOW 0x1.8p52
+#define PIECE 128
+#define AHEAD 1024
+#define INFINITE 0x7F800000
+
+static inline uint64_t bits_of(double value) {
+    uint64_t bits;
+    memcpy(&bits, &value, sizeof bits);
+    return bits;
+}
+
+/* Without their sign, floats order as their bits do, and a NaN is the largest. */
+static inline int32_t largest_bits(const float *values, Py_ssize_t count) {
+    int32_t largest = 0;
+    for (Py_ssize_t i = 0; i < count; i++) {
+        int32_t bits;
+        memcpy(&bits, &values[i], sizeof bits);
+        bits &= 0x7FFFFFFF;
+        largest = bits > largest ? bits : largest;
+    }
+    return largest;
+}
+
+static inline void add_rounded(uint64_t *restrict sums, const float *restrict values, Py_ssize_t count, float scale) {
+    for (Py_ssize_t i = 0; i < count; i++) {
+        /* Before AVX-512 no vector instruction turns floats into 64-bit integers. But adding HIGH leaves the multiples
+         * of 2^32 in a double's last bits, and adding LOW does the same for the rest, rounded with ties to even. */
+        double scaled = values[i] * scale, high = scaled + HIGH, low = (scaled - (high - HIGH)) + LOW;
+        /* What overflows here is garbage, but the caller sees the largest magnitude and discards the sum. */
+        sums[i] += (bits_of(high) << 32) + (bits_of(low) - bits_of(LOW));
+    }
+}
+
+/* Adds round(values * scale) to the sums, and returns the bits of the largest magnitude. Pieces that are all zeros, as
+ * most rows of an embedding's gradient are, are skipped. */
+FOR_EACH_PROCESSOR
+static int32_t add_pieces(uint64_t *sums, const float *values, Py_ssize_t count, float scale) {
+    int32_t largest = 0;
+    for (Py_ssize_t start = 0; start < count; start += PIECE) {
+        Py_ssize_t length = count - start < PIECE ? count - start : PIECE;
+        int ahead = start + AHEAD + PIECE <= count;
+        /* The sums left the caches long ago, and the processor's own prefetching stops at the end of each page. */
+        for (int i = 0; ahead && i < PIECE; i += 16) __builtin_prefetch(values + start + AHEAD + i, 0, 2);
+        int32_t own = largest_bits(values + start, length);
+        if (!own) continue;
+        for (int i = 0; ahead && i < PIECE; i += 8) __builtin_prefetch(sums + start + AHEAD + i, 1, 2);
+        add_rounded(sums + start, values + start, length, scale);
+        largest = own > largest ? own : largest;
+    }
+    return largest;
+}
+
+FOR_EACH_PROCESSOR
+static int is_finite(const float *values, Py_ssize_t count) { return largest_bits(values, count) < INFINITE; }
+
+static PyObject *add(PyObject *module, PyObject *arguments) {
+    Py_buffer sums, values;
+    float scale, magnitude;
+    int32_t largest = 0;
+    if (!PyArg_ParseTuple(arguments, "w*y*f", &sums, &values, &scale)) return NULL;
+    int matching = sums.len == 2 * values.len;
+    if (matching) {
+        Py_BEGIN_ALLOW_THREADS
+        largest = add_pieces(sums.buf, values.buf, values.len / sizeof(float), scale);
+        Py_END_ALLOW_THREADS
+    }
+    PyBuffer_Release(&sums);
+    PyBuffer_Release(&values);
+    if (!matching) PyErr_SetString(PyExc_ValueError, "there must be one sum for each value");
+    memcpy(&magnitude, &largest, sizeof magnitude);
+    return matching ? PyFloat_FromDouble(magnitude) : NULL;
+}
+
+/* One parameter's sum. `_Target` in fused.py mirrors this. */
+typedef struct {
+    uint64_t *elements;
+    Py_ssize_t count;
+    uint64_t *dense_gradients; /* A counter of the gradients added, or NULL. */
+    float factor; /* A power of two. */
+    int32_t largest; /* The bits of the largest magnitude so far, as a float. It is -1 until a gradient is added. */
+} Target;
+
+static PyObject *add_all(PyObject *module, PyObject *list) {
+    Py_ssize_t count = PyList_Size(list);
+    if (count < 0) return NULL;
+    void **addresses = PyMem_Malloc(count * sizeof *addresses);
+    if (!addresses) return PyErr_NoMemory();
+    for (Py_ssize_t i = 0; i < count; i++) addresses[i] = PyLong_AsVoidPtr(PyList_GetItem(list, i));
+    int finite = 1, failed = PyErr_Occurred() != NULL;
+    Py_BEGIN_ALLOW_THREADS
+    for (Py_ssize_t i = 0; !failed && i + 1 < count; i += 2) {
+        Target *target = addresses[i];
+        int32_t largest = add_pieces(target->elements, addresses[i + 1], target->count, target->factor);
+        if (largest > target->largest) target->largest = largest;
+        if (target->dense_gradients) ++*target->dense_gradients;
+        finite &= largest < INFINITE;
+    }
+    Py_END_ALLOW_THREADS
+    PyMem_Free(addresses);
+    return failed ? NULL : PyBool_FromLong(finite);
+}
+
+static PyObject *all_finite(PyObject *module, PyObject *arguments) {
+    unsigned long long address;
+    Py_ssize_t count;
+    if (!PyArg_ParseTuple(arguments, "Kn", &address, &count)) return NULL;
+    return PyBool_FromLong(is_finite((const float *)(uintptr_t)address, count));
+}
+
+/* A total is rounded to float32 first, whichever type it is kept in. */
+#define CONVERT(OUT, EXPRESSION)                                                        \
+    for (Py_ssize_t i = 0; wide && i < count; i++) {                                    \
+        double total = (float)((const int64_t *)totals)[i];                             \
+        ((OUT *)out)[i] = EXPRESSION;                                                   \
+    }                                                                                   \
+    for (Py_ssize_t i = 0; !wide && i < count; i++) {                                   \
+        double total = ((const float *)totals)[i];                                      \
+        ((OUT *)out)[i] = EXPRESSION;                                                   \
+    }
+
+FOR_EACH_PROCESSOR
+static void write_scaled(void *restrict out, const void *restrict totals, Py_ssize_t count, int wide, double scale) {
+    CONVERT(float, total * scale)
+}
+
+FOR_EACH_PROCESSOR
+static void write_squares(void *restrict out, const void *restrict totals, Py_ssize_t count, int wide) {
+    CONVERT(double, total * total)
+}
+
+static PyObject *scale_totals(PyObject *module, PyObject *arguments) {
+    unsigned long long out, totals;
+    Py_ssize_t count;
+    int wide;
+    double scale;
+    if (!PyArg_ParseTuple(arguments, "KKnpd", &out, &totals, &count, &wide, &scale)) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    write_scaled((void *)(uintptr_t)out, (void *)(uintptr_t)totals, count, wide, scale);
+    Py_END_ALLOW_THREADS
+    Py_RETURN_NONE;
+}
+
+static PyObject *square_totals(PyObject *module, PyObject *arguments) {
+    unsigned long long out, totals;
+    Py_ssize_t count;
+    int wide;
+    if (!PyArg_ParseTuple(arguments, "KKnp", &out, &totals, &count, &wide)) return NULL;
+    write_squares((void *)(uintptr_t)out, (void *)(uintptr_t)totals, count, wide);
+    Py_RETURN_NONE;
+}
+
+/* The state of a Mersenne Twister as NumPy keeps it, and the recurrence that fills it from a seed. */
+#define WORDS 624
+typedef struct {
+    uint32_t words[WORDS];
+    int position;
+} Twister;
+
+static inline uint32_t next_word(uint32_t word, uint32_t index) { return 1812433253u * (word ^ (word >> 30)) + index; }
+
+static PyObject *reseed_mt19937(PyObject *module, PyObject *arguments) {
+    unsigned long long address, seed;
+    if (!PyArg_ParseTuple(arguments, "KK", &address, &seed)) return NULL;
+    Twister *state = (Twister *)(uintptr_t)address;
+    uint32_t *words = state->words, word = (uint32_t)seed;
+    /* The first draw replaces every word, and the new ones do not follow the recurrence. */
+    if (words[1] != next_word(words[0], 1) || words[2] != next_word(words[1], 2) || state->position != WORDS)
+        Py_RETURN_FALSE;
+    for (uint32_t i = 0; i < WORDS; i++) {
+        words[i] = word;
+        word = next_word(word, i + 1);
+    }
+    Py_RETURN_TRUE;
+}
+
+static PyMethodDef methods[] = {
+    {"add", add, METH_VARARGS, NULL},
+    {"add_all", add_all, METH_O, NULL},
+    {"all_finite", all_finite, METH_VARARGS, NULL},
+    {"scale_totals", scale_totals, METH_VARARGS, NULL},
+    {"square_totals", square_totals, METH_VARARGS, NULL},
+    {"reseed_mt19937", reseed_mt19937, METH_VARARGS, NULL},
+    {NULL},
+};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_fused", NULL, 0, methods};
+
+PyMODINIT_FUNC PyInit__fused(void) { return PyModuleDef_Init(&definition); }

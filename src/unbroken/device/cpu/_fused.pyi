@@ -1,0 +1,19 @@
+from typing import Any
+
+def add(sums: Any, values: Any, scale: float, /) -> float:
+    """Adds round(values * scale) to int64 sums, and returns the largest magnitude among the values."""
+
+def add_all(addresses: list[int], /) -> bool:
+    """`add` for pairs of addresses: a `fused._Target` and its values. Returns whether all values were finite."""
+
+def all_finite(address: int, count: int, /) -> bool:
+    """Whether the `count` float32 values at this address are all finite."""
+
+def scale_totals(out: int, totals: int, count: int, wide: bool, scale: float, /) -> None:
+    """Writes float32(float32(total) * scale), multiplied as float64. Totals are int64 if `wide`, or else float32."""
+
+def square_totals(out: int, totals: int, count: int, wide: bool, /) -> None:
+    """Writes the square of float32(total) as float64."""
+
+def reseed_mt19937(state: int, seed: int, /) -> bool:
+    """Seeds the generator at this address with the seed's low 32 bits, unless it was used since it was last seeded."""

@@ -1,0 +1,71 @@
+"""The CPU as a `Device`. All of its work is synchronous, and its memory is the host's."""
+
+import ctypes
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+from torch import Tensor
+
+from unbroken.device.cpu import fused, kernels, seeds
+from unbroken.device.host import tensor_digest
+from unbroken.device.interface import Device
+
+_WORTH_TRIMMING = 32 << 20
+"""Bytes. The planner allows for smaller holes, and a trim also drops the pages of the next step's activations."""
+
+
+class CpuDevice(Device):
+    configure = staticmethod(kernels.configure)
+    probe_kernels = staticmethod(kernels.probe_kernels)
+    seed = staticmethod(seeds.seed_everything)
+    fast_seeder = staticmethod(seeds.fast_seeder)
+    new_sum = staticmethod(fused.FusedSum)
+    add_gradients = staticmethod(fused.add_gradients)
+    is_known_finite = staticmethod(fused.is_known_finite)
+    mark = staticmethod(time.perf_counter)
+
+    def describe(self) -> tuple[str, str]:
+        return kernels.library(), kernels.processor()
+
+    def read(self, numbers: Sequence[float | Tensor]) -> list[float]:
+        return list(map(float, numbers))
+
+    def read_later(self, number: Tensor) -> float:
+        return number.item()
+
+    def hash_tensors(self, tensors: Sequence[Tensor]) -> list[str]:
+        return list(map(tensor_digest, tensors))
+
+    def to_host(self, tensor: Tensor) -> Tensor:
+        return tensor
+
+    def from_host(self, tensor: Tensor) -> Tensor:
+        return tensor
+
+    def seconds_between(self, start: float, end: float) -> float:
+        return end - start
+
+    def preempted_seconds(self) -> float:
+        with suppress(OSError), open("/proc/thread-self/schedstat", "rb") as numbers:
+            return int(numbers.read().split()[1]) / 1e9  # Nanoseconds spent waiting for a core.
+        return 0.0
+
+    def available_memory(self) -> int:
+        """Bytes that this host, or its container, can still give without swapping."""
+        available = int(psutil.virtual_memory().available)
+        with suppress(OSError, ValueError, KeyError):  # There is no cgroup, or its limit is "max".
+            group = Path("/sys/fs/cgroup")
+            limit, used = (int((group / name).read_text()) for name in ("memory.max", "memory.current"))
+            statistics = dict(line.split() for line in (group / "memory.stat").read_text().splitlines())
+            available = min(available, limit - used + int(statistics["inactive_file"]))
+        return available
+
+    def release_memory(self, freed: int) -> None:
+        # Workers normally keep what they free, since the next step needs it again. But layer state arrives in small
+        # frames and ends up in large tensors, which malloc cannot put in the holes that the frames leave.
+        if freed >= _WORTH_TRIMMING:
+            with suppress(AttributeError):  # Only glibc has malloc_trim.
+                ctypes.CDLL(None).malloc_trim(ctypes.c_size_t(0))

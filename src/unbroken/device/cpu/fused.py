@@ -1,0 +1,100 @@
+"""The gradient sum on the CPU. The kernels of _fused.c take one pass over memory where PyTorch takes five.
+
+They are optional: without them, and for the types that they do not cover, `GradientSum` gives the same bits.
+"""
+
+import ctypes
+import math
+from collections.abc import Sequence
+
+import torch
+from torch import Tensor, nn
+
+from unbroken.device.gradient_sum import MAX_SHIFT, GradientSum
+
+try:
+    from unbroken.device.cpu import _fused as kernel
+except ImportError:  # The package was installed without a C compiler.
+    kernel = None  # type: ignore[assignment]
+
+_ORDINARY = (Tensor, nn.Parameter)
+
+
+class _Target(ctypes.Structure):
+    """Mirrors `Target` in _fused.c, which describes the fields."""
+
+    _fields_ = (
+        ("elements", ctypes.c_void_p),
+        ("count", ctypes.c_ssize_t),
+        ("dense_gradients", ctypes.c_void_p),
+        ("factor", ctypes.c_float),
+        ("largest", ctypes.c_float),
+    )
+
+
+class FusedSum(GradientSum):
+    def __init__(self, parameter: Tensor, elements: Tensor, totals: Tensor, rows: int) -> None:
+        super().__init__(parameter, elements, totals, rows)
+        self._array = self.values.numpy() if kernel is not None and self.precision == torch.float32 else None
+        self._is_float32 = kernel is not None and parameter.dtype == torch.float32
+        self._wide = totals.dtype is torch.int64
+        self._target = _Target(
+            self.values.data_ptr(), self.size, self.row_counts[-1:].data_ptr() if rows else None, 0, -1
+        )
+        self.target_address = 0
+        """The address of `_target` during a step in which gradients can go straight to the kernel, or else 0."""
+
+    def begin(self, shift: int) -> None:
+        super().begin(shift)
+        direct = self._is_float32 and abs(shift) <= MAX_SHIFT
+        self.target_address = ctypes.addressof(self._target) if direct else 0
+        self._target.factor, self._target.largest = 2.0**shift if direct else 0.0, -1.0
+
+    def largest_magnitudes(self) -> list[float | Tensor]:
+        return super().largest_magnitudes() + ([] if self._target.largest == -1 else [self._target.largest])
+
+    def squares(self) -> list[float | Tensor]:
+        return [self._sum_of_squares(block) for block in self.total_blocks] if self._is_float32 else super().squares()
+
+    def gradient(self, factor: float) -> Tensor:
+        if not self._is_float32 or self._all_were_sparse() or not _float32_address(self.parameter, self.size):
+            return super().gradient(factor)
+        gradient = torch.empty_like(self.parameter)
+        kernel.scale_totals(gradient.data_ptr(), self.total_values.data_ptr(), self.size, self._wide, factor)
+        return gradient
+
+    def _add_flat(self, values: Tensor) -> float | Tensor:
+        if self._array is None or abs(self.shift) > MAX_SHIFT:
+            return super()._add_flat(values)
+        return kernel.add(self._array, values.contiguous().numpy(force=True), 2.0**self.shift)
+
+    def _sum_of_squares(self, block: Tensor) -> float:
+        squares = torch.empty_like(block, dtype=torch.float64)
+        kernel.square_totals(squares.data_ptr(), block.data_ptr(), block.numel(), self._wide)
+        return squares.sum().item()
+
+
+def add_gradients(gradients: Sequence[tuple[FusedSum, Tensor]], layer: int, micro_batch: int) -> None:
+    """Rounds each gradient into its sum. The contiguous float32 gradients share one call of the kernel."""
+    addresses: list[int] = []
+    for total, gradient in gradients:
+        if total.target_address and (address := _float32_address(gradient, total.size)):
+            addresses += total.target_address, address
+        else:
+            total.add(gradient, layer, micro_batch)
+    if addresses and not kernel.add_all(addresses):
+        for total, gradient in gradients:
+            if total.target_address in addresses and not gradient.to_dense().isfinite().all():
+                total.magnitudes.append((math.nan, layer, micro_batch))
+
+
+def is_known_finite(tensor: Tensor) -> bool:
+    address = _float32_address(tensor, size := tensor.numel())
+    return kernel is not None and address != 0 and kernel.all_finite(address, size)
+
+
+def _float32_address(tensor: Tensor, size: int) -> int:
+    """The address of a tensor of `size` contiguous float32 values in host memory, or 0 for any other tensor."""
+    plain = type(tensor) in _ORDINARY and tensor.dtype is torch.float32 and tensor.layout is torch.strided
+    plain = plain and tensor.is_cpu and tensor.is_contiguous() and not tensor.is_neg() and tensor.numel() == size
+    return tensor.data_ptr() if plain else 0

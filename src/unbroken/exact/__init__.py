@@ -1,1 +1,0 @@
-"""Arithmetic whose result does not depend on the layout."""

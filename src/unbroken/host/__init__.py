@@ -1,1 +1,0 @@
-"""Starts and restarts one machine's processes."""

@@ -1,0 +1,1 @@
+"""The Hugging Face adapter. Users import it as `unbroken.huggingface`."""

@@ -1,0 +1,130 @@
+"""Sums gradients as integers. Integer addition is associative, so any order and any routing give the same bits.
+
+In a step, `Bucket.clear` picks each parameter's scale (fixed_point.py), and the device rounds every micro-batch's
+gradients into `elements`. An all-reduce then fills `totals` with the sum over all replicas, `Bucket.settle` takes the
+norms, and `ParameterView.gradient` turns the totals back into floats.
+"""
+
+import math
+from collections.abc import Sequence
+from itertools import islice
+
+import torch
+from torch import Tensor
+
+from unbroken.device.gradient_sum import GradientSum, times_power_of_two
+from unbroken.device.interface import Device
+from unbroken.numerics import fixed_point
+from unbroken.numerics.layer_state import LayerState, Trainable
+
+_SAMPLE_SIZE = 1024
+"""About this many elements of a gradient are checked for being too small for the integer sum."""
+_MANY_LOST = 0.01
+"""Losing this share of the sample is worth a warning."""
+
+
+class ParameterView:
+    """One parameter's slice of a bucket, with its scale."""
+
+    def __init__(self, trainable: Trainable, total: GradientSum, contributions: int) -> None:
+        """`contributions` is how many gradients all replicas together may add, which limits the bits of each."""
+        self.trainable, self.sum = trainable, total
+        self.scale = trainable.scale
+        self.amax = fixed_point.NO_GRADIENT
+        """The largest amax exponent among all replicas. Like `norm`, it is set by `Bucket.settle`."""
+        self.norm = 0.0
+        self._contributions = contributions
+        self._sample: Tensor | None = None
+        self._spacing = (total.size // _SAMPLE_SIZE) | 1
+
+    @property
+    def shift(self) -> int:
+        return fixed_point.shift(self.scale, self._contributions)
+
+    def clear(self, rescale: bool) -> None:
+        """Picks the scale for a step. With `rescale`, a scale that did not fit moves to the amax exponent it missed."""
+        if not rescale:
+            self.scale = self.trainable.scale
+        elif not fixed_point.fits(self.scale, self.amax):
+            self.scale = self.amax
+        self.sum.begin(self.shift)
+        self._sample = None
+
+    def take_sample(self, gradient: Tensor) -> None:
+        """Keeps evenly spaced elements of one micro-batch's gradient, for `lost_share`."""
+        values = gradient.detach().to_dense()
+        values = torch.view_as_real(values.resolve_conj()) if values.is_complex() else values
+        self._sample = values.reshape(-1)[:: self._spacing].clone()
+
+    def lost_share(self) -> float:
+        """The share of the sample that was rounded to 0 and whose total is negligible too. 0 if that share is small."""
+        if self._sample is None or not fixed_point.fits(self.scale, self.amax):
+            return 0.0
+        scaled = times_power_of_two(self._sample.double().abs(), self.shift)
+        totals = self.sum.total_values[:: self._spacing]
+        lost = (self._sample != 0) & (scaled <= 0.5) & (totals.abs() <= self._contributions)
+        share = int(lost.sum()) / max(len(lost), 1)
+        return share if share >= _MANY_LOST else 0.0
+
+    def copy_of_totals(self) -> Tensor:
+        """The all-reduced sum in the narrowest type that keeps its bits, for another process to `adopt`."""
+        return self.sum.totals.to(torch.float32 if self.sum.precision == torch.float32 else torch.int64, copy=True)
+
+    def adopt(self, totals: Tensor, scale: int, amax: int) -> None:
+        """Takes the result of an all-reduce that this process was not a member of."""
+        self.sum.totals.copy_(totals)
+        self.scale, self.amax = scale, amax
+
+    def gradient(self, factor: float) -> Tensor | None:
+        """The summed gradient times `factor`, or None if no micro-batch gave the parameter a gradient."""
+        return None if self.amax == fixed_point.NO_GRADIENT else self.sum.gradient(math.ldexp(factor, -self.shift))
+
+
+class Bucket:
+    """The gradient sums of some layer states in one buffer, which is all-reduced as a unit."""
+
+    def __init__(
+        self, layer_states: Sequence[LayerState], micro_batches: int, device: Device, preserve_local_sums: bool = False
+    ) -> None:
+        """With `preserve_local_sums` the totals get their own buffer, so that a repair can repeat the all-reduce."""
+        trainables = [(trainable, state.uses) for state in layer_states for trainable in state.trainables]
+        sizes = [trainable.elements for trainable, _ in trainables]
+        wide = any(trainable.parameter.dtype.to_real() == torch.float64 for trainable, _ in trainables)
+        self.total_type = torch.int64 if wide else torch.float32
+        """The narrowest type in which a finished total may be sent."""
+        self.elements = torch.empty(sum(sizes), dtype=torch.int64, device=device.torch_device)
+        """This process's own sums."""
+        self.totals = torch.empty_like(self.elements, dtype=self.total_type) if preserve_local_sums else self.elements
+        """The sums over all replicas, after the all-reduce. They count only to float32's precision, or float64's."""
+        pieces = zip(trainables, self.elements.split(sizes or [0]), self.totals.split(sizes or [0]), strict=False)
+        self.views = [
+            ParameterView(one, device.new_sum(one.parameter, elements, totals, one.rows), micro_batches * uses)
+            for (one, uses), elements, totals in pieces
+        ]
+        self._device = device
+
+    def clear(self, rescale: bool) -> None:
+        self.elements.zero_()
+        for view in self.views:
+            view.clear(rescale)
+
+    def local_amaxes(self) -> list[int]:
+        """Each view's amax exponent, over the gradients that this process added."""
+        magnitudes = self._read([view.sum.largest_magnitudes() for view in self.views])
+        return [max(map(fixed_point.amax_exponent, own), default=fixed_point.NO_GRADIENT) for own in magnitudes]
+
+    def settle(self, amaxes: Sequence[int]) -> None:
+        """Computes the norms. Call it after the all-reduce, with each view's largest amax exponent on any replica."""
+        for view, amax in zip(self.views, amaxes, strict=True):
+            view.amax = amax
+        # A sum whose gradients did not fit its scale is meaningless, and gets a norm of 0.
+        squares = self._read(
+            [view.sum.squares() if fixed_point.fits(view.scale, view.amax) else [] for view in self.views]
+        )
+        for view, own in zip(self.views, squares, strict=True):
+            view.norm = math.ldexp(math.sqrt(math.fsum(own)), -view.shift)
+
+    def _read(self, lists: Sequence[Sequence[float | Tensor]]) -> list[list[float]]:
+        """Waits for the device once for the whole bucket."""
+        numbers = iter(self._device.read([number for own in lists for number in own]))
+        return [list(islice(numbers, len(own))) for own in lists]

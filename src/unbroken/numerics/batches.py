@@ -1,0 +1,125 @@
+"""Loads a micro-batch. The data set's random draws are seeded by position, so every process loads the same batch."""
+
+import time
+from collections.abc import Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any
+
+import numpy
+import torch
+from torch import Tensor
+from torch.utils.data import default_collate
+
+from unbroken.device.host import tensor_digest
+from unbroken.errors import CallRaised, Refused
+from unbroken.job import Job
+from unbroken.numerics.data_order import DataOrder, HeldOut
+from unbroken.numerics.digests import combine, digest, keyed
+from unbroken.numerics.model import Model
+from unbroken.numerics.relations import UNRELATED, Relations, batch_relations
+from unbroken.torch_private import tree_map_only
+
+_RETRY_PAUSES = (0.1, 1.0)
+"""Seconds before each further attempt to load an example, in the preflight and in `reference`."""
+
+
+@dataclass(frozen=True)
+class Batch:
+    """One collated micro-batch, on the model's device."""
+
+    inputs: tuple[Any, ...]
+    """The first layer's positional arguments."""
+    target: Any
+    examples: tuple[int, ...]
+    """The examples' indices in the data set."""
+    hash: int = 0
+    """The hash of the inputs and the target, so that a resume can tell whether the data set has been edited."""
+    relations: Relations = UNRELATED
+    """Which inputs shared memory with each other or with the target, before they were copied."""
+
+
+def data_order(job: Job) -> DataOrder:
+    return DataOrder(len(job.dataset), job.global_batch, job.micro_batch, job.seed, bool(job.shuffle))
+
+
+def held_out(job: Job) -> HeldOut | None:
+    return HeldOut(len(job.eval_dataset), job.micro_batch, job.eval_every) if job.eval_every else None
+
+
+def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int, keep_aliases: bool = False) -> Batch:
+    """With `keep_aliases`, a tensor that occurs twice in the batch stays one tensor, as in a plain loop."""
+    when, indices, examples = f"at step {step}", [], []
+    for position in order.positions(step, micro_batch):
+        indices.append(index := order.example(position))
+        examples.append(_load(model, model.job.dataset, index, "the data set", when, "example", position))
+    return _collate(model, examples, indices, when, step, micro_batch, keep_aliases=keep_aliases)
+
+
+def load_held_out(model: Model, micro_batch: int, when: str) -> Batch:
+    dataset, size = model.job.eval_dataset, model.job.micro_batch
+    indices = list(range(micro_batch * size, min((micro_batch + 1) * size, len(dataset))))
+    examples = [_load(model, dataset, index, "the held-out set", when, "held-out example", index) for index in indices]
+    return _collate(model, examples, indices, when, "held-out", micro_batch)
+
+
+def _load(model: Model, dataset: Any, index: int, name: str, when: str, *key: int | str) -> Any:
+    """Loads one example. Each attempt has the same seed, so a retry gives what the first attempt would have."""
+    where = f"{when}, on example {index}"
+    for pause in _RETRY_PAUSES if model.calls.retries_loads else ():
+        with suppress(CallRaised), model.calls(name, where, *key):
+            return dataset[index]
+        time.sleep(pause)
+    with model.calls(name, where, *key):
+        return dataset[index]
+
+
+def _collate(
+    model: Model, examples: list[Any], indices: list[int], when: str, *key: int | str, keep_aliases: bool = False
+) -> Batch:
+    with model.calls("collate", f"{when}, on examples {indices}", "collate", *key):
+        collated = (model.job.collate or default_collate)(examples)
+    if not isinstance(collated, tuple | list) or len(collated) != 2:
+        raise Refused("Each example of the data set must be a pair (input, target), and so must a collated batch.")
+
+    def copy(tensor: Tensor) -> Tensor:
+        """Copies a tensor, since a layer that works in place must not change the data set."""
+        originals.append(tensor)
+        if not (keep_aliases and id(tensor) in copies):
+            copies[id(tensor)] = tensor.detach().to(model.device.torch_device, copy=True)
+            vars(copies[id(tensor)]).update(vars(tensor))  # The first layer or the loss may read an attribute.
+        return copies[id(tensor)]
+
+    originals, copies = list[Tensor](), dict[int, Tensor]()
+    if type(collated[0]) is type(collated[1]) is Tensor:  # A shortcut for the usual case.
+        inputs, target = map(copy, collated)
+    else:
+        inputs, target = tree_map_only(Tensor, copy, tuple(collated))
+    relations = batch_relations([copies[id(t)] for t in originals] if keep_aliases else originals, inputs)
+    # A list with no tensor in it, such as one of strings, is a single argument.
+    several = isinstance(inputs, tuple | list) and any(isinstance(item, Tensor) for item in inputs)
+    arguments = tuple(inputs) if several else (inputs,)
+    return Batch(arguments, target, tuple(indices), _batch_hash(collated, *key), relations)
+
+
+def _batch_hash(collated: object, *key: int | str) -> int:
+    try:
+        return keyed(*key, example_digest(collated))
+    except (RuntimeError, TypeError, ValueError):  # A tensor without plain bytes, such as a nested one.
+        return 0
+
+
+def example_digest(value: object) -> str:
+    """The hash of an example or a batch. Of an object of an unknown type, only the type's name counts."""
+    match value:
+        case torch.Tensor() if value.layout == torch.strided:
+            return tensor_digest(value)
+        case numpy.ndarray() | numpy.generic() if not value.dtype.hasobject:
+            return digest(value.tobytes())
+        case Mapping():
+            return combine({str(key): example_digest(item) for key, item in value.items()})
+        case tuple() | list():
+            return digest("".join(map(example_digest, value)).encode())
+        case str() | bytes() | int() | float():
+            return digest(repr(value).encode())
+    return digest(type(value).__name__.encode())

@@ -1,0 +1,101 @@
+"""Every call into the user's code goes through here, to be seeded, watched for hangs, and named if it fails."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import torch
+
+from unbroken.device.interface import Device, get_device
+from unbroken.errors import CallRaised, UnbrokenError
+from unbroken.job import Job, load_job
+from unbroken.numerics.digests import keyed, keyed_by_number
+from unbroken.numerics.job_file import JobFile
+from unbroken.torch_private import check_version
+
+
+def open_job(file: JobFile, threads: bool = True) -> Job:
+    """Sets up this process's arithmetic, and loads the job so that its random draws are the same everywhere.
+
+    A process that will fork must pass `threads=False`, since OpenMP's threads do not survive a fork.
+    """
+    check_version()
+    device = get_device(file.arithmetic.device)
+    device.configure(file.arithmetic)
+    torch.set_num_threads(1)
+    device.seed(0)
+    job = load_job(Path(file.path), file.arguments)
+    torch.set_num_threads(file.arithmetic.threads if threads else 1)
+    return job
+
+
+class Calls:
+    """Wraps calls into the user's code: `with calls(name, where, *key): ...`."""
+
+    def __init__(self, seed: int, device: Device, announce: Callable[[str], None] | None = None) -> None:
+        """`announce` is called with each call's name as the call begins, and with "" as it ends."""
+        self.retries_loads = True
+        """Whether an example that raises is loaded again here. In a run, the coordinator has it retried elsewhere."""
+        self.seed_generators = device.fast_seeder()
+        self._seed = seed
+        self._announce = announce or (lambda _: None)
+
+    def __call__(self, name: str, where: str, *key: int | str) -> "_CallScope":
+        """`name` and `where` go into messages. `key` seeds the call, so it must not depend on the layout."""
+        self._announce(name)
+        self.seed_generators(keyed(self._seed, *key))
+        return _CallScope(name, where, self._announce)
+
+    def for_micro_batches(self, name: str, step: int, *key: int | str) -> "MicroBatchCall":
+        """A call that a step makes for each micro-batch. The step and the micro-batch are appended to `key`."""
+        return MicroBatchCall(name, step, keyed_by_number(self._seed, *key, step), self.seed_generators, self._announce)
+
+
+@dataclass(slots=True)
+class MicroBatchCall:
+    """Has the effect of `Calls.__call__`, with all that does not depend on the micro-batch prepared."""
+
+    name: str
+    step: int
+    seed_of: Callable[[int], int]
+    seed_generators: Callable[[int], None]
+    announce: Callable[[str], None]
+
+    def run(self, micro_batch: int, function: Callable[..., Any], arguments: Any, seeded: bool = True) -> Any:
+        """Calls `function(*arguments)`. Pass `seeded=False` only if the function runs none of the user's code."""
+        self.announce(self.name)
+        if seeded:
+            self.seed_generators(self.seed_of(micro_batch))
+        try:
+            return function(*arguments)
+        except BaseException as error:
+            if _is_user_error(error):
+                raise CallRaised(self.name, self.where(micro_batch), error) from None
+            raise
+        finally:
+            self.announce("")
+
+    def where(self, micro_batch: int) -> str:
+        return f"at step {self.step}, on micro-batch {micro_batch}"
+
+
+@dataclass(slots=True)
+class _CallScope:
+    """The context manager of one call. `contextmanager` costs several times as much, and a step makes hundreds."""
+
+    name: str
+    where: str
+    announce: Callable[[str], None]
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        self.announce("")
+        if error is not None and _is_user_error(error):
+            raise CallRaised(self.name, self.where, error) from None
+
+
+def _is_user_error(error: BaseException) -> bool:
+    return isinstance(error, Exception | SystemExit) and not isinstance(error, UnbrokenError | MemoryError)

@@ -1,0 +1,42 @@
+"""Hashes that find accidents: flipped bits, torn files, different jobs. They are no defence against malice."""
+
+from collections.abc import Callable, Mapping
+from typing import Any
+
+import msgspec
+import xxhash
+
+
+class Digests(msgspec.Struct, frozen=True, array_like=True):
+    """The hashes of one layer state."""
+
+    weights: str
+    """The hash of its parameters."""
+    state: str
+    """The hash of all that later steps depend on: parameters, buffers, optimizer state and scales."""
+
+
+def digest(data: Any) -> str:
+    """The hash of anything that exposes a contiguous buffer."""
+    return xxhash.xxh3_128_hexdigest(data)
+
+
+def combine(named: Mapping[str, str]) -> str:
+    """One hash for many named hashes, whatever order they were gathered in."""
+    return digest(msgspec.json.encode(sorted(named.items())))
+
+
+def model_hash(layer_states: Mapping[str, Digests]) -> str:
+    """The `hash` of a step event."""
+    return combine({name: digests.weights for name, digests in layer_states.items()})
+
+
+def keyed(*key: int | str) -> int:
+    """64 random-looking bits that depend on nothing but the key."""
+    return xxhash.xxh3_64_intdigest(repr(key).encode())
+
+
+def keyed_by_number(*key: int | str) -> Callable[[int], int]:
+    """A faster `lambda number: keyed(*key, number)`. The key must not be empty."""
+    template = repr((*key, 0)).encode().replace(b"%", b"%%").removesuffix(b"0)") + b"%d)"
+    return lambda number: xxhash.xxh3_64_intdigest(template % number)

@@ -1,0 +1,70 @@
+"""Forward passes over the held-out set, for the layers that a process holds. The reference and the workers share this.
+
+The seeds leave out the step, so every evaluation sees the same examples and the same random draws.
+"""
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any
+
+import torch
+from torch import nn
+
+from unbroken.numerics.batches import load_held_out
+from unbroken.numerics.model import Model
+from unbroken.numerics.outputs import checked_loss, checked_outputs
+from unbroken.numerics.related_inputs import Watch, guard_of
+from unbroken.numerics.relations import UNRELATED, RelatedInputs, split_relations
+from unbroken.numerics.step_result import Losses
+from unbroken.numerics.tensors import Tensors, dense
+
+
+class Evaluation:
+    """One evaluation of a model that holds the state after `step`."""
+
+    def __init__(self, model: Model, step: int) -> None:
+        self.losses: Losses = {}
+        self._model, self._step = model, step
+        self._guards = {index: guard_of(model, index) for index in model.layers}
+
+    def forward(self, layers: range, micro_batch: int, inputs: Tensors = ()) -> Tensors:
+        """Like `Step.forward`, without gradients. The last layer's loss goes into `losses`."""
+        model, last = self._model, len(self._model.job.layers) - 1
+        when = f"in the evaluation of step {self._step}"
+        where = f"{when}, on micro-batch {micro_batch}"
+        batch = load_held_out(model, micro_batch, when) if layers[0] == 0 or layers[-1] == last else None
+        for index in layers:
+            name, module, guard = model.name(index), model.layers[index], self._guards[index]
+            inputs, relations = split_relations(inputs) if guard else (inputs, UNRELATED)
+            arguments: Sequence[Any] = [t if t is None else t.clone() for t in inputs]
+            if batch and index == 0:
+                arguments, relations = batch.inputs, batch.relations
+            watch = Watch(RelatedInputs(arguments, relations), inputs) if guard and relations else None
+            with model.calls(f"the forward pass of {name}", where, "evaluate", index, micro_batch), eval_mode(module):
+                output = module(*arguments)
+            if batch and index == last:
+                with model.calls("the loss", where, "held-out loss", micro_batch), torch.no_grad():
+                    result = model.job.loss(output, batch.target)
+                loss, count = checked_loss(result)
+                self.losses[micro_batch] = loss.item(), count
+                output = ()
+            outputs = checked_outputs(output, name)
+            if guard and watch:
+                guard.check(watch, outputs, where)
+            passed = guard.with_relations(outputs, watch) if guard else outputs
+            inputs = tuple(t if t is None else dense(t) for t in passed)
+        return inputs
+
+
+@contextmanager
+def eval_mode(layer: nn.Module) -> Iterator[None]:
+    """Eval mode without gradients. Each module gets its own mode back, since some may always be in eval mode."""
+    modes = {module: module.training for module in layer.modules()}
+    layer.eval()
+    try:
+        with torch.no_grad():
+            yield
+    finally:
+        layer.train(modes[layer])
+        for module, training in modes.items():
+            module.training = training

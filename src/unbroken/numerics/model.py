@@ -1,0 +1,194 @@
+"""The layers that one process holds, and their state."""
+
+from collections.abc import Callable, Collection, Mapping
+
+import torch
+from torch import Tensor, nn
+from torch.optim import Optimizer, SparseAdam
+from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+
+from unbroken.device.interface import Device, default_device
+from unbroken.errors import JobFailed, Refused
+from unbroken.job import Job
+from unbroken.numerics.calls import Calls
+from unbroken.numerics.digests import Digests
+from unbroken.numerics.extra_state import ExtraState
+from unbroken.numerics.input_use import InputUses
+from unbroken.numerics.layer_state import LayerState, Trainable, hash_states
+from unbroken.numerics.names import BUILDING, layer_name
+from unbroken.numerics.scheduler_state import SchedulerState
+from unbroken.numerics.state import State
+from unbroken.torch_private import is_persistent
+
+
+def tie_names(job: Job) -> dict[tuple[int, str], str]:
+    """For each use of a tied weight, the name of its layer state: the full name of its first use."""
+    return {(i, name): f"{group[0][0]}.{group[0][1]}" for group in job.tied for i, name in group}
+
+
+class Model:
+    """Starts empty. `build` adds layers and `keep` drops them."""
+
+    def __init__(self, job: Job, calls: Calls, device: Device) -> None:
+        self.job = job
+        self.calls = calls
+        self.device = device
+        self.layers: dict[int, nn.Module] = {}
+        self.layer_states: dict[str, LayerState] = {}
+        self.allowed_uses: Mapping[int, InputUses] | None = None
+        """By layer, from the preflight. Setting it turns on the checks of related_inputs.py in every forward pass."""
+        self._ties = tie_names(job)
+
+    def name(self, index: int) -> str:
+        return layer_name(index, type(self.layers[index]).__name__)
+
+    def digests(self) -> dict[str, Digests]:
+        return dict(zip(self.layer_states, hash_states(self.layer_states.values(), self.device), strict=True))
+
+    def build(self, index: int, at_start: bool) -> None:
+        """Adds a layer as it is before step 1. A tied weight that is already held is reset only if `at_start`."""
+        module = self._module(index)
+        shared: set[Tensor] = set()
+        for (layer, name), tie in self._ties.items():
+            if layer == index:
+                first = tie == f"{index}.{name}"
+                shared.add(self._share(module, index, name, tie, overwrite=first and at_start))
+        own = {f"{index}.{name}": p for name, p in module.named_parameters() if p not in shared}
+        sparse = {m.weight for m in module.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag) and m.sparse}
+        layer_state = self._layer_state(str(index), own, sparse)
+        layer_state.buffers = lambda: _buffers(module, index)
+        layer_state.extra_state = ExtraState(module, index, self.calls, self.device.torch_device)
+        self.layer_states[layer_state.name], self.layers[index] = layer_state, module
+
+    def keep(self, names: Collection[str]) -> None:
+        """Drops every other layer state, except the tied weights of the layers that stay."""
+        self.layers = {index: module for index, module in self.layers.items() if str(index) in names}
+        needed = {*names, *(tie for (index, _), tie in self._ties.items() if index in self.layers)}
+        self.layer_states = {name: layer_state for name, layer_state in self.layer_states.items() if name in needed}
+
+    def make_optimizer(self, name: str, named: list[tuple[str, nn.Parameter]]) -> Optimizer | None:
+        with self.calls(f"{BUILDING} the optimizer for {describe_state(name)}", "at set-up", "optimizer", name):
+            try:
+                optimizer = self.job.optimizer(named)
+            except ValueError as error:
+                # The user's function may pick among the parameters, and find none that it wants in this layer state.
+                if "empty parameter list" in str(error):
+                    return None
+                raise
+        if not isinstance(optimizer, Optimizer):
+            raise Refused(f"optimizer must return a torch.optim.Optimizer, not {type(optimizer).__name__}.")
+        if not (hasattr(optimizer, "state") and hasattr(optimizer, "param_groups")):
+            raise Refused(f"The optimizer {type(optimizer).__name__} has no `state` and `param_groups` to save.")
+        return optimizer
+
+    def make_scheduler(self, name: str, optimizer: Optimizer | None) -> SchedulerState | None:
+        if optimizer is None or self.job.lr_scheduler is None:
+            return None
+        for group in optimizer.param_groups:
+            if isinstance(group.get("lr"), Tensor):  # A scheduler changes it in place, and other layers may share it.
+                group["lr"] = group["lr"].clone()
+        try:
+            # The seed is the same for all layer states, whose schedulers stand for one scheduler of the whole model.
+            with self.calls(f"{BUILDING} the lr_scheduler for {describe_state(name)}", "at set-up", "scheduler"):
+                scheduler = self.job.lr_scheduler(optimizer)
+        except JobFailed as error:
+            raise JobFailed(
+                f"{error}\nEach layer has an optimizer and a scheduler of its own, and this optimizer has "
+                f"{len(optimizer.param_groups)} parameter group(s). If the scheduler takes a value for each group, "
+                "make `optimizer` return all groups for every layer, even empty ones."
+            ) from None
+        if not isinstance(scheduler, LRScheduler):
+            raise Refused(
+                f"lr_scheduler must return one scheduler of torch.optim.lr_scheduler, not {type(scheduler).__name__}. "
+                "Combine several with SequentialLR or ChainedScheduler."
+            )
+        if isinstance(scheduler, ReduceLROnPlateau):
+            raise Refused(
+                "lr_scheduler cannot be ReduceLROnPlateau, whose `step` needs a metric: it is called with no "
+                "arguments after each update. Use a scheduler that depends only on the step."
+            )
+        return SchedulerState(scheduler, optimizer)
+
+    def step_scheduler(self, layer_state: LayerState, step: int) -> None:
+        """Call it after the update of this step."""
+        if scheduler := layer_state.scheduler:
+            name = f"the lr_scheduler of {describe_state(layer_state.name)}"
+            with self.calls(name, f"at step {step}", "scheduler", step):
+                scheduler.step()
+
+    def _module(self, index: int) -> nn.Module:
+        with self.calls(f"{BUILDING} layer {index}", "at set-up", "build", index):
+            module = self.job.layers[index]()
+        if not isinstance(module, nn.Module):
+            raise Refused(f"The builder of layer {index} returned {type(module).__name__}, not an nn.Module.")
+        name = layer_name(index, type(module).__name__)
+        for tensor in (*module.parameters(), *module.buffers()):
+            if nn.parameter.is_lazy(tensor) or tensor.is_meta:
+                raise Refused(f"{name} has weights with no value yet. Give a lazy module its sizes.")
+        for parameter in module.parameters():
+            if parameter.layout != torch.strided:
+                raise Refused(f"{name} has a parameter that is a sparse tensor. Make it dense, or a buffer.")
+            # The builder may have wrapped a tensor that outlives the layer, or one at an unaligned address.
+            if parameter.requires_grad:
+                parameter.data = parameter.data.clone()
+        return module.to(self.device.torch_device)
+
+    def _share(self, module: nn.Module, index: int, name: str, tie: str, overwrite: bool) -> nn.Parameter:
+        """Puts the tied weight in the place of the one that the builder made, and returns it."""
+        try:
+            built = module.get_parameter(name)
+        except AttributeError:
+            where = layer_name(index, type(module).__name__)
+            raise Refused(f"tied names {name!r}, but {where} has no such parameter.") from None
+        if tie not in self.layer_states:
+            built.data = built.data.contiguous()
+            self._add_tie(tie, built)
+        kept = self.layer_states[tie].parameters[tie]
+        if (kept.shape, kept.dtype) != (built.shape, built.dtype):
+            raise Refused(f"The tied weights {tie} and {index}.{name} differ in shape or type.")
+        if kept.requires_grad != built.requires_grad:
+            raise Refused(f"Of the tied weights {tie} and {index}.{name}, only one is frozen. Freeze both or neither.")
+        if overwrite and kept is not built:
+            kept.data.copy_(built.data)
+            self._add_tie(tie, kept)  # A new optimizer, since the old one may have copied the initial value.
+        for owner in module.modules():
+            for attribute, parameter in list(owner.named_parameters(recurse=False, remove_duplicate=False)):
+                if parameter is built:
+                    setattr(owner, attribute, kept)
+        return kept
+
+    def _add_tie(self, tie: str, weight: nn.Parameter) -> None:
+        # Its other uses may be on other workers, so any matrix may turn out to get only sparse gradients.
+        self.layer_states[tie] = self._layer_state(tie, {tie: weight}, sparse={weight} if weight.ndim == 2 else ())
+        self.layer_states[tie].uses = sum(other == tie for other in self._ties.values())
+
+    def _layer_state(self, name: str, parameters: dict[str, nn.Parameter], sparse: Collection[Tensor]) -> LayerState:
+        """A layer state with no buffers and one use. `sparse` has the parameters whose gradients may be sparse."""
+        named = [(full_name, p) for full_name, p in parameters.items() if p.requires_grad]
+        optimizer = self.make_optimizer(name, list(named)) if named else None
+        if isinstance(optimizer, SparseAdam):  # The layer may look rows up without an nn.Embedding.
+            sparse = {p for _, p in named if p.ndim}
+        trainables = [Trainable(full_name, p, rows=len(p) + 1 if p in sparse else 0) for full_name, p in named]
+        scheduler = self.make_scheduler(name, optimizer)
+        return LayerState(name, parameters, dict, trainables, optimizer, scheduler=scheduler, device=self.device)
+
+
+def empty_model(job: Job, announce: Callable[[str], None] | None = None) -> Model:
+    """A model that holds no layer yet. `announce` is as in `Calls`."""
+    device = default_device()
+    return Model(job, Calls(job.seed, device, announce), device)
+
+
+def describe_state(name: str) -> str:
+    """How messages name a layer state."""
+    return f"layer {name}" if name.isdigit() else f"the tied weight {name}"
+
+
+def _buffers(module: nn.Module, index: int) -> State:
+    """A layer's persistent dense buffers. The rest are constants or caches, which the builder makes again."""
+    return {
+        ".".join(filter(None, (str(index), path, name))): buffer
+        for path, owner in module.named_modules(remove_duplicate=False)
+        for name, buffer in owner.named_buffers(recurse=False, remove_duplicate=False)
+        if is_persistent(owner, name) and buffer.layout == torch.strided
+    }

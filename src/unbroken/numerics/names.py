@@ -1,0 +1,8 @@
+"""How messages name layers and calls into the user's code."""
+
+BUILDING = "the builder of"
+"""The prefix of the names of calls that only set things up, and so may take longer than the deadline."""
+
+
+def layer_name(index: int, kind: str) -> str:
+    return f"layer {index} ({kind})"

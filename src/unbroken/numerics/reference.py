@@ -1,0 +1,66 @@
+"""The whole model in one process with no network: the bits that every run must match."""
+
+from collections.abc import Iterator
+
+from unbroken.errors import JobFailed
+from unbroken.numerics.accumulator import Bucket
+from unbroken.numerics.batches import data_order
+from unbroken.numerics.digests import Digests
+from unbroken.numerics.evaluation import Evaluation
+from unbroken.numerics.model import Model, describe_state
+from unbroken.numerics.step import Step
+from unbroken.numerics.step_result import StepResult, combine_step_stats, evaluation_loss, nondeterminism_error
+
+
+def build_whole(model: Model) -> None:
+    """Builds the layers that the model lacks."""
+    for index in range(len(model.job.layers)):
+        if index not in model.layers:
+            model.build(index, at_start=True)
+
+
+def train(
+    model: Model, from_step: int = 0
+) -> Iterator[tuple[Step, dict[str, Digests], dict[str, Digests], StepResult]]:
+    """Trains the whole model. After each update, yields the step, the hashes before and after it, and its result."""
+    build_whole(model)
+    bucket = Bucket(list(model.layer_states.values()), data_order(model.job).micro_batches, model.device)
+    after = model.digests()
+    for number in range(from_step + 1, model.job.steps + 1):
+        step, result = _compute(model, bucket, number)
+        _check_unchanged(model, after, number)
+        step.apply(result)
+        before, after = after, model.digests()
+        yield step, before, after, result
+
+
+def _compute(model: Model, bucket: Bucket, number: int) -> tuple[Step, StepResult]:
+    """One step up to its update. It is computed a second time if its gradients did not fit their scales."""
+    layers = range(len(model.job.layers))
+    for rescale in (False, True):
+        step = Step(model, [bucket], number, rescale)
+        for micro_batch in range(data_order(model.job).micro_batches):
+            step.forward(layers, micro_batch)
+            step.backward(layers, micro_batch)
+        bucket.settle(bucket.local_amaxes())
+        if result := combine_step_stats(number, [step.stats()], model.job.clip_norm):
+            return step, result
+    raise nondeterminism_error(number)
+
+
+def evaluate(model: Model, step: int, micro_batches: int) -> tuple[float | None, int | float]:
+    """The loss and count on the held-out set, for a model that holds the state after `step`."""
+    evaluation, digests = Evaluation(model, step), model.digests()
+    for micro_batch in range(micro_batches):
+        evaluation.forward(range(len(model.job.layers)), micro_batch)
+    _check_unchanged(model, digests, step)
+    return evaluation_loss([evaluation.losses])
+
+
+def _check_unchanged(model: Model, digests: dict[str, Digests], step: int) -> None:
+    for name, now in model.digests().items():
+        if now != digests[name]:
+            raise JobFailed(
+                f"The job failed at step {step}: the state of {describe_state(name)} changed between two updates. "
+                "A layer may not change its own parameters or buffers."
+            )

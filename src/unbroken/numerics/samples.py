@@ -1,0 +1,120 @@
+"""What a worker records of its work, so that another process can compute it again in a spot check.
+
+The result of a layer's passes must depend only on its weights, its inputs, the step and the micro-batch. A process
+with another history, on another machine, therefore has to get the same bits. journal/spot-checks.md has the design.
+"""
+
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, field
+
+import msgspec
+import torch
+from torch import Tensor, nn
+
+from unbroken.device.host import tensor_digest
+from unbroken.numerics.digests import keyed
+from unbroken.numerics.step_result import StepResult
+from unbroken.numerics.tensors import Tensors
+
+Named = dict[str, Tensor | None]
+
+
+class PassSample(msgspec.Struct, frozen=True, tag=True):
+    """One micro-batch through one layer. Its tensors are the layer's weights, its inputs and its outputs' gradients."""
+
+    step: int
+    layer: int
+    micro_batch: int
+    weights: dict[str, str]
+    """By layer state, the agreed hash of its parameters. A sample whose weights have another hash proves nothing."""
+    results: dict[str, str]
+    """Hashes of what the worker computed, by a description such as "output 0", in the order of computation."""
+
+
+class UpdateSample(msgspec.Struct, frozen=True, tag=True):
+    """One layer state's update. Its tensors are the state before the update and the summed gradients."""
+
+    result: StepResult
+    layer_state: str
+    scales: list[tuple[int, int]]
+    """The scale and the amax exponent of each summed gradient."""
+    before: str
+    after: str
+    """The state hashes before and after the update."""
+
+
+Sample = PassSample | UpdateSample
+
+
+@dataclass
+class Recording:
+    """Follows one micro-batch through one layer. It copies and hashes at once, since a layer may reuse its buffers."""
+
+    tensors: Named = field(default_factory=dict)
+    results: dict[str, str] = field(default_factory=dict)
+    complete: bool = False
+
+    def forward(self, inputs: Tensors, outputs: Tensors, is_loss: bool) -> None:
+        self._copy("input", inputs)
+        self._hash({"the loss" if is_loss else f"output {place}": t for place, t in enumerate(outputs)})
+
+    def backward(self, output_gradients: Tensors, input_gradients: Tensors) -> None:
+        self._hash({f"the gradient of input {place}": t for place, t in enumerate(input_gradients)})
+        if all(t is None or t.layout == torch.strided for t in output_gradients):  # Only dense tensors can be sent.
+            self._copy("gradient", output_gradients)
+            self.complete = True
+
+    def parameter_gradients(self, module: nn.Module, returned: Mapping[int, Tensor]) -> None:
+        """Hashes the gradients in `.grad`, or those that one half of a split backward pass `returned`, by `id`."""
+        self._hash({f"the gradient of {name}": returned.get(id(p), p.grad) for name, p in module.named_parameters()})
+
+    def _copy(self, kind: str, tensors: Tensors) -> None:
+        for place, t in enumerate(tensors):
+            self.tensors[f"{kind} {place}"] = t if t is None else t.detach().clone().requires_grad_(t.requires_grad)
+
+    def _hash(self, tensors: Mapping[str, Tensor | None]) -> None:
+        self.results |= {name: _digest(tensor) for name, tensor in tensors.items() if tensor is not None}
+
+
+class Sampler:
+    """Chooses which of a step's passes are recorded. A step with no sampler records nothing."""
+
+    def __init__(self, chosen: Mapping[int, int], also: Collection[int] = ()) -> None:
+        """`chosen` has a micro-batch for each layer. The layers in `also` record the first that they compute too."""
+        self.recordings: dict[tuple[int, int], Recording] = {}
+        """By layer and micro-batch."""
+        self.first: dict[int, int] = {}
+        """This worker's first micro-batch in each layer of `also`."""
+        self.chosen, self._also = chosen, also
+
+    def begin(self, layer: int, micro_batch: int) -> Recording | None:
+        """A new recording if this forward pass is to be recorded."""
+        if layer in self._also:
+            self.first.setdefault(layer, micro_batch)
+        if micro_batch not in (self.chosen.get(layer), self.first.get(layer)):
+            return None
+        recording = self.recordings[layer, micro_batch] = Recording()
+        return recording
+
+    def forget(self, layer: int, micro_batch: int) -> None:
+        """Drops the recording of an offloaded micro-batch. The worker that takes it records it, if it is chosen."""
+        self.recordings.pop((layer, micro_batch), None)
+        if self.first.get(layer) == micro_batch:
+            del self.first[layer]
+
+
+def chosen_micro_batch(step: int, layer: int, micro_batches: int) -> int:
+    """The micro-batch to record. All workers agree, so a layer is checked once a step however many replicas it has."""
+    return keyed("spot check", step, layer) % micro_batches
+
+
+def tensors_of(kind: str, tensors: Named) -> Tensors:
+    """The inputs or the gradients that a `Recording` copied."""
+    return tuple(tensor for name, tensor in tensors.items() if name.partition(" ")[0] == kind)
+
+
+def _digest(tensor: Tensor) -> str:
+    if tensor.is_sparse:
+        tensor = tensor.detach().coalesce()
+        return tensor_digest(tensor.indices()) + tensor_digest(tensor.values())
+    return tensor_digest(tensor if tensor.layout == torch.strided else tensor.detach().to_dense())

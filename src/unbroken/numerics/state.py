@@ -1,0 +1,118 @@
+"""State as named tensors: the one form in which it is hashed, sent and saved.
+
+Everything else is flattened into JSON, whose bytes are stored as one more tensor.
+"""
+
+import json
+from collections.abc import Mapping
+from typing import Any, TypeVar
+
+import torch
+from torch import Tensor
+
+from unbroken.device.host import memory_of
+from unbroken.errors import Refused
+from unbroken.numerics.tensors import dense
+from unbroken.torch_private import sparse_pieces
+
+State = dict[str, Tensor]
+"""Tensors that `nn.Sequential(*layers)` loads have its names for them. Every other name starts with `EXTRA`."""
+EXTRA = "@"
+SCALARS = frozenset([type(None), bool, int, float, str])
+_T = TypeVar("_T")
+
+
+def storable(tensor: Tensor) -> Tensor:
+    """safetensors has no complex128, so such a tensor is kept as pairs of float64."""
+    return torch.view_as_real(tensor.detach()) if tensor.dtype == torch.complex128 else tensor.detach()
+
+
+def write_json(value: Any) -> Tensor:
+    return torch.frombuffer(bytearray(json.dumps(value).encode()), dtype=torch.uint8)
+
+
+def read_json(tensor: Tensor) -> Any:
+    return json.loads(bytes(memory_of(tensor)))
+
+
+def flatten(value: object, name: str, tensors: State) -> Any:
+    """`value` as JSON, with its tensors moved into `tensors`."""
+    match value:
+        case _ if type(value) in SCALARS:  # A shortcut: the state is flattened for each hash, three times a step.
+            return value
+        case dict() if type(value) is dict and set(map(type, value)) <= {str}:  # Also a shortcut.
+            return {
+                "items": [
+                    [k, v if type(v) in SCALARS else flatten(v, f"{name}.{k}", tensors)] for k, v in value.items()
+                ]
+            }
+        case Tensor(dtype=torch.float32, layout=torch.strided) if value.is_contiguous() and not value.is_neg():
+            tensors[name] = value.detach()
+            return {"tensor": name, "strides": value.stride(), "cpu": value.is_cpu}
+        case int() | float() | str():
+            return value
+        case Tensor() if value.is_sparse:
+            pieces = flatten(sparse_pieces(value), name, tensors)
+            return {"sparse": pieces, "shape": value.shape, "coalesced": value.is_coalesced()}
+        case Tensor(dtype=torch.complex128):
+            return {"complex": flatten(storable(value), name, tensors)}
+        case Tensor() if value.layout == torch.strided:
+            tensors[name] = dense(value)
+            return {"tensor": name, "strides": tensors[name].stride(), "cpu": value.is_cpu}
+        case list() | tuple():
+            items = [flatten(item, f"{name}.{i}", tensors) for i, item in enumerate(value)]
+            return items if isinstance(value, list) else {"tuple": items}
+        case Mapping() if all(isinstance(key, str | int) for key in value):
+            return {"items": [[k, flatten(value[k], f"{name}.{k}", tensors)] for k in value]}
+        case torch.dtype():
+            return {"dtype": str(value).removeprefix("torch.")}
+    raise Refused(
+        f"The optimizer keeps a {type(value).__name__} in {name.removeprefix(EXTRA)}, which cannot be saved. "
+        "Its state may hold only tensors, numbers, strings, and lists or dictionaries of them."
+    )
+
+
+def unflatten(value: Any, tensors: State, device: torch.device) -> Any:
+    """The inverse of `flatten`. The tensors are copied."""
+    match value:
+        case {"tensor": name, "strides": strides, "cpu": cpu}:
+            saved = tensors[name]
+            place = "cpu" if cpu else device
+            return torch.empty_strided(saved.shape, strides, dtype=saved.dtype, device=place).copy_(saved)
+        case {"sparse": pieces, "shape": shape, "coalesced": coalesced}:
+            indices, values = unflatten(pieces, tensors, device)
+            return torch.sparse_coo_tensor(indices, values, shape, is_coalesced=coalesced, check_invariants=True)
+        case {"complex": pairs}:
+            return torch.view_as_complex(unflatten(pairs, tensors, device))
+        case {"tuple": items}:
+            return tuple(unflatten(items, tensors, device))
+        case {"items": items}:
+            return {key: unflatten(item, tensors, device) for key, item in items}
+        case {"dtype": name}:
+            return getattr(torch, name)
+        case list():
+            return [unflatten(item, tensors, device) for item in value]
+    return value
+
+
+def savable(values: Mapping[str, Any]) -> dict[str, Any]:
+    """The items that can be flattened, sorted. Others, such as functions, are constants that the job sets again."""
+    return dict(sorted(item for item in values.items() if type(item[1]) in SCALARS or _can_flatten(item[1])))
+
+
+def _can_flatten(value: object) -> bool:
+    try:
+        flatten(value, "", {})
+    except Refused:
+        return False
+    return True
+
+
+def nested(outermost: _T, kind: type[_T]) -> list[_T]:
+    """An optimizer or a scheduler, and all others of its `kind` that it holds in an attribute, or in a list there."""
+    found = [outermost]
+    for outer in found:
+        for value in vars(outer).values():
+            held = value if isinstance(value, list | tuple) else [value]
+            found += [inner for inner in held if isinstance(inner, kind) and inner not in found]
+    return found

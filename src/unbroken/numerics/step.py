@@ -1,0 +1,317 @@
+"""The arithmetic of one training step, for the layers that a process holds. The reference and the workers share it.
+
+In order: `forward` and `backward` for each micro-batch, an all-reduce of the buckets, `stats`, and `apply`.
+
+Each layer has its own autograd graph and gets fresh copies of its inputs, so it cannot tell whether a stage boundary
+lies next to it. In training, the tuples that `forward` takes and returns end with metadata that says
+which of their tensors would share memory or an autograd graph in a plain loop: see relations.py.
+"""
+
+import math
+from collections.abc import Container, Sequence
+from statistics import median
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from unbroken.device.interface import Mark
+from unbroken.numerics import fixed_point, split_backward
+from unbroken.numerics.accumulator import Bucket, ParameterView
+from unbroken.numerics.batches import Batch, data_order, load_batch
+from unbroken.numerics.model import Model, describe_state
+from unbroken.numerics.outputs import checked_loss, checked_outputs, sum_unless_finite
+from unbroken.numerics.related_inputs import Watch, guard_of
+from unbroken.numerics.relations import UNRELATED, RelatedInputs, split_relations
+from unbroken.numerics.samples import Recording, Sampler
+from unbroken.numerics.step_result import Losses, NonFinite, StepResult, StepStats, data_hash
+from unbroken.numerics.tensors import Tensors, dense
+from unbroken.torch_private import hooks_registered
+
+_RANGE_EVERY = 128
+"""`beyond_range` checks the gradients at steps 1, 2, 4 and so on, and at every multiple of this."""
+_Interval = tuple[Mark, Mark]
+
+
+class _Layer:
+    """One layer's share of a step. A pass starts with cold CPU caches, so all it needs is prepared in advance."""
+
+    def __init__(self, model: Model, index: int, step: int, views: dict[int, ParameterView]) -> None:
+        self.index, self.name, self.module = index, model.name(index), model.layers[index]
+        self.guard = guard_of(model, index)
+        self.weights: dict[int, Tensor] = {id(p): p for p in self.module.parameters() if id(p) in views}
+        self.sums = {key: views[key].sum for key in self.weights}
+        """The parameters that are trained, and their gradient sums. Both are by the parameter's `id`."""
+        self.forward = model.calls.for_micro_batches(f"the forward pass of {self.name}", step, "forward", index)
+        self.backward = model.calls.for_micro_batches(f"the backward pass of {self.name}", step, "backward", index)
+        self.graphs: dict[int, tuple[Tensors, Tensors]] = {}
+        """By micro-batch: the leaves that stand for the inputs, and the outputs."""
+        self.splittable = split_backward.can_split(self.weights.values())
+        """Becomes False once a forward pass registers a hook, since the hook may outlive that pass."""
+        self.postponed: dict[int, split_backward.SecondHalf] = {}
+        self.forward_times: list[_Interval] = []
+        self.backward_times: list[_Interval] = []
+        """Split passes are left out."""
+
+    def plan_split(self, micro_batch: int) -> split_backward.Split | None:
+        return split_backward.plan_split(self.graphs[micro_batch][1], self.weights) if self.splittable else None
+
+
+class Step:
+    """The passes and gradient sums of step `number`. No layer state changes before `apply`."""
+
+    def __init__(
+        self,
+        model: Model,
+        buckets: Sequence[Bucket],
+        number: int,
+        rescale: bool = False,
+        sampler: Sampler | None = None,
+    ) -> None:
+        """`rescale` is for a second attempt, after gradients did not fit their scales. See `ParameterView.clear`."""
+        self.number = number
+        self.buckets = buckets
+        self.sampler = sampler
+        self._model, self._device = model, model.device
+        self._order = data_order(model.job)
+        self._last = len(model.job.layers) - 1
+        self._views = {id(view.trainable.parameter): view for bucket in buckets for view in bucket.views}
+        self._layers = {index: _Layer(model, index, number, self._views) for index in model.layers}
+        self._loss = model.calls.for_micro_batches("the loss", number, "loss")
+        self._losses: dict[int, tuple[float | Tensor, float]] = {}
+        self._summing_times: list[_Interval] = []
+        self._checks_range = number.bit_count() == 1 or number % _RANGE_EVERY == 0
+        self.examples: dict[int, tuple[int, ...]] = {}
+        """The indices in the data set that this process has loaded, by micro-batch."""
+        self.batch_relations = UNRELATED
+        """The relations of the first layer's latest inputs."""
+        self._batch_hashes: dict[int, int] = {}
+        self._output_sums: dict[tuple[int, int], Tensor] = {}
+        """By layer and micro-batch. They serve only to name the first layer whose output was not finite."""
+        for bucket in buckets:
+            bucket.clear(rescale)
+        for view in self._views.values():
+            view.trainable.parameter.grad = None  # A backward pass that raised may have left one.
+
+    @property
+    def losses(self) -> Losses:
+        """The losses that this process has computed so far."""
+        values = self._device.read([loss for loss, _ in self._losses.values()])
+        return {batch: (value, count) for (batch, (_, count)), value in zip(self._losses.items(), values, strict=True)}
+
+    def forward(self, layers: range, micro_batch: int, inputs: Tensors = ()) -> Tensors:
+        """Runs a model chunk. The model's first layer loads its own inputs, and its last returns nothing."""
+        batch, mark = None, self._device.mark
+        for index in layers:
+            layer, start = self._layers[index], mark()
+            if batch is None and index in (0, self._last):
+                batch = load_batch(self._model, self._order, self.number, micro_batch)
+            inputs = self._forward(layer, micro_batch, inputs, batch)
+            layer.forward_times.append((start, mark()))
+        return () if layers[-1] == self._last else inputs
+
+    def backward(self, layers: range, micro_batch: int, gradients: Tensors = (), split: Container[int] = ()) -> Tensors:
+        """Adds the parameters' gradients to their sums, and returns the gradients of the chunk's inputs.
+
+        The layers in `split` leave some of their work for `backward_weights`.
+        """
+        # Planned for all layers at once, only because that is faster: the planning code stays in the CPU's caches.
+        plans = [self._layers[index].plan_split(micro_batch) if index in split else None for index in layers]
+        mark = self._device.mark
+        for index in reversed(layers):
+            layer, start = self._layers[index], mark()
+            gradients = self._backward(layer, micro_batch, gradients, plans.pop(), index != layers[-1])
+            if index not in split:
+                layer.backward_times.append((start, mark()))
+        return gradients
+
+    def backward_weights(self, layers: range, micro_batch: int) -> None:
+        """Computes the weights' gradients that a split backward pass postponed."""
+        for index in layers:
+            layer = self._layers[index]
+            if work := layer.postponed.pop(micro_batch, None):
+                returned = layer.backward.run(micro_batch, split_backward.backward_weights, (work,), seeded=False)
+                self._add_gradients(layer, micro_batch, returned)
+
+    def forget(self, layers: range, micro_batch: int) -> None:
+        """Undoes a forward pass that did not reach the loss, so that another worker can take the micro-batch."""
+        for index in layers:
+            del self._layers[index].graphs[micro_batch]
+            if self.sampler:
+                self.sampler.forget(index, micro_batch)
+        if layers[0] == 0:
+            del self.examples[micro_batch], self._batch_hashes[micro_batch]
+
+    def inputs_read(self, index: int, micro_batch: int) -> set[int]:
+        """Between a layer's two passes: the positions of the inputs from which autograd computed an output."""
+        leaves, outputs = self._layers[index].graphs[micro_batch]
+        return RelatedInputs(leaves, UNRELATED).read_for(outputs)
+
+    def layer_seconds(self) -> dict[int, float]:
+        """By layer, the median seconds of a forward pass plus those of a backward pass."""
+        return {
+            index: median(self._seconds(layer.forward_times)) + median(self._seconds(layer.backward_times))
+            for index, layer in self._layers.items()
+            if layer.backward_times
+        }
+
+    def summing_seconds(self) -> float:
+        """The time spent on adding gradients to their sums since the last call of this method."""
+        intervals, self._summing_times = self._summing_times, []
+        return sum(self._seconds(intervals))
+
+    def views_of(self, name: str) -> list[ParameterView]:
+        """The gradient sums of a layer state's parameters."""
+        return [self._views[id(trainable.parameter)] for trainable in self._model.layer_states[name].trainables]
+
+    def stats(self) -> StepStats:
+        """What this process knows of the step, for `combine_step_stats`. Call it after the buckets' all-reduce."""
+        views, losses = self._views.values(), self.losses
+        finite = all(view.amax != fixed_point.NOT_FINITE for view in views)
+        finite &= all(math.isfinite(loss) for loss, _ in losses.values())
+        fits = all(fixed_point.fits(view.scale, view.amax) for view in views)
+        norms = {name: math.hypot(*(view.norm for view in self.views_of(name))) for name in self._model.layer_states}
+        cause, data = self._first_non_finite(losses, finite), data_hash(self._batch_hashes.values())
+        return StepStats(losses, self.examples, norms, fits, finite, cause, data, self.beyond_range())
+
+    def beyond_range(self) -> str:
+        """A warning if the sums have lost many elements of a gradient. Call it after the all-reduce."""
+        for view in self._views.values():
+            if share := view.lost_share():
+                return (
+                    f"At step {self.number}, {share:.0%} of the elements of the gradient of {view.trainable.name} were "
+                    "lost in its integer sum, being some 1e13 times smaller than the largest. The run stays exact, but "
+                    "a plain loop would train them if the optimizer scales them up, as Adam does with a tiny eps. If "
+                    "they matter, make them a parameter of their own."
+                )
+        return ""
+
+    def apply(self, result: StepResult, only: Container[str] | None = None) -> None:
+        """Turns the sums into gradients, and steps the optimizer of each layer state, or `only` those named."""
+        model, where = self._model, f"at step {self.number}"
+        rate = None
+        if model.job.learning_rate is not None:
+            with model.calls("learning_rate", where, "rate", self.number):
+                rate = float(model.job.learning_rate(self.number - 1))
+        for name, layer_state in model.layer_states.items():
+            if only is not None and name not in only:
+                continue
+            for trainable in layer_state.trainables:
+                view = self._views[id(trainable.parameter)]
+                trainable.parameter.grad = view.gradient(result.factor)
+                trainable.scale = fixed_point.next_scale(trainable.scale, view.amax)
+            if layer_state.optimizer is not None:
+                with model.calls(f"the update of {describe_state(name)}", where, "update", self.number, name):
+                    for group in layer_state.optimizer.param_groups if rate is not None else ():
+                        group["lr"] = rate
+                    layer_state.optimizer.step()
+                model.step_scheduler(layer_state, self.number)
+            for trainable in layer_state.trainables:
+                trainable.parameter.grad = None
+
+    def _forward(self, layer: _Layer, micro_batch: int, inputs: Tensors, batch: Batch | None) -> Tensors:
+        index, guard, relations, watch = layer.index, layer.guard, UNRELATED, None
+        if guard and len(inputs) > 1:
+            inputs, relations = split_relations(inputs)
+        # The leaves cut the graph, and collect the inputs' gradients. The layer gets copies, which it may overwrite.
+        leaves = tuple([None if t is None else dense(t).requires_grad_(t.requires_grad) for t in inputs])
+        arguments: Sequence[Any] = [None if leaf is None else leaf.clone() for leaf in leaves]
+        if index == 0 and batch is not None:
+            arguments, self.examples[micro_batch] = batch.inputs, batch.examples
+            self._batch_hashes[micro_batch], relations = batch.hash, batch.relations
+            self.batch_relations = relations
+        if guard and relations:
+            watch = Watch(RelatedInputs(arguments, relations), leaves)
+        hooks = hooks_registered()  # The watch removes its hooks again, unless the layer registers one.
+        output = layer.forward.run(micro_batch, layer.module, arguments)
+        unchecked = output
+        if index == self._last and batch is not None:
+            output, count = checked_loss(self._loss.run(micro_batch, self._model.job.loss, (output, batch.target)))
+            self._losses[micro_batch] = (loss := self._device.read_later(output), count)
+            if isinstance(loss, float) and math.isfinite(loss):
+                unchecked = None  # Logits are often the model's largest tensor, so they are read only if need be.
+        if (total := sum_unless_finite(unchecked, self._device)) is not None:
+            self._output_sums[index, micro_batch] = total
+        outputs = checked_outputs(output, layer.name)
+        layer.graphs[micro_batch] = leaves, outputs
+        if guard and watch:
+            guard.check(watch, outputs, layer.forward.where(micro_batch))
+        layer.splittable &= hooks == hooks_registered()
+        if self.sampler and (recording := self.sampler.begin(index, micro_batch)):
+            recording.forward(leaves, outputs, is_loss=index == self._last)
+        return guard.with_relations(outputs, watch) if guard and index != self._last else outputs
+
+    def _backward(
+        self, layer: _Layer, micro_batch: int, gradients: Tensors, split: split_backward.Split | None, owned: bool
+    ) -> Tensors:
+        """`owned` says that the gradients come straight from the next layer, so that no caller holds them."""
+        leaves, outputs = layer.graphs.pop(micro_batch)
+        if layer.index == self._last:
+            gradients, owned = tuple([torch.ones_like(loss) for loss in outputs if loss is not None]), True
+        recording = self._recording(layer.index, micro_batch)
+        roots, incoming = [], []
+        for output, gradient in zip(outputs, gradients, strict=True):
+            if output is not None and gradient is not None and output.requires_grad:
+                roots.append(output)
+                # A hook may change a gradient in place, and a repair or a recording may need the original.
+                disposable = owned and not recording and split_backward.is_as_good_as_a_copy(gradient)
+                incoming.append(gradient if disposable else gradient.clone())
+        returned = None
+        if roots and split:
+            halves = layer.backward.run(micro_batch, split_backward.backward_inputs, (roots, incoming, leaves, split))
+            returned, layer.postponed[micro_batch] = halves
+        elif roots:
+            layer.backward.run(micro_batch, split_backward.backward, (roots, incoming))
+        self._add_gradients(layer, micro_batch, returned)
+        if returned is None:
+            results = tuple([None if leaf is None else leaf.grad for leaf in leaves])
+        else:
+            results = tuple([None if leaf is None else returned.get(id(leaf)) for leaf in leaves])
+        if recording:
+            recording.backward(() if layer.index == self._last else gradients, results)
+        return results
+
+    def _recording(self, index: int, micro_batch: int) -> Recording | None:
+        return self.sampler.recordings.get((index, micro_batch)) if self.sampler else None
+
+    def _add_gradients(self, layer: _Layer, micro_batch: int, returned: split_backward.Gradients | None) -> None:
+        """Adds the gradients that one half of a split backward pass `returned`, or else those in `.grad`."""
+        if recording := self._recording(layer.index, micro_batch):
+            recording.parameter_gradients(layer.module, returned or {})
+        device, sums = self._device, layer.sums
+        start = device.mark()
+        if returned is None:
+            gradients = []
+            for key, parameter in layer.weights.items():
+                if (gradient := parameter.grad) is not None:
+                    parameter.grad = None
+                    gradients.append((sums[key], gradient))
+        else:
+            gradients = [(sums[key], gradient) for key, gradient in returned.items() if key in sums]
+        if micro_batch == 0 and self._checks_range:
+            for total, gradient in gradients:
+                self._views[id(total.parameter)].take_sample(gradient)
+        device.add_gradients(gradients, layer.index, micro_batch)
+        self._summing_times.append((start, device.mark()))
+
+    def _seconds(self, intervals: Sequence[_Interval]) -> list[float]:
+        return [self._device.seconds_between(start, end) for start, end in intervals]
+
+    def _first_non_finite(self, losses: Losses, finite: bool) -> NonFinite | None:
+        """The first number that was not finite, in the order of computation: outputs, the loss, then gradients."""
+        found: list[tuple[int, str, int]] = []
+        if self._output_sums and not torch.stack(list(self._output_sums.values())).isfinite().all():
+            for (index, micro_batch), total in self._output_sums.items():
+                if not total.isfinite():
+                    found.append((index, f"the output of {self._layers[index].name}", micro_batch))
+        loss_rank = self._last + 1  # Ranks go on rising as the gradients go back down the layers.
+        found += [(loss_rank, "the loss", m) for m, (loss, _) in losses.items() if not math.isfinite(loss)]
+        for view in () if finite else self._views.values():
+            for index, micro_batch in view.sum.not_finite_at():
+                what = f"the gradient of {view.trainable.name} in {self._layers[index].name}"
+                found.append((2 * loss_rank - index, what, micro_batch))
+        if not found:
+            return None
+        rank, what, micro_batch = min(found)
+        examples = [self._order.example(p) for p in self._order.positions(self.number, micro_batch)]
+        return NonFinite(rank, f"{what}, on examples {examples}")

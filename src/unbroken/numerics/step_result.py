@@ -1,0 +1,103 @@
+"""Combines the workers' step statistics into the step's loss, count and norm. Their order does not matter."""
+
+import math
+from collections.abc import Iterable, Sequence
+
+import msgspec
+
+from unbroken.errors import JobFailed
+
+Losses = dict[int, tuple[float, float]]
+"""Summed loss and count, by micro-batch."""
+
+
+class NonFinite(msgspec.Struct, frozen=True, order=True):
+    """Where a number was not finite. The lowest `compute_order` came first, and so is closest to the cause."""
+
+    compute_order: int
+    text: str
+
+
+class StepStats(msgspec.Struct, frozen=True):
+    """What one worker knows once the gradients of a step are summed."""
+
+    losses: Losses
+    examples: dict[int, tuple[int, ...]]
+    """The indices that were loaded, by micro-batch."""
+    norms: dict[str, float]
+    """The norm of each layer state's summed gradient, before the division by the count."""
+    fits: bool
+    """Whether every gradient fitted its scale. If not, the step has to be computed again with new scales."""
+    finite: bool
+    non_finite: NonFinite | None
+    data: int = 0
+    """The `data_hash` of the micro-batches that were loaded."""
+    beyond_range: str = ""
+    """A warning, if a gradient had elements too small for the integer sum."""
+
+
+class StepResult(msgspec.Struct, frozen=True):
+    """The result of a step, which is all that a worker needs to apply it."""
+
+    step: int
+    loss: float
+    count: int | float
+    grad_norm: float
+    factor: float
+    """What the summed gradient is multiplied by: the clipping factor, divided by the count."""
+    examples: tuple[int, ...]
+    data: int = 0
+    """The `data_hash` of all the step's micro-batches."""
+
+
+def data_hash(hashes: Iterable[int]) -> int:
+    """Combines the hashes of micro-batches. A sum, so that it does not matter which worker loaded which."""
+    return sum(hashes) % 2**64
+
+
+def combine_step_stats(step: int, all_stats: Sequence[StepStats], clip_norm: float | None) -> StepResult | None:
+    """Combines all workers' statistics. None means that the step must be computed again, with new scales."""
+    if not all(stats.finite for stats in all_stats):
+        causes = sorted(stats.non_finite for stats in all_stats if stats.non_finite)
+        detail = f" First seen in {causes[0].text}." if causes else ""
+        raise JobFailed(f"The job failed at step {step}: the loss or a gradient is not finite.{detail}")
+    if not all(stats.fits for stats in all_stats):
+        return None
+    losses = [pair for stats in all_stats for pair in stats.losses.values()]
+    count = math.fsum(count for _, count in losses)
+    divisor = count or 1.0
+    norms = {name: norm for stats in all_stats for name, norm in stats.norms.items()}
+    norm = math.hypot(*(norms[name] for name in sorted(norms))) / divisor
+    clip = 1.0 if clip_norm is None else min(1.0, clip_norm / (norm + 1e-6))
+    loaded = sorted(item for stats in all_stats for item in stats.examples.items())
+    return StepResult(
+        step=step,
+        loss=math.fsum(loss for loss, _ in losses) / divisor,
+        count=_as_int(count),
+        grad_norm=norm,
+        factor=clip / divisor,
+        examples=tuple(index for _, indices in loaded for index in indices),
+        data=data_hash(stats.data for stats in all_stats),
+    )
+
+
+def evaluation_loss(shares: Iterable[Losses]) -> tuple[float | None, int | float]:
+    """The loss and count of an evaluation. A loss that is not finite is None, and does not stop the training."""
+    losses = [pair for share in shares for pair in share.values()]
+    count = math.fsum(count for _, count in losses)
+    finite = all(math.isfinite(loss) for loss, _ in losses)
+    mean = math.fsum(loss for loss, _ in losses) / (count or 1.0) if finite else math.nan
+    return mean if math.isfinite(mean) else None, _as_int(count)
+
+
+def _as_int(count: float) -> int | float:
+    """The count as an int if it is a whole number that fits in a message."""
+    return int(count) if count.is_integer() and count < 2**63 else count
+
+
+def nondeterminism_error(step: int) -> JobFailed:
+    """The error for a step whose gradients did not fit the scales that its first attempt chose."""
+    return JobFailed(
+        f"The job failed at step {step}: computed twice, it gave different gradients. Some layer or the data "
+        "set keeps state between calls, or has a source of random numbers of its own."
+    )

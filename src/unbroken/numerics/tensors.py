@@ -1,0 +1,26 @@
+"""The memory layout that every layer's inputs are given, whether or not they crossed the network."""
+
+from collections.abc import Sequence
+
+from torch import Tensor
+
+Tensors = tuple[Tensor | None, ...]
+"""What passes between two layers, forward or backward."""
+
+
+def is_dense(shape: Sequence[int], strides: Sequence[int]) -> bool:
+    """Whether the elements fill one block of memory, in any order of dimensions, with no gap or overlap."""
+    expected = 1
+    for stride, size in sorted(zip(strides, shape, strict=True)):
+        if size > 1 and stride != expected:
+            return 0 in shape
+        expected *= size
+    return True
+
+
+def dense(tensor: Tensor) -> Tensor:
+    """The tensor, detached, in one block of memory with the same order of dimensions, as a socket would deliver it."""
+    tensor = tensor.detach()
+    if tensor.is_conj() or tensor.is_neg():
+        tensor = tensor.resolve_conj().resolve_neg()
+    return tensor if tensor.is_contiguous() or is_dense(tensor.shape, tensor.stride()) else tensor.clone()

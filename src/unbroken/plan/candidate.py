@@ -1,0 +1,53 @@
+"""A candidate layout: the cuts and data-parallel groups that the planner is considering, without in-flight limits."""
+
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+from unbroken.plan.layout import balance_quotas
+from unbroken.plan.schedule import stage_of_chunk
+
+
+class WorkerSpec(NamedTuple):
+    """What the planner knows about a worker."""
+
+    id: str
+    memory: int
+    layer_states: frozenset[str] = frozenset()
+    """The names of the layer states that the worker already holds, up to date."""
+    speed: float = 1.0
+    """Relative to a typical worker."""
+    host: str = ""
+
+
+class CandidateGroup:
+    """A proposed data-parallel group, with the quotas that balance it."""
+
+    def __init__(self, workers: Sequence[WorkerSpec], micro_batches: int) -> None:
+        speeds = [worker.speed for worker in workers]
+        self.workers, self.size = tuple(workers), len(workers)
+        self.total_speed, self.slowest_speed = sum(speeds), min(speeds)
+        self.memory = min(worker.memory for worker in workers)
+        self.quotas = balance_quotas(micro_batches, speeds)
+        self.makespan = max(quota / speed for quota, speed in zip(self.quotas, speeds, strict=True))
+        """How long the group takes for a step, in units of one micro-batch on a typical worker."""
+
+
+class CandidateLayout:
+    def __init__(self, cuts: Sequence[int], dp_groups: Sequence[CandidateGroup]) -> None:
+        """`cuts` lists the first layer of each model chunk, followed by the number of layers."""
+        self.cuts, self.dp_groups = tuple(cuts), tuple(dp_groups)
+        self.chunk_stages = [stage_of_chunk(chunk, len(dp_groups)) for chunk in range(len(cuts) - 1)]
+        self.chunks_per_stage = len(self.chunk_stages) // len(dp_groups)
+        self.world_size = sum(dp_group.size for dp_group in dp_groups)
+
+    def chunks(self) -> Iterator[tuple[int, tuple[int, int]]]:
+        """Each model chunk's stage, with the start and stop of its layers."""
+        return zip(self.chunk_stages, pairwise(self.cuts), strict=True)
+
+
+def layers_by_stage(cuts: Sequence[int], stages: int) -> list[tuple[int, ...]]:
+    layers: list[tuple[int, ...]] = [()] * stages
+    for chunk, ends in enumerate(pairwise(cuts)):
+        layers[stage_of_chunk(chunk, stages)] += tuple(range(*ends))
+    return layers

@@ -1,0 +1,205 @@
+"""Predicts the step time of a candidate layout, and sets its in-flight limits and split backward passes.
+
+The constants were measured on the settings of benchmarks/README.md. journal/planner.md has the figures.
+"""
+
+import math
+from collections.abc import Sequence
+from functools import lru_cache
+from itertools import pairwise
+
+from unbroken.plan import butterfly
+from unbroken.plan.candidate import CandidateLayout
+from unbroken.plan.costs import Costs
+from unbroken.plan.layout import Chunk, Layout, LayoutConfig
+from unbroken.plan.schedule import TRAITS, schedule_of
+from unbroken.preflight.profile import JobProfile
+
+_PASS_OVERHEAD_SECONDS = 0.0003
+_LOCAL_BYTES_PER_SECOND, REMOTE_BYTES_PER_SECOND = 2400e6, 150e6
+"""The rates at which a worker sends or receives: within a machine, and between hosts until the run has measured it."""
+_MESSAGE_OVERHEAD_BYTES = 100e3
+"""The fixed cost of a message, as a number of extra bytes."""
+_UPDATE_BYTES_PER_SECOND = 350e6
+"""Accumulator bytes per second for a step's zeroing, gradient norm, optimizer update and hashes together."""
+_BULK_UPDATE_BYTES_PER_SECOND, _BULK_LOCAL_BYTES_PER_SECOND = 1200e6, 1500e6
+"""The update and local rates for `Costs.bulk`, which does not fit into shared memory. The remote rate is the same."""
+_LOCAL_BUBBLE_FACTOR, _REMOTE_BUBBLE_FACTOR = 1.4, 0.6
+"""Real over ideal pipeline bubble. Jitter lengthens the bubble; between hosts, it overlaps the wait for stragglers."""
+_HOST_JITTER = 0.2
+"""The relative deviation of a separate host's time for one micro-batch. It adds up over a step as a random walk."""
+_HOST_DRIFT = 0.25
+"""The relative deviation of a separate host's speed over a whole step. It averages out in a large group."""
+_DRAIN_COVER = 1.5
+"""Enough weight gradients are deferred to fill this many times the pipeline's drain."""
+_SPLIT_GAIN = 0.7
+"""The largest share of the drain that deferred weight gradients really fill, given jitter."""
+_MIN_DEFERRABLE_SHARE = 0.05
+"""With --schedule auto, backward passes are split only if more than this share of all compute can be deferred."""
+_MIN_BIDIRECTIONAL_REPLICAS = 6
+"""The smallest data-parallel group of a bidirectional pipeline that the user did not ask for."""
+_IN_FLIGHT_OPTIONS = ((2.0, 1.0), (1.4, 1.02), (1.0, 1.07), (0.5, 1.8), (0.0, math.inf))
+"""In-flight limits, as multiples of the least that keeps all later workers busy, each with its factor on step time."""
+_RUN_AHEAD_OPTIONS = ((4.0, 0.99), (3.0, 0.99))
+"""Higher limits for separate hosts with one chunk per stage. If a neighbour is late, only running ahead gives work."""
+
+
+class CostModel:
+    """The step time of one job's candidate layouts, on one kind of network."""
+
+    def __init__(self, profile: JobProfile, costs: Costs, config: LayoutConfig, local: bool, link: float) -> None:
+        """`local` says that all workers share one machine. Otherwise they send and receive at `link` bytes a second."""
+        self._profile, self._costs, self._config, self._local = profile, costs, config, local
+        self._traits, self._micro_batches = TRAITS[config.schedule], profile.order.micro_batches
+        self._rate = _LOCAL_BYTES_PER_SECOND if local else link
+        # The tables are lists because the search reads single entries, which is slow in NumPy.
+        self._seconds: list[list[float]] = costs.seconds.tolist()
+        self._forward: list[list[float]] = costs.forward.tolist()
+        small = costs.sums - costs.bulk
+        updates = small / _UPDATE_BYTES_PER_SECOND + costs.bulk / _BULK_UPDATE_BYTES_PER_SECOND
+        self._update_seconds: list[list[float]] = updates.tolist()
+        bulk_weight = _LOCAL_BYTES_PER_SECOND / _BULK_LOCAL_BYTES_PER_SECOND if local else 1
+        self._sums: list[list[float]] = (small + costs.bulk * bulk_weight).tolist()
+        deferrable = costs.worth_deferring_locally if local else costs.deferrable
+        splitting_pays = float(deferrable[0, -1]) / max(self._seconds[0][-1], 1e-12) > _MIN_DEFERRABLE_SHARE
+        splits = self._traits.splits_backward or (config.schedule == "auto" and splitting_pays)
+        self._deferrable: list[list[float]] = (deferrable * splits).tolist()
+
+    def step_seconds(self, candidate: CandidateLayout) -> float:
+        """The predicted step time. Infinite if the candidate does not fit its workers' memory or has too few stages."""
+        fit = self._in_flight_limits(candidate)
+        return self.seconds_ignoring_memory(candidate) * min(fit[1], len(candidate.dp_groups)) if fit else math.inf
+
+    def seconds_ignoring_memory(self, candidate: CandidateLayout) -> float:
+        """The busiest stage's load, plus the bubble as the pipeline fills and drains, plus the wait for stragglers."""
+        (loads, chunk_seconds), dp_groups = self.loads(candidate), candidate.dp_groups
+        # By stage: the seconds of its longest chunk, of that chunk's forward pass, and of all that it can defer.
+        longest, forward, deferrable = ([0.0] * len(dp_groups) for _ in range(3))
+        for seconds, (stage, (start, stop)) in zip(chunk_seconds, candidate.chunks(), strict=True):
+            slowness = dp_groups[stage].size / dp_groups[stage].total_speed
+            deferrable[stage] += self._deferrable[start][stop] * dp_groups[stage].makespan
+            if seconds * slowness > longest[stage]:
+                longest[stage] = seconds * slowness
+                forward[stage] = slowness * (self._forward[start][stop] + (seconds - self._seconds[start][stop]) / 2)
+        # A small group needs several passes to give each worker of a large group its first micro-batch.
+        largest = max(dp_group.size for dp_group in dp_groups)
+        ramp = max(longest[stage] * (largest / dp_group.size - 1) for stage, dp_group in enumerate(dp_groups))
+        bubble_factor = _LOCAL_BUBBLE_FACTOR if self._local else _REMOTE_BUBBLE_FACTOR
+        finish, all_longest, all_forward = 0.0, sum(longest), sum(forward)
+        for stage, load in enumerate(loads):
+            # Each stage waits for the others' passes, so a stage that is nearly the busiest may finish last.
+            fill = all_forward - forward[stage]
+            drain = all_longest - longest[stage] - fill
+            bubble = fill + drain - _SPLIT_GAIN * min(drain, deferrable[stage] / _DRAIN_COVER) + ramp / 2
+            finish = max(finish, load + bubble_factor * bubble)
+        # A little of the other stages' loads counts too: they delay the busiest whenever they jitter.
+        delay: float = (math.fsum((load / max(loads)) ** 24 for load in loads) ** (1 / 96) - 1) * max(loads)
+        return max(finish + delay + self._straggler_seconds(candidate.world_size, loads), sum(chunk_seconds))
+
+    def loads(self, candidate: CandidateLayout) -> tuple[list[float], list[float]]:
+        """The seconds that each stage is busy in a step, and the seconds that each chunk takes for one micro-batch."""
+        dp_groups, bidirectional = candidate.dp_groups, self.is_bidirectional(candidate)
+        per_micro_batch, per_step, chunk_seconds = [0.0] * len(dp_groups), [0.0] * len(dp_groups), []
+        for chunk, (stage, (start, stop)) in enumerate(candidate.chunks()):
+            chunk_seconds.append(self._seconds[start][stop] + 2 * _PASS_OVERHEAD_SECONDS)
+            sent = _all_reduce_bytes(self._sums[start][stop], dp_groups[stage].size, packed=not self._local)
+            per_step[stage] += self._update_seconds[start][stop] + 2 * sent / self._rate
+            if chunk and (bidirectional or candidate.chunk_stages[chunk - 1] != stage):
+                transfer = 2 * (self._profile.layers[start - 1].output + _MESSAGE_OVERHEAD_BYTES) / self._rate
+                chunk_seconds[chunk] += transfer
+                chunk_seconds[chunk - 1] += transfer
+        for stage, seconds in zip(candidate.chunk_stages, chunk_seconds, strict=True):
+            per_micro_batch[stage] += seconds
+        loads = [per_micro_batch[s] * g.makespan + per_step[s] / g.slowest_speed for s, g in enumerate(dp_groups)]
+        return loads, chunk_seconds
+
+    def is_bidirectional(self, candidate: CandidateLayout) -> bool:
+        """Whether a V runs as two opposite pipelines: on request, or because only then does it have --stages stages."""
+        if candidate.chunks_per_stage != 2:
+            return False
+        if self._traits.bidirectional:
+            return all(dp_group.size > 1 for dp_group in candidate.dp_groups)
+        # A worker with more than half of the micro-batches would get some of them in both directions.
+        return len(candidate.dp_groups) < self._config.stages and all(
+            dp_group.size >= _MIN_BIDIRECTIONAL_REPLICAS and 2 * max(dp_group.quotas) <= self._micro_batches
+            for dp_group in candidate.dp_groups
+        )
+
+    def to_layout(self, candidate: CandidateLayout) -> Layout:
+        """Completes a candidate whose step time is finite."""
+        fit = self._in_flight_limits(candidate)
+        assert fit is not None
+        limits, splits = fit[0], self._splits(candidate)
+        if not self._fits(candidate, [limit + max(limit, split) for limit, split in zip(limits, splits, strict=True)]):
+            splits = list(map(min, limits, splits))  # More would take the memory that a repair needs.
+        schedule = schedule_of(
+            self._config.schedule,
+            interleaved=candidate.chunks_per_stage > 1,
+            split=any(splits),
+            bidirectional=self.is_bidirectional(candidate),
+        )
+        chunks = tuple(Chunk(*ends, stage, limits[i], splits[i]) for i, (stage, ends) in enumerate(candidate.chunks()))
+        dp_groups = tuple(tuple(worker.id for worker in dp_group.workers) for dp_group in candidate.dp_groups)
+        return Layout(chunks, dp_groups, tuple(dp_group.quotas for dp_group in candidate.dp_groups), schedule)
+
+    def _straggler_seconds(self, workers: int, loads: Sequence[float]) -> float:
+        """The wait for the slowest worker and the slowest group. The worst of n is about √(2 ln n) deviations out."""
+        stages = len(loads)
+        micro_batches_each = max(self._micro_batches * stages / workers, 1)
+        worker = _HOST_JITTER * math.sqrt(2 * math.log(workers) / micro_batches_each)
+        dp_group = _HOST_DRIFT * math.sqrt(2 * math.log(stages) * stages / workers)
+        return 0.0 if self._local else (worker + dp_group) * math.fsum(loads) / stages
+
+    def _splits(self, candidate: CandidateLayout) -> list[int]:
+        """For each chunk, how many of a worker's last backward passes defer their weight gradients."""
+        cover = _DRAIN_COVER if self._local else 2 * _DRAIN_COVER  # Separate hosts also leave gaps in mid-step.
+        splits = []
+        for chunk, (stage, (start, stop)) in enumerate(candidate.chunks()):
+            deferrable, depth = self._deferrable[start][stop], min(chunk, len(candidate.dp_groups) - 1)
+            if deferrable:
+                drain = depth * (self._seconds[start][stop] - self._forward[start][stop] - deferrable)
+                wanted = cover * drain / deferrable / candidate.chunks_per_stage
+            else:  # The profile is noisy, so the user's choice of schedule overrides it.
+                wanted = depth * self._traits.splits_backward
+            splits.append(min(math.ceil(wanted), max(candidate.dp_groups[stage].quotas)))
+        return splits
+
+    def _in_flight_limits(self, candidate: CandidateLayout) -> tuple[list[int], float] | None:
+        """The highest limit for each chunk that fits every worker's memory, and the resulting factor on step time."""
+        stages = len(candidate.dp_groups)
+        if stages < self._config.stages and not self.is_bidirectional(candidate):
+            return None
+        sizes = [candidate.dp_groups[stage].size for stage in candidate.chunk_stages]
+        later = [sum(sizes[chunk + 1 :]) / size for chunk, size in enumerate(sizes)]  # Workers that each must feed.
+        may_run_ahead = 1 < stages == len(sizes) and not (self._local or self._traits.forwards_first)
+        run_ahead = _RUN_AHEAD_OPTIONS if may_run_ahead else ()
+        for multiple, slowdown in (*run_ahead, *_IN_FLIGHT_OPTIONS):
+            limits = [self._traits.in_flight_limit(self._micro_batches, 1 + math.ceil(multiple * n)) for n in later]
+            # Running ahead must not take the memory that a repair needs, which can double the micro-batches in flight.
+            if self._fits(candidate, limits, copies=2 if (multiple, slowdown) in run_ahead else 1):
+                return limits, slowdown
+        return None
+
+    def _fits(self, candidate: CandidateLayout, limits: Sequence[int], copies: int = 1) -> bool:
+        chunks: list[list[tuple[int, int, int]]] = [[] for _ in candidate.dp_groups]
+        for (stage, ends), limit in zip(candidate.chunks(), limits, strict=True):
+            chunks[stage].append((*ends, copies * min(limit, max(candidate.dp_groups[stage].quotas))))
+        return all(self._costs.worker_memory(chunks[s]) <= g.memory for s, g in enumerate(candidate.dp_groups))
+
+
+def traffic(profile: JobProfile, layout: Layout, stage: int) -> tuple[float, float]:
+    """The bytes that a worker of this stage sends, and also receives, in a step: point to point, and in all-reduce."""
+    workers, per_micro_batch = len(layout.dp_groups[stage]), 0.0
+    for before, after in pairwise(layout.chunks):
+        if before.stage != after.stage or layout.bidirectional:
+            message = profile.layers[before.stop - 1].output + _MESSAGE_OVERHEAD_BYTES
+            per_micro_batch += message * (before.stage, after.stage).count(stage)
+    sizes = (sum(profile.layers[index].cost.sum for index in chunk.layers) for chunk in layout.chunks_of(stage))
+    all_reduce = sum(_all_reduce_bytes(size, workers, packed=True) for size in sizes)
+    return per_micro_batch * profile.order.micro_batches / workers, all_reduce
+
+
+@lru_cache(maxsize=4096)
+def _all_reduce_bytes(accumulator_bytes: float, workers: int, packed: bool) -> float:
+    sent = butterfly.traffic(workers, int(accumulator_bytes / 8), packed)  # An accumulator element has 8 bytes.
+    return sent.bytes + sent.messages * _MESSAGE_OVERHEAD_BYTES * bool(accumulator_bytes)

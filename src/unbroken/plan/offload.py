@@ -1,0 +1,244 @@
+"""Work stealing within a step: a worker that has fallen behind offloads micro-batches to a peer replica that is ahead.
+
+The unit is one micro-batch in one model chunk, once both its input and its output's gradient have arrived. The sender
+discards its own forward pass, as if that had been lost, and the peer runs both passes, as in a repair. The result goes
+back through the sender, so no other worker needs to know. journal/offloading.md has the designs that lost to this one.
+
+Load reports cost processor time, so a worker sends none until its step is taking longer than usual. It then asks its
+peers for help. A peer that is ahead offers to take some chunks' micro-batches. The peer's gradient sums for those
+chunks are final only when the worker that asked has said that no more micro-batches will come.
+"""
+
+import math
+from collections.abc import Container, Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from unbroken.plan.butterfly import hops
+from unbroken.plan.layout import Layout
+from unbroken.plan.schedule import TRAITS, Pass, PassKind
+from unbroken.plan.scheduler import PassScheduler
+from unbroken.preflight.profile import JobProfile
+
+_MIN_IMBALANCE = 1.15
+"""A sender must have this many times its peer's work left, since a forward pass is wasted and speeds do not last."""
+_MIN_SECONDS = 0.02
+"""A smaller gain is not worth a message."""
+_RESERVED_PASSES = 1
+"""How many of its most urgent offloadable passes a sender keeps for itself."""
+_REPORT_SHARE_OF_STEP, _REPORT_SHARE_OF_REST = 0.125, 0.2
+"""A helper reports again when its remaining work has fallen by this share of the step's work, or of what remains."""
+_LATE_FACTOR, _MIN_PROGRESS = 1.03, 0.4
+"""A worker asks for help if its passes will take this many times their usual time, once this share of them is done."""
+_MAX_PEERS_ASKED = 7
+_AVERAGING_SHARE = 0.4
+"""A worker's speed is averaged over this share of a step's work. With less, work goes to whoever was just lucky."""
+
+
+class LoadReport(msgspec.Struct, frozen=True, array_like=True):
+    """What a worker tells one peer replica. It serves as a request for help, an offer, and a notice of new work."""
+
+    seq: int
+    """The sequence number of the command that started the step."""
+    seconds_left: float
+    """Of the passes that the worker has yet to run."""
+    micro_batch_seconds: float | None
+    """What the worker needs for one micro-batch in all of its chunks. None before its first pass."""
+    capacity: int
+    """How many offloaded micro-batches from each peer the worker has memory for, in this step."""
+    requested: frozenset[int]
+    """The chunks of which the worker may still offload micro-batches to this peer."""
+    offloaded: tuple[tuple[int, int], ...]
+    """The (chunk, micro-batch) pairs that the worker has offloaded to this peer since its last report."""
+    offered: frozenset[int]
+    """The chunks of which the worker accepts micro-batches from this peer."""
+
+
+def offload_peers(layout: Layout, worker: str) -> list[str]:
+    """The peer replicas in the worker's row of the all-reduce, to which it is connected anyway."""
+    first_hop = hops(layout.dp_groups[layout.stage_of(worker)], worker, range(0))[:1]
+    return sorted({piece.peer for hop in first_hop for piece in (*hop.gives, *hop.takes)})
+
+
+class SpeedEstimator:
+    """A moving average of one worker's speed. "Work" is measured in the seconds that the job's profile predicts."""
+
+    def __init__(self, profile: JobProfile, layout: Layout, stage: int) -> None:
+        self._work: dict[int, tuple[float, ...]] = {}
+        """By chunk, the work of each `PassKind`."""
+        for index, chunk in enumerate(layout.chunks):
+            if chunk.stage == stage:
+                costs = [(x.forward, x.backward, x.deferrable) for x in profile.layers[chunk.start : chunk.stop]]
+                self._work[index] = tuple(map(math.fsum, zip(*costs, strict=True)))
+        self.micro_batch_work = sum(map(self.chunk_work, self._work)) or 1e-9
+        forward_share = sum(work[PassKind.FORWARD] for work in self._work.values()) / self.micro_batch_work
+        # GPipe runs all forward passes first, and a micro-batch that has reached the loss cannot be offloaded.
+        self.min_progress = _MIN_PROGRESS * (forward_share if TRAITS[layout.schedule].forwards_first else 1)
+        """The share of a step's work that the worker does before it may ask for help."""
+        replicas = len(layout.dp_groups[stage])
+        self._horizon = _AVERAGING_SHARE * self.micro_batch_work * profile.order.micro_batches / replicas
+        self._recent_seconds = self._recent_work = 0.0
+        self.slowdown = 0.0
+        """Real seconds for each second of work. 0 before the first pass."""
+        self.usual_seconds = 0.0
+        """What the passes of a step have taken lately. Quotas make this about the same for all peer replicas."""
+
+    def chunk_work(self, chunk: int) -> float:
+        """The work of one micro-batch in a chunk, forward and backward."""
+        return self._work[chunk][PassKind.FORWARD] + self._work[chunk][PassKind.BACKWARD]
+
+    def work_left(self, scheduler: PassScheduler) -> float:
+        counts = (zip(scheduler.passes_left(chunk), work, strict=True) for chunk, work in self._work.items())
+        return sum(count * work for by_kind in counts for count, work in by_kind)
+
+    def record(self, pass_: Pass, split: bool, seconds: float) -> float:
+        """Adds a finished pass to the average, and returns its work."""
+        work = self._work[pass_.chunk][pass_.kind] - split * self._work[pass_.chunk][PassKind.WEIGHTS]
+        decay = math.exp(-work / self._horizon)
+        self._recent_seconds = self._recent_seconds * decay + seconds
+        self._recent_work = self._recent_work * decay + work
+        self.slowdown = self._recent_seconds / self._recent_work if self._recent_work else 0.0
+        return work
+
+
+_NO_REPORT = LoadReport(0, math.inf, None, 0, frozenset(), (), frozenset())
+
+
+@dataclass
+class _Peer:
+    """What a worker knows about one peer replica in this step."""
+
+    heard: LoadReport = _NO_REPORT
+    """The peer's last report. The time since is not subtracted, as the peer may have spent it waiting."""
+    sent: LoadReport = _NO_REPORT
+    """This worker's last report to the peer."""
+    # The micro-batches offloaded to the peer: their number, and those that no report has announced yet.
+    offloads: int = 0
+    unreported: tuple[tuple[int, int], ...] = ()
+
+    def is_willing(self) -> bool:
+        return bool(self.heard.offered and self.heard.micro_batch_seconds and self.offloads < self.heard.capacity)
+
+
+class Offloader:
+    """One worker's side of the offloading protocol for one step. It has no sockets or clocks."""
+
+    def __init__(
+        self, seq: int, scheduler: PassScheduler, speed: SpeedEstimator, peers: Sequence[str], capacity: int
+    ) -> None:
+        """Each peer keeps to this worker's `capacity` by itself, since it may offload many times between reports."""
+        self.senders: dict[tuple[int, int], str] = {}
+        """For each (chunk, micro-batch) offloaded to this worker, the peer that it came from."""
+        self._seq, self._scheduler, self._speed, self._capacity = seq, scheduler, speed, capacity
+        self._peers = {name: _Peer() for name in peers}
+        self._asked: Sequence[str] = ()
+        self._involved: dict[str, _Peer] = {}
+        """The peers that this worker has asked for help, or that have asked it."""
+        self._final_chunks: set[int] = set()
+        self._quota_work = speed.work_left(scheduler)
+        self._work_done = self._seconds = 0.0
+
+    def record(self, pass_: Pass, split: bool, seconds: float) -> None:
+        """Notes a finished pass, and picks peers to ask for help if the step is running late."""
+        speed = self._speed
+        self._work_done += speed.record(pass_, split, seconds)
+        self._seconds += seconds
+        if self._asked or not self._peers or self._work_done < speed.min_progress * self._quota_work:
+            return
+        left = self._seconds_left()
+        if self._seconds + left > _LATE_FACTOR * speed.usual_seconds + _MIN_SECONDS and left > 2 * _MIN_SECONDS:
+            names = list(self._peers)
+            start = (self._seq * _MAX_PEERS_ASKED + pass_.micro_batch) % len(names)
+            self._asked = [*names[start:], *names[:start]][:_MAX_PEERS_ASKED]
+            self._involved |= {name: self._peers[name] for name in self._asked}
+
+    def reports_to_send(self) -> dict[str, LoadReport]:
+        """The load reports that are due now, by peer."""
+        if not self._involved:
+            return {}
+        left, micro_batch_seconds = self._seconds_left(), self._speed.slowdown * self._speed.micro_batch_work or None
+        backlog, reports = self._scheduler.chunks_with_backlog(), {}
+        for name, peer in self._involved.items():
+            request = backlog if name in self._asked else frozenset()
+            offering = self._should_offer(peer, left)
+            if offering or peer.unreported or request != peer.sent.requested:
+                offer = peer.sent.offered | (peer.heard.requested - self._final_chunks if offering else frozenset())
+                peer.sent = LoadReport(
+                    self._seq, left, micro_batch_seconds, self._capacity, request, peer.unreported, offer
+                )
+                reports[name], peer.unreported = peer.sent, ()
+        return reports
+
+    def receive(self, name: str, report: LoadReport) -> None:
+        """Takes in a peer's load report, and schedules the micro-batches that come with it."""
+        if report.seq == self._seq:
+            peer = self._involved[name] = self._peers[name]
+            peer.heard = report
+            for chunk, micro_batch in report.offloaded:
+                self.senders[chunk, micro_batch] = name
+                self._scheduler.add_offloaded(chunk, micro_batch)
+
+    def choose(self, arrived: Container[Pass]) -> tuple[str, Pass] | None:
+        """A peer, and the next pass of a micro-batch that is worth offloading to it."""
+        willing = {name: peer for name, peer in self._involved.items() if peer.is_willing()}
+        if not willing:
+            return None
+        left = self._seconds_left()
+        if all(_MIN_IMBALANCE * peer.heard.seconds_left >= left for peer in willing.values()):
+            return None
+        for pass_ in reversed(self._scheduler.offloadable(arrived)[_RESERVED_PASSES:]):
+            if takers := [name for name, p in willing.items() if pass_.chunk in p.heard.offered & p.sent.requested]:
+                seconds, name = min((self._seconds_left_with(name, pass_), name) for name in takers)
+                margin = max(self._speed.slowdown * self._speed.chunk_work(pass_.chunk) / 2, _MIN_SECONDS)
+                return (name, pass_) if _MIN_IMBALANCE * seconds + margin < left else None
+        return None
+
+    def offload(self, name: str, pass_: Pass) -> None:
+        """Gives a micro-batch to a peer, which learns of that from the next load report."""
+        self._scheduler.remove(pass_)
+        peer = self._peers[name]
+        peer.heard = msgspec.structs.replace(peer.heard, seconds_left=self._seconds_left_with(name, pass_))
+        peer.offloads += 1
+        peer.unreported += ((pass_.chunk, pass_.micro_batch),)
+
+    def sender_of(self, pass_: Pass) -> str | None:
+        """The peer on whose behalf this worker runs the pass. None for its own micro-batches."""
+        return self.senders.get((pass_.chunk, pass_.micro_batch))
+
+    def has_finished(self, chunk: int) -> bool:
+        """Whether the chunk's gradient sums are final: no pass is left, and no peer can still offload one."""
+        done = chunk not in self._final_chunks and self._scheduler.has_finished(chunk)
+        if done and not any(chunk in peer.heard.requested & peer.sent.offered for peer in self._involved.values()):
+            self._final_chunks.add(chunk)
+        return chunk in self._final_chunks
+
+    def finish(self) -> float:
+        """Ends the step. Returns the seconds that the worker's own quota took, or would have without offloading."""
+        busy = self._seconds * self._quota_work / self._work_done if self._work_done else self._seconds
+        before = self._speed.usual_seconds
+        usual = (before + busy) / 2 if before else busy
+        # The usual time of a worker that needed help does not rise, so it asks early in the next step too.
+        needed_help = any(peer.offloads for peer in self._involved.values())
+        self._speed.usual_seconds = min(usual, before or self._seconds) if needed_help else usual
+        return busy
+
+    def _should_offer(self, peer: _Peer, left: float) -> bool:
+        """Whether a peer that has asked for help should get an offer, or a newer figure for the seconds `left`."""
+        slowdown = self._speed.slowdown
+        if not (self._capacity and slowdown and peer.heard.requested - self._final_chunks):
+            return False
+        micro_batch_seconds = slowdown * self._speed.micro_batch_work
+        if not peer.sent.offered:
+            return _MIN_IMBALANCE * left + micro_batch_seconds < peer.heard.seconds_left
+        progress = peer.sent.seconds_left - left
+        threshold = min(_REPORT_SHARE_OF_STEP * self._quota_work * slowdown, _REPORT_SHARE_OF_REST * left)
+        return progress < -_MIN_SECONDS or progress > max(threshold, _MIN_SECONDS, micro_batch_seconds / 2)
+
+    def _seconds_left(self) -> float:
+        return self._speed.slowdown * self._speed.work_left(self._scheduler)
+
+    def _seconds_left_with(self, name: str, pass_: Pass) -> float:
+        """What a peer would have left to do if it took this micro-batch."""
+        report, work = self._peers[name].heard, self._speed.chunk_work(pass_.chunk)
+        return report.seconds_left + (report.micro_batch_seconds or 0.0) * work / self._speed.micro_batch_work

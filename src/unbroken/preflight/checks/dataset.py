@@ -1,0 +1,54 @@
+"""Hashes a sample of the examples for the fingerprint, and refuses a data set that depends on the order of reads."""
+
+import time
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+
+from unbroken.errors import JobFailed, Refused
+from unbroken.numerics.batches import data_order, example_digest, held_out
+from unbroken.numerics.data_order import DataOrder
+from unbroken.numerics.model import Model
+from unbroken.preflight.fingerprint import example_of
+
+SAMPLING_SECONDS = 0.25
+_SAMPLES, _HELD_OUT_SAMPLES = 512, 32
+
+
+def sample_examples(model: Model) -> Iterator[tuple[int, str]]:
+    """Yields the items of `BitsIdentity.examples`. An example that raises is left for its step to report."""
+    size, end = data_order(model.job).size, time.monotonic() + SAMPLING_SECONDS
+    shuffled = DataOrder(size, global_batch=1, micro_batch=1, seed=0, shuffle=True)
+    for position in range(min(_SAMPLES, size)):
+        keys = [shuffled.example(position)]
+        if position < _HELD_OUT_SAMPLES and (held := held_out(model.job)):
+            keys.append(-1 - position * held.size // _HELD_OUT_SAMPLES)
+        for key in keys:
+            with suppress(JobFailed):
+                yield key, _hash_example(model, key)
+        if time.monotonic() > end:
+            return
+
+
+def check_examples(model: Model, examples: Mapping[int, str]) -> None:
+    """Reads sampled examples again, in a process that has read none: backwards, and first under another seed."""
+    end = time.monotonic() + SAMPLING_SECONDS / 2
+    for key in reversed(list(examples)):
+        index, name = example_of(key)
+        with suppress(JobFailed):
+            with model.calls(name, "", "another sample", index):
+                (model.job.dataset if key >= 0 else model.job.eval_dataset)[index]
+            if _hash_example(model, key) != examples[key]:
+                raise Refused(
+                    f"{name.capitalize()} cannot be made exact: example {index} depends on what was read before, which "
+                    "differs between workers. Cache an example before its random augmentation and not after, do not "
+                    "change stored examples in place, and draw from the global generators of torch, numpy or random."
+                )
+        if time.monotonic() > end:
+            return
+
+
+def _hash_example(model: Model, key: int) -> str:
+    index, name = example_of(key)
+    dataset, seed = (model.job.dataset, "sample") if key >= 0 else (model.job.eval_dataset, "held-out example")
+    with model.calls(name, "", seed, index):
+        return example_digest(dataset[index])[:8]

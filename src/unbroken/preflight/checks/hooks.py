@@ -1,0 +1,55 @@
+"""Refuses gradient hooks on parameters unless they are linear.
+
+In Unbroken a hook sees one micro-batch's gradient, before the division by the count, and a fresh `.grad` each time.
+Only for a linear hook does the sum of those results equal the hook's result on the whole step's gradient.
+"""
+
+from contextlib import suppress
+
+import torch
+from torch import Tensor, nn
+
+from unbroken.errors import JobFailed, Refused
+from unbroken.numerics.model import Model
+from unbroken.numerics.split_backward import backward
+from unbroken.preflight.checks.sketches import Sketch, distance, sketch, total
+from unbroken.torch_private import has_hook
+
+_TOLERANCE_ULPS = 8
+
+
+def check_hooks(model: Model) -> None:
+    for index, layer in model.layers.items():
+        for name, parameter in layer.named_parameters(prefix=str(index)):
+            if not (parameter.requires_grad and has_hook(parameter)):
+                continue
+            with suppress(JobFailed):  # A hook may take only the kind of gradient that its layer gives, such as sparse.
+                if not _is_linear(model, parameter):
+                    raise Refused(
+                        f"{model.name(index)} cannot be made exact: the gradient hook on {name} is not linear, or "
+                        "changes the accumulated gradient. It would act on each micro-batch's gradient before the "
+                        "division by the count, and not on the step's gradient. Clip with clip_norm, or change `.grad` "
+                        "in the optimizer's `step` or in a hook from `register_step_pre_hook`. A hook that multiplies "
+                        "by a fixed mask is allowed."
+                    )
+            parameter.grad = None
+
+
+def _is_linear(model: Model, parameter: nn.Parameter) -> bool:
+    """Also tries very large and very small gradients, to find a threshold that step 1 does not reach."""
+
+    def accumulated(*gradients: Tensor, scale: float = 1.0) -> Sketch:
+        parameter.grad = None
+        for gradient in gradients:
+            with model.calls("a gradient hook", "at step 1", "hook"):
+                backward([parameter], [gradient * scale])
+        return sketch(parameter.grad, 1 / scale)
+
+    generator = torch.Generator().manual_seed(0)
+    first, second = (torch.randn(parameter.shape, generator=generator).to(parameter) for _ in range(2))
+    expected = total([accumulated(first), accumulated(second)])
+    extreme = 2.0**8 if parameter.dtype == torch.float16 else 2.0**30
+    results = [accumulated(first, second), *(accumulated(first + second, scale=s) for s in (extreme, 1 / extreme))]
+    # The hook may compute in float32, and sum many elements.
+    allowed = _TOLERANCE_ULPS * max(expected.epsilon, torch.finfo(torch.float32).eps * 16) * expected.norm
+    return not any(distance(expected, result) > allowed for result in results)

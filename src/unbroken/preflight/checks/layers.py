@@ -1,0 +1,176 @@
+"""Refuses a layer or loss that keeps state between calls, has its own randomness, or changes process-wide settings."""
+
+import gc
+import sys
+import time
+import weakref
+from contextlib import suppress
+
+import torch
+from torch import Tensor, nn
+
+from unbroken.device.host import tensor_digest
+from unbroken.errors import JobFailed, Refused
+from unbroken.numerics.batches import data_order, load_batch
+from unbroken.numerics.evaluation import eval_mode
+from unbroken.numerics.model import Model
+from unbroken.numerics.outputs import checked_loss
+from unbroken.numerics.state import EXTRA
+from unbroken.numerics.tensors import Tensors
+from unbroken.preflight.checks.sketches import outputs_digest
+from unbroken.preflight.profiling.passes import LayerRunner, build_layer, forward_second_micro_batch
+from unbroken.torch_private import active_modes, tracks_statistics, tree_leaves, tree_map_only
+
+_LOSS_CALLS, _LOSS_SECONDS = 1024, 0.1
+"""The loss is called this often, or for this long, to see whether it counts its calls."""
+
+
+def state_hashes(model: Model) -> dict[str, str]:
+    return {name: tensor_digest(t) for state in model.layer_states.values() for name, t in state.state().items()}
+
+
+def check_rebuild(model: Model, index: int, second_inputs: Tensors) -> str:
+    """Replaces the layer by a second build. Returns the hash of the first build's outputs for `second_inputs`."""
+    hashes = state_hashes(model)
+    outputs_hash = forward_second_micro_batch(model, index, second_inputs)[1]
+    old_parameters = [weakref.ref(p) for p in model.layers[index].parameters() if p.requires_grad]
+    model.keep(())
+    gc.collect(1)
+    build_layer(model, index)
+    if any(old() is new for old in old_parameters for new in model.layers[index].parameters()):
+        raise Refused(
+            f"The builder of {model.name(index)} returns parameters that exist outside it. It must make new "
+            "ones on each call. To share a weight between layers, name it in `tied`."
+        )
+    if state_hashes(model) != hashes:
+        raise Refused(
+            f"{model.name(index)} cannot be made exact: built twice, it had different weights. Draw them from "
+            "the global generators of torch, numpy or random, which are seeded for every layer."
+        )
+    return outputs_hash
+
+
+def check_state_unchanged(model: Model, index: int, initial: dict[str, str]) -> None:
+    """Compares the `state_hashes` after a pass. Modules known to change are found even on a branch that did not run."""
+    changed = [key.removeprefix(EXTRA) for key, value in state_hashes(model).items() if initial.get(key) != value]
+    for path, module in model.layers[index].named_modules(prefix=str(index)):
+        if tracks_statistics(module):
+            changed.append(f"{path}.running_mean")
+        if isinstance(module, nn.Embedding | nn.EmbeddingBag) and module.max_norm is not None:
+            raise Refused(
+                f"{model.name(index)} cannot be made exact: with max_norm, its forward pass changes {path}.weight, "
+                "so the result would depend on which worker saw which micro-batch. Normalise the output instead."
+            )
+    if changed:
+        raise Refused(
+            f"{model.name(index)} cannot be made exact: its forward pass changes {changed[0]}, as running statistics "
+            "do, so the result would depend on which worker saw which micro-batch. Use GroupNorm or LayerNorm, "
+            "or track_running_stats=False, or put the module in eval mode."
+        )
+
+
+def check_repeatable(model: Model, index: int, *hashes_by_input: set[str]) -> None:
+    """Each set has the hashes of the layer's results from several runs on one input."""
+    if any(len(hashes) > 1 for hashes in hashes_by_input):
+        raise Refused(
+            f"{model.name(index)} cannot be made exact: run twice on the same input, it gave different results. "
+            "It, or the data set or loss next to it, keeps state between calls or has random numbers of its own. "
+            "Draw from the global generators of torch, numpy or random, which are seeded for every call."
+        )
+
+
+def check_loss(model: Model, index: int, inputs: Tensors) -> None:
+    """Calls the loss many times on one output of the last layer, since a call counter may act only after a warm-up."""
+    job, results, end = model.job, set(), time.monotonic() + _LOSS_SECONDS
+    with suppress(JobFailed):
+        batch = load_batch(model, data_order(job), 1, 0)
+        with model.calls(f"the forward pass of {model.name(index)}", "at step 1", "forward", index, 1, 0):
+            output = model.layers[index](*(tree_map_only(Tensor, Tensor.clone, inputs) if index else batch.inputs))
+        for _ in range(min(_LOSS_CALLS, job.steps * data_order(job).micro_batches)):
+            with model.calls("the loss", "at step 1", "loss", 1, 0):
+                arguments = tree_map_only(Tensor, Tensor.clone, (output, batch.target))
+                if any(not isinstance(leaf, Tensor | int | float | str | None) for leaf in tree_leaves(arguments)):
+                    return  # Such an argument cannot be copied, and the loss may change it in place.
+                loss, count = checked_loss(job.loss(*arguments))
+            results.add(repr((loss.item(), count)))
+            if len(results) > 1:
+                raise Refused(
+                    f"The loss, after {model.name(index)}, cannot be made exact: called again and again on the same "
+                    "output, it gave different results. Each worker calls it for other micro-batches, so it must not "
+                    "count its calls or keep running statistics. Compute it from the output and the target alone."
+                )
+            if time.monotonic() > end:
+                return
+
+
+def check_evaluation(model: Model, index: int, inputs: Tensors) -> None:
+    """An evaluation must not depend on an earlier evaluation, which a worker that has resumed did not run."""
+
+    def evaluate() -> Tensors:
+        arguments = inputs if index else load_batch(model, data_order(model.job), 1, 0).inputs
+        name, layer = f"the forward pass of {model.name(index)}", model.layers[index]
+        with model.calls(name, "in an evaluation", "evaluate", index, 0), eval_mode(layer):
+            output = layer(*tree_map_only(Tensor, Tensor.clone, arguments))
+        return tuple(t for t in tree_leaves(output) if isinstance(t, Tensor) and t.layout == torch.strided)
+
+    def hash_after_a_step(evaluated_before: bool) -> str:
+        model.keep(())
+        gc.collect()
+        build_layer(model, index)
+        if evaluated_before:
+            evaluate()
+        runner = LayerRunner(model, index, inputs)
+        runner.update(runner.first().step)
+        for trainable in (trainable for state in model.layer_states.values() for trainable in state.trainables):
+            trainable.parameter.detach().mul_(0.5)  # The first learning rate may be 0.
+        return outputs_digest(evaluate(), {})
+
+    with suppress(JobFailed):  # The layer need not cope with training inputs in eval mode.
+        if hash_after_a_step(evaluated_before=True) != hash_after_a_step(evaluated_before=False):
+            raise Refused(
+                f"{model.name(index)} cannot be made exact: in eval mode its output depends on earlier evaluations, "
+                "as with a cached copy of a weight. Compute that in each forward pass, or drop it in a training pass."
+            )
+
+
+def process_settings() -> dict[str, object]:
+    """The settings of the whole process that change how a layer computes, by their names in a message."""
+    precision = torch.backends.mkldnn.matmul.fp32_precision  # type: ignore[attr-defined]
+    return {
+        "the default dtype": torch.get_default_dtype(),
+        "the number of threads": torch.get_num_threads(),
+        "the precision of matmul": "ieee" if precision == "none" else precision,  # Set and put back, it is "ieee".
+        "the use of oneDNN": torch.backends.mkldnn.enabled,
+        "the use of deterministic algorithms": torch.are_deterministic_algorithms_enabled(),
+        "the choice of attention kernels": torch.backends.cuda.flash_sdp_enabled(),
+        "the flushing of denormal numbers": sys.float_info.min / 2 == 0,
+    } | _modes()
+
+
+def _modes() -> dict[str, bool]:
+    """Whether each mode that is meant for a `with` block is on. Modes belong to a thread, and some keep a cache."""
+    return {
+        "autocast": torch.is_autocast_enabled("cpu") or torch.is_autocast_enabled("cuda"),
+        "the recording of gradients": not torch.is_grad_enabled(),
+        "inference mode": torch.is_inference_mode_enabled(),
+    } | active_modes()
+
+
+def check_no_modes() -> None:
+    """Refuses a job file that left a mode on while it loaded."""
+    for name in (name for name, on in _modes().items() if on):
+        raise Refused(
+            f"The job cannot be made exact: its file changes {name} and leaves it changed. Such a mode belongs to one "
+            "thread, and may keep state from step to step, as autocast keeps its copies of the weights. Use it in a "
+            "`with` block inside each layer's `forward` and inside the loss."
+        )
+
+
+def check_settings_unchanged(model: Model, index: int, initial: dict[str, object]) -> None:
+    """Compares the `process_settings` after a layer has been built and run."""
+    for name in (name for name, value in process_settings().items() if value != initial[name]):
+        raise Refused(
+            f"{model.name(index)} cannot be made exact: it changes {name} for the whole process, so other layers "
+            "would compute differently on its workers. Change it only within a `with` block"
+            + ("." if name in _modes() else ", or as the job file loads.")
+        )

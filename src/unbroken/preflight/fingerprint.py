@@ -1,0 +1,103 @@
+"""A job's fingerprint, by which a host or a resume proves that it has the run's job, data and arithmetic.
+
+The run's store keeps `JobIdentity` and `BitsIdentity`, so their fields and the text in them must not change.
+"""
+
+from collections.abc import Iterator, Mapping
+from typing import TypeVar
+
+import msgspec
+
+from unbroken.device.arithmetic import Arithmetic
+from unbroken.numerics.data_order import DataOrder, HeldOut
+from unbroken.numerics.job_file import JobFile
+from unbroken.preflight.profile import CallTimes, JobProfile
+
+K = TypeVar("K")
+V = TypeVar("V")
+
+FORMAT = 1
+"""Increase this with any change to Unbroken that alters the bits, so that an older run is refused, not continued."""
+
+
+class JobIdentity(msgspec.Struct, frozen=True):
+    """What must be the same on every host, whatever its processor."""
+
+    format: int
+    arithmetic: Arithmetic
+    order: DataOrder
+    settings: dict[str, str]
+    """As text: the clipping norm, the ties, and each layer's weights and optimizer."""
+    rates: dict[int, float]
+    """Samples of `learning_rate`, or of the sum of the rates that `lr_scheduler` gives."""
+    held_out: HeldOut | None = None
+
+
+class BitsIdentity(msgspec.Struct, frozen=True):
+    """Hashes of what one machine computed, with the names of its PyTorch build and its processor."""
+
+    library: str
+    processor: str
+    kernels: dict[str, str]
+    examples: dict[int, str]
+    """By index, for as many examples as loaded in a fraction of a second. Held-out example i has the key -1 - i."""
+    layers: dict[str, str]
+    """By name, for each layer's initial weights, outputs, gradients and update."""
+
+
+class PreflightResult(msgspec.Struct, frozen=True):
+    """All that is learnt about a job before step 1."""
+
+    profile: JobProfile
+    job: JobIdentity
+    bits: BitsIdentity
+    sources: dict[str, str]
+    """Hashes of the job file and of the modules that it imported from its folder."""
+    code: frozenset[tuple[str, int]] = frozenset()
+    """The pages of the libraries that the layers ran. See agent/preflight_runner/code_pages.py."""
+    file: JobFile | None = None
+    call_times: dict[str, CallTimes] = {}
+    """By the calls' names. Workers derive their call timeouts from these."""
+
+
+def job_differences(run: JobIdentity, here: JobIdentity) -> Iterator[str]:
+    """Says how this host's job differs from the run's, in clauses for an error message."""
+    if run.format != here.format:
+        yield "it was started by a version of Unbroken whose arithmetic differs; go on with that version"
+    flags = {"mode": "--arithmetic", "threads": "--threads", "size": "the length of the data set"}
+    for in_run, on_host in ((run.arithmetic, here.arithmetic), (run.order, here.order)):
+        for name, was, now in _unequal(msgspec.structs.asdict(in_run), msgspec.structs.asdict(on_host)):
+            yield f"{flags.get(name, name)} is {was} in the run and {now} here"
+    for name, was, now in _unequal(run.settings, here.settings):
+        yield f"{name} is {was} in the run and {now} here"
+    if run.held_out != here.held_out:
+        yield f"the evaluation is of {run.held_out or 'nothing'} in the run and of {here.held_out or 'nothing'} here"
+    for step, was, now in _unequal(run.rates, here.rates)[:1]:
+        scheduled = any("lr_scheduler" in name for name in here.settings)
+        rate = f"the sum of lr_scheduler's rates at step {step}" if scheduled else f"learning_rate({step})"
+        yield f"{rate} is {was} in the run and {now} here (a schedule must not depend on steps)"
+
+
+def bits_differences(run: BitsIdentity, here: BitsIdentity) -> Iterator[str]:
+    """Says why this host computes other bits than the run, if it does. Only the most basic cause is named."""
+    if run.library != here.library:
+        yield f"the arithmetic differs: the run uses {run.library}, and this is {here.library}"
+    elif kernels := _unequal(run.kernels, here.kernels):
+        yield (
+            f"the arithmetic differs: {', '.join(name for name, _, _ in kernels)} give other bits on this "
+            f"{here.processor} than on the run's {run.processor}. Use hosts like the run's, or start a "
+            "new run with --arithmetic portable"
+        )
+    elif examples := _unequal(run.examples, here.examples):
+        yield "{1} differs, first in example {0}".format(*example_of(examples[0][0]))
+    elif layers := _unequal(run.layers, here.layers):
+        yield f"{layers[0][0]} computes something else: its code or arguments, the loss or the optimizer differ"
+
+
+def example_of(key: int) -> tuple[int, str]:
+    """The index and the data set's name that a key of `BitsIdentity.examples` stands for."""
+    return (key, "the data set") if key >= 0 else (-1 - key, "the held-out set")
+
+
+def _unequal(run: Mapping[K, V], here: Mapping[K, V]) -> list[tuple[K, V, V]]:
+    return [(key, value, here[key]) for key, value in run.items() if key in here and here[key] != value]

@@ -1,0 +1,1 @@
+"""Measures a job: the time, memory and hashes of each layer."""

@@ -1,0 +1,117 @@
+"""Combines the probes of all layers into the job's profile and its fingerprint."""
+
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from unbroken.job import Job
+from unbroken.numerics.batches import data_order, held_out
+from unbroken.numerics.digests import digest
+from unbroken.numerics.job_file import JobFile
+from unbroken.numerics.model import Model, tie_names
+from unbroken.numerics.names import layer_name
+from unbroken.preflight.checks.lr_schedules import check_one_rate, summed_rates
+from unbroken.preflight.fingerprint import FORMAT, BitsIdentity, JobIdentity, PreflightResult
+from unbroken.preflight.profile import JobProfile, LayerProfile, Tie
+from unbroken.preflight.profiling.probe import LayerProbe, builder_signature
+
+_TIMING_NOISE = 1.6
+"""Layers of one class and size whose times are within this factor of each other are taken to be equally fast."""
+
+
+def assemble(
+    model: Model,
+    file: JobFile,
+    probes: Sequence[LayerProbe],
+    kernels: dict[str, str],
+    examples: dict[int, str],
+    rates: dict[int, float],
+    footprint: int,
+) -> PreflightResult:
+    """`kernels` and `examples` are hashes for `BitsIdentity`, and `rates` has the samples of `learning_rate`."""
+    job = model.job
+    by_name = {layer_name(index, probe.profile.kind): probe for index, probe in enumerate(probes)}
+    if job.learning_rate is None:
+        rates = summed_rates([probe.scheduled_rates for probe in probes])
+    else:
+        check_one_rate([(f"{g} of {name}", rate) for name, p in by_name.items() for g, rate in p.initial_rates.items()])
+    aliases = {alias: name for probe in probes for alias, name in probe.aliases.items()}
+    layers, ties, held = layer_profiles(probes, job.layers), _ties(job, probes), held_out(job)
+    profile = JobProfile(layers, ties, data_order(job), job.steps, job.clip_norm, aliases, footprint, held)
+    identity = JobIdentity(FORMAT, file.arithmetic, profile.order, _settings(job, probes), rates, held)
+    bits = BitsIdentity(*model.device.describe(), kernels, examples, {name: p.digest for name, p in by_name.items()})
+    return PreflightResult(profile, identity, bits, _sources(file), file=file)
+
+
+def _settings(job: Job, probes: Sequence[LayerProbe]) -> dict[str, str]:
+    """`JobIdentity.settings`. Runs store these keys and values, so their wording must not change."""
+    settings = {
+        "the number of layers": str(len(probes)),
+        "clip_norm": str(job.clip_norm and float(job.clip_norm)),
+        "tied": str(sorted(tie_names(job).items())),
+    }
+    for index, probe in enumerate(probes):
+        settings[f"layer {index}"] = probe.profile.kind
+        settings |= {f"the weight {name}": dtype_and_shape for name, dtype_and_shape in probe.weights.items()}
+        settings[f"the list of weights of layer {index}"] = ", ".join(probe.weights)
+        settings[f"the optimizer of layer {index}"] = probe.optimizer
+        if job.lr_scheduler:
+            settings[f"the lr_scheduler of layer {index}"] = probe.scheduler
+    return settings
+
+
+def source_digest(path: str) -> str:
+    try:
+        return digest(Path(path).read_bytes())
+    except OSError:
+        return ""
+
+
+def _sources(file: JobFile) -> dict[str, str]:
+    """Hashes of the job file, and of the modules that were imported from its folder."""
+    folder = f"{Path(file.path).resolve().parent}/"
+    imported = {str(getattr(module, "__dict__", {}).get("__file__")) for module in list(sys.modules.values())}
+    neighbours = [path for path in imported if path.startswith(folder) and "-packages/" not in path]
+    return {path: source_digest(path) for path in (file.path, *neighbours)}
+
+
+def _ties(job: Job, probes: Sequence[LayerProbe]) -> tuple[Tie, ...]:
+    ties = []
+    for group in filter(None, job.tied):
+        name, layers = f"{group[0][0]}.{group[0][1]}", tuple(index for index, _ in group)
+        ties.append(Tie(name, layers, probes[layers[0]].ties[name]))
+    return tuple(ties)
+
+
+def layer_profiles(probes: Sequence[LayerProbe], builders: Sequence[object]) -> tuple[LayerProfile, ...]:
+    """A layer may take its times from a similar layer, but not the permission to split its backward pass."""
+    never_split = {probe.signature for probe in probes if probe.split_differs}
+    return tuple(
+        msgspec.structs.replace(profile, deferrable=0.0) if probe.signature in never_split else profile
+        for probe, profile in zip(probes, denoise_times([probe.profile for probe in probes], builders), strict=True)
+    )
+
+
+def denoise_times(layers: Sequence[LayerProfile], builders: Sequence[object]) -> tuple[LayerProfile, ...]:
+    """Gives equal layers equal times, so that timing noise does not move a cut."""
+    ends = (0, len(layers) - 1)  # These two are like no other, since their times include the data set and the loss.
+    sizes = [
+        # The state of equal layers can differ by a few bytes, since it includes names.
+        (x.kind, x.cost.state >> 12, x.cost.sum, x.activations, x.output, i in ends and i + 1)
+        for i, x in enumerate(layers)
+    ]
+    by_builder = _medians(layers, list(zip(sizes, map(builder_signature, builders), strict=True)))
+    return tuple(
+        median if median.seconds / _TIMING_NOISE < layer.seconds < median.seconds * _TIMING_NOISE else layer
+        for layer, median in zip(by_builder, _medians(by_builder, sizes), strict=True)
+    )
+
+
+def _medians(layers: Sequence[LayerProfile], keys: Sequence[object]) -> list[LayerProfile]:
+    """For each layer, the layer with the median time among those with the same key."""
+    groups: dict[object, list[LayerProfile]] = {}
+    for key, layer in sorted(zip(keys, layers, strict=True), key=lambda pair: pair[1].seconds):
+        groups.setdefault(key, []).append(layer)
+    return [groups[key][(len(groups[key]) - 1) // 2] for key in keys]

@@ -1,0 +1,164 @@
+"""Runs one layer by itself, with random gradients for its outputs. Each pass is timed, measured and hashed."""
+
+import re
+from contextlib import suppress
+from typing import NamedTuple
+
+import torch
+from torch import Tensor
+
+from unbroken.errors import JobFailed, Refused
+from unbroken.numerics import fixed_point
+from unbroken.numerics.accumulator import Bucket
+from unbroken.numerics.batches import data_order
+from unbroken.numerics.model import Model
+from unbroken.numerics.step import Step
+from unbroken.numerics.step_result import StepResult
+from unbroken.numerics.tensors import Tensors
+from unbroken.preflight.checks.single_graph import copies, first_uses, ties_of
+from unbroken.preflight.checks.sketches import outputs_digest
+
+_NO_DERIVATIVE = re.compile(r"derivative for .* is not implemented|NotImplementedError")
+_MIN_SECONDS = 1e-6
+"""No pass counts as quicker than this, since times are divided by each other."""
+_UNCLIPPED = StepResult(step=1, loss=0.0, count=1, grad_norm=0.0, factor=1.0, examples=())
+
+
+class PassMeasurement(NamedTuple):
+    """One forward pass and its backward pass. Times are in seconds."""
+
+    step: Step
+    outputs: Tensors
+    digest: str
+    """Of the outputs, the loss and all gradients."""
+    activation_bytes: int
+    forward: float
+    backward: float
+    deferred: float
+    """The part of `backward` that a split pass spent on the deferred weight gradients."""
+
+
+class LayerRunner:
+    """Runs the first micro-batch of step 1 through one layer, as often as needed. Call `first` first."""
+
+    def __init__(self, model: Model, index: int, inputs: Tensors) -> None:
+        self._bucket = Bucket(list(model.layer_states.values()), 1, model.device)
+        self._model, self._index, self._inputs = model, index, inputs
+        self._layers, self._origin = range(index, index + 1), model.device.mark()
+        self._no_gradient: set[int] = set()
+        """The positions of the outputs that are given no gradient."""
+
+    def first(self) -> PassMeasurement:
+        """Also finds the outputs that have no derivative. Those are allowed, as long as later layers ask for none."""
+        if measurement := self._run_if_differentiable(set()):
+            return measurement
+        positions = set(range(len(Step(self._model, [], 1).forward(self._layers, 0, self._inputs))))
+        self._no_gradient = {i for i in positions if not self._run_if_differentiable(positions - {i})}
+        return self.again()
+
+    def again(self) -> PassMeasurement:
+        return self._run(self._no_gradient)
+
+    def split(self, repeats: int) -> PassMeasurement | None:
+        """The quickest of `repeats` passes that defer their weight gradients. None if the layer fails that way."""
+        try:
+            return min((self._run(self._no_gradient, split=True) for _ in range(repeats)), key=lambda m: m.backward)
+        except JobFailed:
+            return None
+
+    def update(self, step: Step) -> None:
+        """Steps the optimizers with the gradients of the latest pass, whose `step` this is."""
+        model = self._model
+        # A parameter that got no gradient from this micro-batch needs memory for its optimizer state all the same.
+        self._bucket.settle([max(amax, fixed_point.ALL_ZERO) for amax in self._bucket.local_amaxes()])
+        for name, state in model.layer_states.items():
+            if state.uses > 1:
+                with suppress(JobFailed):
+                    step.apply(_UNCLIPPED, only=[name])
+                    continue
+                # This use of a tied weight may give a sparse gradient, or none, where all uses together give a dense
+                # one. Try that with a new optimizer, since the old one may have kept some of the failed update.
+                state.optimizer = model.make_optimizer(name, list(state.parameters.items()))
+                for view in step.views_of(name):
+                    view.sum.add(torch.zeros_like(view.trainable.parameter), self._index, 0)
+            step.apply(_UNCLIPPED, only=[name])
+
+    def _clock(self) -> float:
+        """Seconds, not counting those in which other programs had the processor, so that they do not move a cut."""
+        device = self._model.device
+        return device.seconds_between(self._origin, device.mark()) - device.preempted_seconds()
+
+    def _run_if_differentiable(self, no_gradient: set[int]) -> PassMeasurement | None:
+        try:
+            return self._run(no_gradient)
+        except JobFailed as error:
+            if _NO_DERIVATIVE.search(str(error)):
+                return None
+            raise
+
+    def _run(self, no_gradient: set[int], split: bool = False) -> PassMeasurement:
+        model, layers = self._model, self._layers
+        step, start = Step(model, [self._bucket], 1), self._clock()
+        if split:  # The hooks that measure activations would prevent the split.
+            outputs, saved = step.forward(layers, 0, self._inputs), dict[int, int]()
+        else:
+            outputs, saved = _forward_with_saved_bytes(step, layers, self._inputs)
+        forward = self._clock() - start
+        kept = copies(outputs)
+        model.device.seed(self._index)
+        gradients = tuple(
+            _noise(t) if t is not None and t.requires_grad and position not in no_gradient else None
+            for position, t in enumerate(outputs)
+        )
+        start = self._clock()
+        results = (*kept, *step.backward(layers, 0, gradients, layers if split else ()), self._bucket.elements)
+        middle = self._clock()
+        step.backward_weights(layers, 0)
+        end = self._clock()
+        times = [max(seconds, _MIN_SECONDS) for seconds in (forward, end - start, end - middle)]
+        for parameter in model.layers[self._index].parameters():
+            saved.pop(parameter.untyped_storage().data_ptr(), None)
+        activation_bytes = sum(saved.values()) + sum(t.nbytes for t in kept if t is not None)
+        return PassMeasurement(step, kept, outputs_digest(results, step.losses), activation_bytes, *times)
+
+
+def build_layer(model: Model, index: int) -> None:
+    """Builds a layer with its tied weights from their first uses, since other builders need not initialize those."""
+    try:
+        for first in first_uses(model.job, index):
+            model.build(first, at_start=True)
+            model.keep(ties_of(model.job, index))
+        model.build(index, at_start=True)
+    except JobFailed as error:
+        raise Refused(str(error)) from None
+
+
+def forward_second_micro_batch(model: Model, index: int, inputs: Tensors) -> tuple[Tensors, str]:
+    """The layer's outputs for the second micro-batch of step 1, and their hash. Empty if a step has only one."""
+    if data_order(model.job).micro_batches == 1:
+        return (), ""
+    step = Step(model, [], 1)
+    outputs = copies(step.forward(range(index, index + 1), 1, inputs))
+    return outputs, outputs_digest(outputs, step.losses)
+
+
+def _forward_with_saved_bytes(step: Step, layers: range, inputs: Tensors) -> tuple[Tensors, dict[int, int]]:
+    """The outputs, and the size of each storage that autograd saved for the backward pass, by address."""
+    saved = {}
+
+    def note(tensor: Tensor) -> Tensor:
+        with suppress(RuntimeError):  # Sparse and wrapped tensors have no single storage.
+            saved[tensor.untyped_storage().data_ptr()] = tensor.untyped_storage().nbytes()
+        return tensor.detach()
+
+    try:
+        with torch.autograd.graph.saved_tensors_hooks(note, lambda tensor: tensor):
+            return step.forward(layers, 0, inputs), saved
+    except JobFailed as error:
+        if "saved tensor hooks" not in str(error):
+            raise
+    return step.forward(layers, 0, inputs), saved  # torch.func does not allow these hooks.
+
+
+def _noise(like: Tensor) -> Tensor:
+    return (torch.rand_like(like, dtype=torch.float32) - 0.5).to(like.dtype)  # Not every dtype has a generator.

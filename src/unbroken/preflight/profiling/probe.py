@@ -1,0 +1,176 @@
+"""Probes one layer by itself: measures it, hashes what it computes, and runs the checks that need only that layer."""
+
+import statistics
+from collections.abc import Sequence
+from functools import partial
+from types import FunctionType
+
+import msgspec
+from torch import Tensor, nn
+
+from unbroken.numerics.digests import combine, digest
+from unbroken.numerics.layer_state import LayerState
+from unbroken.numerics.model import Model
+from unbroken.numerics.tensors import Tensors
+from unbroken.preflight.checks import layers as checks
+from unbroken.preflight.checks.lr_schedules import check_scheduler, initial_rates, scheduled_rates, summed_rates
+from unbroken.preflight.checks.optimizers import check_optimizer, describe_optimizer
+from unbroken.preflight.checks.sketches import outputs_digest
+from unbroken.preflight.profile import Cost, LayerProfile
+from unbroken.preflight.profiling.passes import LayerRunner, PassMeasurement, build_layer, forward_second_micro_batch
+
+FULL_PROBES = 3
+"""This many layers with one signature are timed and checked for exactness. Further ones are only hashed."""
+_LONG_PASS_SECONDS = 0.05
+"""A layer that takes longer than this is timed with two passes instead of three."""
+_MIN_DEFERRED_SHARE = 0.1
+"""The share of a backward pass that a split must defer. The split itself costs 0.03 to 0.1 of that pass."""
+
+Activations = tuple[Tensors, Tensors]
+"""What passes between two layers for the first two micro-batches of step 1."""
+
+
+class LayerProbe(msgspec.Struct, frozen=True):
+    """All that is learnt from running one layer by itself."""
+
+    profile: LayerProfile
+    signature: str
+    """Equal for layers with the same builder, the same types of inputs and weights, and the same optimizer."""
+    digest: str
+    """The hash of the initial state, the first pass, and the state after an update."""
+    outputs: str
+    """The hash of the first micro-batch's outputs, or of its loss."""
+    split_differs: bool
+    """Whether a split backward pass was tried, and failed or gave other bits."""
+    weights: dict[str, str]
+    """The dtype and shape of each parameter and buffer, as text. A tied weight has the name of its first use."""
+    ties: dict[str, Cost]
+    aliases: dict[str, str]
+    optimizer: str
+    scheduler: str
+    initial_rates: dict[str, float]
+    """The learning rate that each parameter group starts with."""
+    scheduled_rates: dict[int, float]
+    """Samples of `lr_scheduler` by step, summed over the layer's parameter groups."""
+
+
+def probe_layer(
+    model: Model, index: int, inputs: Activations, earlier: Sequence[LayerProbe] = ()
+) -> tuple[LayerProbe, Activations]:
+    """Builds a layer into the empty `model` and probes it. Also returns the layer's outputs.
+
+    If enough `earlier` layers had the same signature, this layer gets only the pass and the update that its hash needs.
+    """
+    probe, outputs = _probe(model, index, *inputs, earlier)
+    if model.job.eval_dataset is not None and sum(p.signature == probe.signature for p in earlier) < FULL_PROBES:
+        checks.check_evaluation(model, index, inputs[0])
+    return probe, outputs
+
+
+def _probe(
+    model: Model, index: int, inputs: Tensors, second_inputs: Tensors, earlier: Sequence[LayerProbe]
+) -> tuple[LayerProbe, Activations]:
+    settings = checks.process_settings()
+    build_layer(model, index)
+    signature = _signature(model, index, inputs)
+    alike = sorted((probe.profile for probe in earlier if probe.signature == signature), key=lambda p: p.seconds)
+    typical = alike[len(alike) // 2] if len(alike) >= FULL_PROBES else None
+    if not typical:
+        fresh_digest = checks.check_rebuild(model, index, second_inputs)
+        for state in list(model.layer_states.values()):
+            check_optimizer(model, state)
+            check_scheduler(model, state)
+    states = list(model.layer_states.values())
+    optimizer, initial = describe_optimizer(states), checks.state_hashes(model)
+    rates = {group: rate for state in states for group, rate in initial_rates(state).items()}
+
+    runner = LayerRunner(model, index, inputs)
+    passes = [first := runner.first()]
+    checks.check_state_unchanged(model, index, initial)
+    # Later layers can take any second input, and this one's is already the output of a layer with the same signature.
+    if typical and earlier[-1].signature == signature and _types(first.outputs) == _types(inputs):
+        second_outputs, second_digest = second_inputs, ""
+    else:
+        second_outputs, second_digest = forward_second_micro_batch(model, index, second_inputs)
+    if not typical:
+        repeats = 1 if first.forward + first.backward > _LONG_PASS_SECONDS else 2
+        split = runner.split(repeats)
+        passes += [runner.again() for _ in range(repeats)]
+        # A running maximum, or a scale taken from the first input, shows only between different inputs.
+        checks.check_repeatable(model, index, {fresh_digest, second_digest}, {p.digest for p in passes})
+    if index == len(model.job.layers) - 1:
+        checks.check_loss(model, index, inputs)
+    runner.update(passes[-1].step)
+    checks.check_settings_unchanged(model, index, settings)
+
+    profile = LayerProfile(
+        kind=type(model.layers[index]).__name__,
+        cost=_cost(model.layer_states[str(index)]),
+        activations=first.activation_bytes,
+        output=sum(t.nbytes for t in first.outputs if t is not None),
+        forward=typical.forward if typical else min(p.forward for p in passes),
+        backward=typical.backward if typical else min(p.backward for p in passes),
+        deferrable=statistics.median(p.deferrable for p in alike) if typical else _deferrable(split, passes),
+    )
+    hashes = {"initial": combine(initial), "pass": first.digest, "next": combine(checks.state_hashes(model))}
+    probe = LayerProbe(
+        profile=profile,
+        signature=signature,
+        digest=combine(hashes),
+        outputs=outputs_digest(first.outputs, first.step.losses),
+        split_differs=not typical and (split is None or split.digest != first.digest),
+        weights={name: _type(t) for state in states for name, t in (state.parameters | state.buffers()).items()},
+        ties={state.name: _cost(state) for state in states if state.name != str(index)},
+        aliases=_aliases(model, index),
+        optimizer=optimizer,
+        scheduler="; ".join(state.scheduler.describe() for state in states if state.scheduler),
+        initial_rates=rates,
+        scheduled_rates=summed_rates([scheduled_rates(model, state) for state in states]),
+    )
+    return probe, (first.outputs, second_outputs)
+
+
+def _deferrable(split: PassMeasurement | None, unsplit: list[PassMeasurement]) -> float:
+    """The seconds that a split defers. 0 unless it keeps the bits, defers a fair share, and shortens what is left."""
+    if split is None or split.digest != unsplit[0].digest:
+        return 0.0
+    share, times = split.deferred / split.backward, [measurement.backward for measurement in unsplit]
+    # A disturbed measurement must not rule the split out, so it is compared with the slowest unsplit pass.
+    return share * min(times) if share > _MIN_DEFERRED_SHARE and split.backward - split.deferred < max(times) else 0.0
+
+
+def builder_signature(builder: object) -> str:
+    """Equal for builders that run the same code on the same arguments."""
+    if isinstance(builder, FunctionType):
+        return repr((builder.__code__, builder.__defaults__, builder.__kwdefaults__, builder.__closure__))
+    return repr(builder) if isinstance(builder, partial) else str(id(builder))
+
+
+def _signature(model: Model, index: int, inputs: Tensors) -> str:
+    builder, at_ends = builder_signature(model.job.layers[index]), (index == 0, index == len(model.job.layers) - 1)
+    states = list(model.layer_states.values())
+    weights = [[_type(t) for t in (state.parameters | state.buffers()).values()] for state in states]
+    return digest(repr((builder, at_ends, _types(inputs), weights, describe_optimizer(states))).encode())
+
+
+def _types(tensors: Tensors) -> list[tuple[str, bool] | None]:
+    return [None if t is None else (_type(t), t.requires_grad) for t in tensors]
+
+
+def _type(tensor: Tensor) -> str:
+    frozen = " frozen" if isinstance(tensor, nn.Parameter) and not tensor.requires_grad else ""
+    return f"{str(tensor.dtype).removeprefix('torch.')}{list(tensor.shape)}{frozen}"
+
+
+def _cost(state: LayerState) -> Cost:
+    return Cost(
+        state=sum(tensor.nbytes for tensor in state.state().values()),
+        gradient=sum(trainable.parameter.nbytes for trainable in state.trainables),
+        sum=8 * sum(trainable.elements for trainable in state.trainables),
+    )
+
+
+def _aliases(model: Model, index: int) -> dict[str, str]:
+    saved_as = {p: name for state in model.layer_states.values() for name, p in state.parameters.items()}
+    named = model.layers[index].named_parameters(prefix=str(index), remove_duplicate=False)
+    return {name: saved_as[p] for name, p in named if name != saved_as[p]}

@@ -1,0 +1,216 @@
+"""Recomputes a sample of a worker's work, one layer's passes or one update, from fresh layers, and compares the bits.
+
+A sample may also trigger the more costly tests in chain_check.py and side_effects.py.
+"""
+
+import time
+from collections.abc import Collection
+from contextlib import suppress
+from copy import deepcopy
+from functools import partial
+
+import torch
+from torch import nn
+
+from unbroken.errors import JobFailed, UnbrokenError
+from unbroken.numerics.accumulator import Bucket
+from unbroken.numerics.digests import combine
+from unbroken.numerics.layer_state import LayerState
+from unbroken.numerics.model import Model, describe_state
+from unbroken.numerics.samples import Named, PassSample, Sample, Sampler, UpdateSample, tensors_of
+from unbroken.numerics.state import State
+from unbroken.numerics.step import Step
+from unbroken.numerics.tensors import Tensors
+from unbroken.preflight.checks.single_graph import fake_update
+from unbroken.preflight.profile import JobProfile
+from unbroken.preflight.spot_checks.chain_check import ChainCheck, OutputSharing
+from unbroken.preflight.spot_checks.side_effects import SharedState
+
+_REBUILD_AFTER = 4
+"""A layer is rebuilt once its samples have taken this many times as long as its build and first sample took."""
+_CHAIN_SHARE, _FREE_CHAIN_SECONDS = 8, 2.0
+"""Chain checks may take this many times the processor time of the samples themselves, plus this many seconds."""
+_CHAIN_MEMORY = 3
+"""A chain check may briefly use this many times the memory that is allowed for cached layers."""
+
+
+class CorruptSample(UnbrokenError):
+    """The sample's weights do not match the committed hash. The worker's own check of its state deals with that."""
+
+
+class Inexact(UnbrokenError):
+    """The job, and certainly not a faulty machine, causes a difference. The message has the remedy."""
+
+
+class Recomputer:
+    """Checks one sample after another. `difference` is the entry point."""
+
+    def __init__(self, model: Model, profile: JobProfile, memory: int) -> None:
+        """`model` starts empty. It caches layers for later samples, as long as they take less than `memory` bytes."""
+        self.setup_seconds = 0.0
+        """The processor time of all layers' first samples, which build a layer and may compile it."""
+        self.side_effects: set[str] = set()
+        """The kinds of write to shared state that forward passes have made so far."""
+        self.omission = ""
+        """Why a chain check was left out or cut short, if one was."""
+        self._model, self._profile, self._memory = model, profile, memory
+        # Use the libraries' own seeding, so that the workers' faster seeding is checked too.
+        model.calls.seed_generators = model.device.seed
+        self._shared: dict[int, SharedState] = {}
+        self._lifetimes: dict[int, float] = {}
+        """Seconds of samples that each layer may still compute before it is rebuilt."""
+        self._chain_seconds = _FREE_CHAIN_SECONDS
+        """The processor time that is left for chain checks."""
+        self._ever_built: set[int] = set()
+
+    def difference(self, sample: Sample, tensors: Named) -> str:
+        """Says what differs from the worker's results. Empty if nothing does."""
+        if isinstance(sample, UpdateSample):
+            return self._recompute_update(sample, tensors)
+        index, began = sample.layer, time.process_time()
+        if fresh := index not in self._model.layers or self._lifetimes.get(index, 0) <= 0:
+            self._build(index)
+        try:
+            difference, sharing = self._recompute_passes(sample, tensors)
+        finally:
+            seconds = time.process_time() - began
+            self.setup_seconds += 0 if index in self._lifetimes else seconds
+            self._lifetimes[index] = _REBUILD_AFTER * seconds if fresh else self._lifetimes[index] - seconds
+        self._chain_seconds += _CHAIN_SHARE * seconds
+        if not difference:
+            self._check_chain(sample, tensors, sharing)
+        return difference
+
+    def drop_layers(self) -> None:
+        self._model.keep(())
+
+    def forward(self, sample: PassSample, tensors: Named) -> Tensors:
+        """Runs only the sample's forward pass, on a newly built layer, and returns the outputs."""
+        self._build(sample.layer)
+        self._load(sample, tensors)
+        layers, step = range(sample.layer, sample.layer + 1), Step(self._model, [], sample.step)
+        return step.forward(layers, sample.micro_batch, tensors_of("input", tensors))
+
+    def _load(self, sample: PassSample, tensors: Named) -> None:
+        weights = _state(tensors)
+        for name, committed_hash in sample.weights.items():
+            layer_state = self._model.layer_states[name]
+            layer_state.load_weights(weights)
+            if _weights_hash(layer_state) != committed_hash:
+                raise CorruptSample
+
+    def _check_chain(self, sample: PassSample, tensors: Named, sharing: OutputSharing) -> None:
+        """Runs a chain check if later layers might tell this layer's outputs from copies, and time allows."""
+        # A use of a related input that the preflight allowed may affect any later layer, the loss, or a gradient.
+        to_the_loss = sharing.related and any(index >= sample.layer for index in self._profile.allowed_uses)
+        if not ((retained := sharing.retained()) or sharing.distinguishable or to_the_loss):
+            return
+        if self._chain_seconds < 0:
+            self.omission = f"running {self._model.name(sample.layer)} with later layers is too slow for every step"
+            return
+        began = time.process_time() - self.setup_seconds
+        extend = partial(self._extend_chain, sample.layer)
+        check = ChainCheck(self._model, sample, tensors_of("input", tensors), extend, retained)
+        try:
+            if finding := check.finding(sharing.distinguishable, to_the_loss):
+                raise Inexact(finding)
+        except (RuntimeError, TypeError):  # As for a subclass of Tensor with no plain memory. Other samples go on.
+            self.omission = f"the outputs of {self._model.name(sample.layer)} cannot be compared with copies of them"
+        self._chain_seconds -= time.process_time() - self.setup_seconds - began
+
+    def _extend_chain(self, first: int, index: int) -> bool:
+        """Adds a layer to the chain that begins at `first`, if it fits. A cached layer keeps its latest weights."""
+        chain, model, began = range(first, index + 1), self._model, time.process_time()
+        needed = sum(2 * self._profile.layers[i].cost.gradient + self._profile.layers[i].activations for i in chain)
+        if len(chain) > 2 and needed > _CHAIN_MEMORY * self._memory:
+            self.omission = f"{model.name(first)} and the layers that get its outputs do not fit in memory together"
+            return False
+        if index not in model.layers:
+            self._build(index, beside=chain)
+            for trainable in model.layer_states[str(index)].trainables:
+                fake_update(trainable.name, trainable.parameter)  # A gate that starts at zero could hide a branch.
+        self.setup_seconds += 0 if index in self._ever_built else time.process_time() - began
+        self._ever_built.add(index)
+        return True
+
+    def _recompute_passes(self, sample: PassSample, tensors: Named) -> tuple[str, OutputSharing]:
+        model, index, micro_batch = self._model, sample.layer, sample.micro_batch
+        self._load(sample, tensors)
+        sampler, layers = Sampler({index: micro_batch}), range(index, index + 1)
+        step = Step(model, [], sample.step, sampler=sampler)
+        try:
+            shared = self._shared[index]
+            before = shared.snapshot()
+            outputs = step.forward(layers, micro_batch, tensors_of("input", tensors))
+            if outputs:  # Nothing follows the last layer.
+                self.side_effects |= {f"{index} {change}" for change in shared.changes(before)}
+            sharing = OutputSharing(model.layers[index], outputs, step.batch_relations)
+            if len(outputs) == len(gradients := tensors_of("gradient", tensors)):
+                step.backward(layers, micro_batch, gradients)
+        finally:
+            model.layers[index].zero_grad()
+        expected, got = sample.results, sampler.recordings[index, micro_batch].results
+        what = next((name for name in (*expected, *got) if got.get(name) != expected.get(name)), None)
+        if what is None:
+            return "", sharing
+        neighbours = {0: " or the data set", len(model.job.layers) - 1: ", the loss or the data set"}.get(index, "")
+        when = f"at step {sample.step}, on micro-batch {micro_batch}"
+        return f"{what} in {model.name(index)}{neighbours}, {when}", sharing
+
+    def _recompute_update(self, sample: UpdateSample, tensors: Named) -> str:
+        layer_state = self._apply_update(sample, tensors)
+        kind = type(layer_state.optimizer).__name__
+        what = f"the update of {describe_state(sample.layer_state)} by the optimizer {kind}"
+        if layer_state.digests().state != sample.after:
+            return f"{what} and its learning rate, at step {sample.result.step}"
+        if type(layer_state.optimizer).__module__.startswith("torch.optim."):
+            return ""
+        with suppress(JobFailed):  # An optimizer need not cope with a parameter that is added behind its back.
+            if len({_weights_hash(self._apply_update(sample, tensors, twin)) for twin in (1.0, -30.0)}) > 1:
+                raise Inexact(
+                    f"{what} depends on other parameters, at step {sample.result.step}. Those may be on other "
+                    "workers. Use a per-parameter optimizer, and clip_norm for clipping."
+                )
+        return ""
+
+    def _apply_update(self, sample: UpdateSample, tensors: Named, twin: float = 0.0) -> LayerState:
+        """Repeats the sample's update in a model of its own, so that the optimizer is as new as after a resume.
+
+        With `twin`, each parameter group also gets a copy of a parameter, whose gradient has that value everywhere.
+        """
+        model = Model(self._model.job, self._model.calls, self._model.device)
+        model.build(int(sample.layer_state.partition(".")[0]), at_start=False)
+        layer_state = model.layer_states[sample.layer_state]
+        layer_state.load(_state(tensors))
+        if layer_state.digests().state != sample.before:
+            raise CorruptSample
+        for group in layer_state.optimizer.param_groups if twin and layer_state.optimizer else ():
+            for original in group["params"][:1]:
+                assert layer_state.optimizer is not None
+                group["params"].append(copy := nn.Parameter(original.detach().clone()))
+                layer_state.optimizer.state[copy] = deepcopy(layer_state.optimizer.state.get(original, {}))
+                copy.grad = torch.full_like(copy, twin)
+        bucket = Bucket([layer_state], self._profile.order.micro_batches, model.device)
+        step = Step(model, [bucket], sample.result.step)
+        for view, totals, scale in zip(bucket.views, tensors_of("sum", tensors), sample.scales, strict=True):
+            assert totals is not None
+            view.adopt(totals, *scale)
+        step.apply(sample.result, only=[sample.layer_state])
+        return layer_state
+
+    def _build(self, index: int, beside: Collection[int] = ()) -> None:
+        """Builds a layer anew. If the cache is full, it drops all other layers except those listed in `beside`."""
+        others = self._model.layers.keys() - {index}
+        fits = sum(self._profile.layers[i].cost.gradient for i in (*others, index)) <= self._memory
+        self._model.keep([str(i) for i in others if fits or i in beside])
+        self._model.build(index, at_start=False)
+        self._shared[index] = SharedState(self._model.layers[index], self._model.job.layers[index])
+
+
+def _state(tensors: Named) -> State:
+    return {name: tensor for name, tensor in tensors.items() if tensor is not None}
+
+
+def _weights_hash(layer_state: LayerState) -> str:
+    hashes = layer_state.device.hash_tensors(list(layer_state.parameters.values()))
+    return combine(dict(zip(layer_state.parameters, hashes, strict=True)))

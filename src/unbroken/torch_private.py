@@ -1,0 +1,155 @@
+"""Every use of PyTorch's private API. Review this file when a new PyTorch comes out.
+
+Shortcuts only save time. They are taken on the `_TESTED` versions, and other versions use the public API.
+The rest has no public counterpart and exactness depends on it, so `check_version` refuses a PyTorch that lacks any.
+"""
+
+import ctypes
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from datetime import timedelta
+from operator import attrgetter
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.nn.modules import batchnorm
+from torch.utils import _device, _pytree, hooks
+
+from unbroken.errors import Refused
+
+_TESTED = ("2.11.", "2.13.")
+SHORTCUTS = torch.__version__.startswith(_TESTED)
+"""Whether the functions under "Shortcuts" may be called."""
+
+
+def check_version() -> None:
+    """Refuses a PyTorch that is too old, or that lacks a private name which exactness depends on."""
+    advice = f"Install PyTorch {_TESTED[-1]}x."
+    if torch.__version__ < "2.11":  # PyTorch compares its version by number.
+        raise Refused(f"Unbroken needs PyTorch 2.11 or later, and this is {torch.__version__}. {advice}")
+    try:
+        layer, tensor = nn.Identity(), torch.empty(0)
+        for use in (version_of, base_of, has_hook, lambda t: sparse_pieces(t.to_sparse()), tree_leaves):
+            use(tensor)
+        forward_hooks(layer), is_persistent(layer, ""), tracks_statistics(layer), active_modes(), hooks_registered()
+        gloo_options(None, 1, timedelta())
+    except AttributeError as error:
+        raise Refused(f"Unbroken cannot keep a run exact on PyTorch {torch.__version__}: {error}. {advice}") from None
+
+
+# Tensors and modules. `attrgetter` runs no Python code, which matters in every forward pass.
+
+tree_leaves, tree_map_only = _pytree.tree_leaves, _pytree.tree_map_only
+version_of: Callable[[Tensor], int] = attrgetter("_version")
+"""Autograd's count of the in-place changes to a tensor."""
+base_of: Callable[[Tensor], Tensor | None] = attrgetter("_base")
+"""The tensor that a view was taken from, or None if the argument is no view."""
+backward_hooks: Callable[[Tensor], object] = attrgetter("_backward_hooks")
+"""The hooks from `Tensor.register_hook`, or None if there never was one."""
+
+
+def forget_backward_hooks(tensor: Tensor) -> None:
+    """The hooks stay on the tensor's autograd node, and later hooks start a new list."""
+    tensor._backward_hooks = None
+
+
+def has_hook(weight: Tensor) -> bool:
+    return bool(weight._backward_hooks or weight._post_accumulate_grad_hooks)
+
+
+def hooks_registered() -> int:
+    """A count that rises whenever a hook is registered, on a tensor, a node or anything else."""
+    return hooks.RemovableHandle.next_id
+
+
+def sparse_pieces(tensor: Tensor) -> list[Tensor]:
+    """The indices and values of a sparse tensor. The public methods need it coalesced, which changes its bits."""
+    return [tensor._indices(), tensor._values()]
+
+
+def has_user_attributes(tensor: Tensor) -> bool:
+    """Whether a tensor has Python attributes, apart from the notes that `torch.compile` leaves on its outputs."""
+    return any(not name.startswith("_dynamo") for name in vars(tensor))
+
+
+def forward_hooks(module: nn.Module) -> list[Callable[..., Any]]:
+    return [*module._forward_pre_hooks.values(), *module._forward_hooks.values()]
+
+
+def is_persistent(module: nn.Module, buffer: str) -> bool:
+    """Whether the module's `state_dict` includes this buffer."""
+    return buffer not in module._non_persistent_buffers_set
+
+
+def tracks_statistics(module: nn.Module) -> bool:
+    """Whether the module is a batch or instance norm that updates running statistics."""
+    return isinstance(module, batchnorm._NormBase) and module.training and module.track_running_stats
+
+
+def gradient_dtypes(node: object) -> list[torch.dtype]:
+    """The types of the gradients that an autograd node takes, or nothing if this PyTorch does not tell."""
+    return [metadata.dtype for metadata in getattr(node, "_input_metadata", ())]
+
+
+def active_modes() -> dict[str, bool]:
+    """Which of the thread's modes without a public query are on, by their names in messages."""
+    functions = torch.overrides._get_current_function_mode_stack()
+    return {
+        "the hooks for saved tensors": torch._C._autograd._top_saved_tensors_default_hooks(True) is not None,
+        "the TorchFunctionMode": any(not isinstance(mode, _device.DeviceContext) for mode in functions),
+        "the TorchDispatchMode": torch._C._len_torch_dispatch_stack() > 0,
+    }
+
+
+def disable_torchscript_profiling() -> None:
+    torch._C._set_graph_executor_optimize(False)
+
+
+def gloo_options(device: Any, threads: int, timeout: timedelta) -> Any:
+    """Options for `ProcessGroupGloo`, whose public constructor cannot choose the address that it listens on."""
+    options = torch.distributed.ProcessGroupGloo._Options()  # type: ignore[attr-defined]
+    options._devices, options._threads, options._timeout = [device], threads, timeout
+    return options
+
+
+def log_fatal_errors_only() -> None:
+    """Silences PyTorch's C++ log where that is possible. The public TORCH_CPP_LOG_LEVEL is read only at import."""
+    with suppress(OSError, ValueError):
+        ctypes.c_int.in_dll(ctypes.CDLL("libc10.so"), "FLAGS_caffe2_log_level").value = 3
+
+
+# Shortcuts.
+
+run_backward: Any = torch.autograd.Variable._execution_engine.run_backward if SHORTCUTS else None
+"""Autograd's engine. It takes roots, gradients, keep_graph, create_graph, inputs, allow_unreachable, accumulate."""
+
+
+def storage_users(storage: torch.UntypedStorage) -> int:
+    """How many tensors use this memory."""
+    return torch._C._storage_Use_Count(storage._cdata) - 1  # The Python object `storage` counts too.
+
+
+# The next three return None if a saved tensor has an unpack hook, as in activation checkpointing. Such a hook is the
+# user's code, and must not run outside autograd's engine.
+
+
+def saved_by_addmm(node: Any) -> tuple[Tensor, Sequence[int]] | None:
+    """The left factor of `bias + left @ right`, and the strides of the right factor."""
+    if node._saved_alpha != 1 or node._raw_saved_mat1.unpack_hook is not None:
+        return None
+    return node._saved_mat1, node._saved_mat2_sym_strides
+
+
+def saved_by_mm(node: Any) -> tuple[Tensor, Sequence[int]] | None:
+    """The left factor of `left @ right`, and the strides of the right factor."""
+    return None if node._raw_saved_self.unpack_hook is not None else (node._saved_self, node._saved_mat2_sym_strides)
+
+
+def saved_by_convolution(node: Any) -> tuple[Tensor, tuple[Any, ...]] | None:
+    """A convolution's input, and the arguments of `aten.convolution_backward` from the weight to the groups."""
+    if node._raw_saved_input.unpack_hook or node._raw_saved_weight.unpack_hook:
+        return None
+    weight = node._saved_weight.detach(), node._saved_bias_sym_sizes_opt
+    geometry = node._saved_stride, node._saved_padding, node._saved_dilation, node._saved_transposed
+    return node._saved_input, (*weight, *geometry, node._saved_output_padding, node._saved_groups)

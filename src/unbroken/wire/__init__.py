@@ -1,1 +1,0 @@
-"""Messages, tensor frames and sockets."""

@@ -1,0 +1,104 @@
+"""Brings a worker that is behind up to date from a peer replica, much as a Raft leader does for a follower.
+
+The worker is sent either a snapshot of a layer state, or the updates that it has missed. Either way the result must
+have the hash that the run agreed on. Two kinds of worker catch up like this:
+
+- A learner is a new worker. It gets a snapshot and then one update per step, while the others go on training.
+- A rejoining worker was unreachable for a step or two. It gets those updates while it loads its new layout.
+"""
+
+from collections.abc import Sequence
+
+import msgspec
+import torch
+
+from unbroken.comm import messages as m
+from unbroken.comm.transport import Message, Transport
+from unbroken.errors import UnbrokenError
+from unbroken.numerics.step import Step
+from unbroken.numerics.step_result import StepResult
+from unbroken.worker.replica import Replica
+from unbroken.worker.updates import decode_update, encode_update
+
+_TENSOR_NAMES = msgspec.msgpack.Decoder(list[str])
+_BLOCK_BYTES = 16 << 20
+"""Memory is warmed up in blocks of this size, which malloc keeps for reuse when they are freed."""
+
+
+class StateTransfer:
+    """Sends and receives snapshots and updates, within one generation."""
+
+    def __init__(self, replica: Replica, transport: Transport, generation: int) -> None:
+        self._replica, self._model = replica, replica.model
+        self._transport, self._generation = transport, generation
+
+    def send_snapshot(self, name: str, receiver: str, copy: bool = False) -> None:
+        """Pass `copy` if the layer state may be updated before the receiver has it."""
+        state = self._model.layer_states[name].state()
+        tensors = tuple(tensor.clone() if copy else tensor for tensor in state.values())
+        self._transport.send(self._generation, receiver, ("state", name), tensors, msgspec.msgpack.encode(list(state)))
+
+    def send_update(self, name: str, receiver: str, step: int, update: Message) -> None:
+        self._transport.send(self._generation, receiver, ("update", step, name), update.tensors, update.note)
+
+    def send_to_learner(self, name: str, learner: m.Learner) -> None:
+        """Sends a new learner a snapshot, and any other the update that was just applied."""
+        self._transport.introduce(learner.id, learner.address)
+        if learner.needs_snapshot:
+            self.send_snapshot(name, learner.id, copy=True)
+        elif step := self._replica.last_step:
+            self.send_update(name, learner.id, step.number, encode_update(step, name))
+
+    def receive_snapshot(self, name: str) -> None:
+        message = self._transport.take(self._generation, ("state", name), torch.device("cpu"))
+        named = zip(_TENSOR_NAMES.decode(message.note), message.tensors, strict=True)
+        self._model.layer_states[name].load({key: tensor for key, tensor in named if tensor is not None})
+
+    def replay(self, names: Sequence[str], results: Sequence[StepResult], agreed: m.StateHashes) -> None:
+        """Receives and applies the updates of the steps in `results`, and then checks the hashes."""
+        for result in results:
+            step = self._receive_updates(names, result)
+            self._replica.verify()  # An update can overwrite a flipped bit, which would then go unreported.
+            try:
+                step.apply(result, only=names)
+            except UnbrokenError:  # Some optimizers may have stepped and others not.
+                self._replica.keep([name for name in self._replica.state_hashes.digests if name not in names])
+                raise
+            del step  # Frees its gradients before the next step's arrive.
+        for name in names:
+            self._replica.accept(name, agreed)
+
+    def _receive_updates(self, names: Sequence[str], result: StepResult) -> Step:
+        """Rebuilds a step from its updates, ready to be applied."""
+        buckets, device = [self._replica.new_bucket([name]) for name in names], self._model.device.torch_device
+        step = self._replica.numerics.step(self._model, buckets, result.step)
+        for name, bucket in zip(names, buckets, strict=True):
+            decode_update(self._transport.take(self._generation, ("update", result.step, name), device), bucket.views)
+        return step
+
+
+def become_learner(command: m.Learn, replica: Replica, transport: Transport) -> None:
+    """Obeys a learner's first command: builds the layers that it is to hold, and warms up its memory."""
+    model = replica.model
+    replica.attempt, replica.state_hashes = None, m.StateHashes()
+    model.keep(replica.profile.layer_states(command.layers))  # Their state is outdated, but they need no rebuilding.
+    for index in command.layers:
+        if index not in model.layers:
+            model.build(index, at_start=False)
+    # On a virtual machine the first use of a page is so slow that the learner's first step would hold up everyone.
+    blocks = []
+    for _ in range(command.activations // _BLOCK_BYTES):
+        transport.check(command.seq.generation)
+        blocks.append(torch.ones(_BLOCK_BYTES, dtype=torch.uint8))
+
+
+def advance_learner(command: m.Learn, replica: Replica, transport: Transport) -> None:
+    """Obeys a learner's later commands. The second brings a snapshot, and each one after it an update."""
+    assert command.state is not None
+    names = replica.profile.layer_states(command.layers)
+    transfer = StateTransfer(replica, transport, command.seq.generation)
+    if command.result is None:
+        for name in names:
+            transfer.receive_snapshot(name)
+        replica.model.device.release_memory(replica.profile.state_bytes(names))
+    transfer.replay(names, [command.result] if command.result else [], command.state)

@@ -1,0 +1,88 @@
+"""A worker's share of an evaluation: forward passes over the held-out set, along the same routes as a training step.
+
+Each receiver acknowledges its inputs, and a sender waits for the acknowledgements, or a fast stage would fill a slow
+stage's memory. This cannot deadlock: all workers go in rising order, so the lowest unfinished micro-batch has room.
+"""
+
+from collections import deque
+from dataclasses import dataclass, field
+from functools import partial
+
+from unbroken.comm.backend import Backend
+from unbroken.comm.messages import SequenceNumber
+from unbroken.comm.transport import Key, Transport
+from unbroken.numerics.step_result import Losses
+from unbroken.numerics.tensors import Tensors
+from unbroken.plan.layout import Layout
+from unbroken.worker.replica import Replica
+
+_IN_FLIGHT_LIMIT = 2
+"""How many outputs of one model chunk may be unacknowledged."""
+
+
+@dataclass
+class _ChunkQueue:
+    """This worker's micro-batches in one model chunk."""
+
+    chunk: int
+    remaining: deque[int]
+    unacknowledged: list[int] = field(default_factory=list)
+
+
+class PipelineEvaluation:
+    def __init__(
+        self, replica: Replica, layout: Layout, transport: Transport, backend: Backend, seq: SequenceNumber
+    ) -> None:
+        assert replica.profile.held_out is not None
+        self._micro_batches = replica.profile.held_out.micro_batches
+        self._evaluation = replica.numerics.evaluation(replica.model, replica.state_hashes.step)
+        self._chunks, self._routes, self._device = layout.chunks, layout.routes(), replica.model.device.torch_device
+        self._transport, self._backend, self._seq = transport, backend, seq
+
+    def run(self) -> Losses:
+        """Returns the losses of the micro-batches whose last chunk ran on this worker."""
+        me, generation = self._transport.me, self._seq.generation
+        queues = [
+            _ChunkQueue(chunk, deque(m for m in range(self._micro_batches) if self._owner(chunk, m) == me))
+            for chunk in reversed(range(len(self._chunks)))
+            if me in self._routes[chunk]
+        ]
+        while any(queue.remaining or queue.unacknowledged for queue in queues):
+            queue, acknowledged = self._transport.wait(generation, partial(self._ready, queues))
+            if acknowledged is None:
+                self._forward(queue, queue.remaining.popleft())
+            else:
+                self._transport.take(generation, self._key("ack", queue.chunk, acknowledged), self._device)
+                queue.unacknowledged.remove(acknowledged)
+        return self._evaluation.losses
+
+    def _ready(self, queues: list[_ChunkQueue]) -> tuple[_ChunkQueue, int | None] | None:
+        """A queue with a micro-batch that has been acknowledged, or with None if its next pass can run."""
+        for queue in queues:
+            for micro_batch in queue.unacknowledged:
+                if self._key("ack", queue.chunk, micro_batch) in self._transport:
+                    return queue, micro_batch
+            may_run = queue.remaining and len(queue.unacknowledged) < _IN_FLIGHT_LIMIT
+            if may_run and (
+                queue.chunk == 0 or self._key("inputs", queue.chunk, queue.remaining[0]) in self._transport
+            ):
+                return queue, None
+        return None
+
+    def _forward(self, queue: _ChunkQueue, micro_batch: int) -> None:
+        generation, chunk, send = self._seq.generation, queue.chunk, self._backend.send
+        inputs: Tensors = ()
+        if chunk:
+            inputs = self._transport.take(generation, self._key("inputs", chunk, micro_batch), self._device).tensors
+            send(generation, self._owner(chunk - 1, micro_batch), self._key("ack", chunk - 1, micro_batch))
+        outputs = self._evaluation.forward(self._chunks[chunk].layers, micro_batch, inputs)
+        if chunk + 1 < len(self._chunks):
+            send(generation, self._owner(chunk + 1, micro_batch), self._key("inputs", chunk + 1, micro_batch), outputs)
+            queue.unacknowledged.append(micro_batch)
+
+    def _owner(self, chunk: int, micro_batch: int) -> str:
+        route = self._routes[chunk]
+        return route[micro_batch % len(route)]
+
+    def _key(self, what: str, chunk: int, micro_batch: int) -> Key:
+        return ("held-out", what, self._seq.number, chunk, micro_batch)

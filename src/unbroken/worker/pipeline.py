@@ -1,0 +1,215 @@
+"""Runs one worker's share of a step: its forward passes, backward passes and all-reduces, overlapped."""
+
+import time
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import msgspec
+
+from unbroken.comm.backend import Backend
+from unbroken.comm.messages import Assign, SequenceNumber
+from unbroken.comm.settings import Settings
+from unbroken.comm.transport import Abandoned, Key, Transport
+from unbroken.numerics.samples import Sampler
+from unbroken.numerics.step_result import Losses
+from unbroken.plan.costs import Costs
+from unbroken.plan.layout import Layout, Quotas
+from unbroken.plan.offload import Offloader, SpeedEstimator, offload_peers
+from unbroken.plan.schedule import Pass
+from unbroken.plan.scheduler import PassScheduler, pass_queues
+from unbroken.preflight.profile import JobProfile
+from unbroken.worker.attempt import Attempt
+from unbroken.worker.evaluation import PipelineEvaluation
+from unbroken.worker.replica import Replica
+from unbroken.worker.router import LoadReports, Router
+from unbroken.worker.trace import Trace
+
+
+@dataclass(frozen=True)
+class GradientGroup:
+    """Layer states whose gradients are all-reduced together: those of one model chunk, or one tied weight."""
+
+    layer_states: tuple[str, ...]
+    workers: tuple[str, ...]
+    """All the workers that hold them. For a tied weight these can be in several stages."""
+    chunks: frozenset[int]
+    """This worker's model chunks whose backward passes add to the gradients."""
+
+
+class StepTimes(NamedTuple):
+    """The measurements that a vote carries for the coordinator's balancer. `Vote` describes each."""
+
+    busy: float
+    layer_seconds: dict[int, float]
+    preempted: float = 0.0
+    all_reduce: float = 0.0
+
+
+class StageRuntime:
+    """A worker's place in one layout: its model chunks, its neighbours and its gradient buckets."""
+
+    def __init__(
+        self,
+        command: Assign,
+        replica: Replica,
+        transport: Transport,
+        backend: Backend,
+        settings: Settings,
+        trace: Trace,
+    ) -> None:
+        layout, profile = command.layout, replica.profile
+        self.layout, self.worker = layout, transport.me
+        self.index = layout.stage_of(self.worker)
+        self.layers = layout.layers_of(self.index)
+        self.gradient_groups = _gradient_groups(profile, layout, self.index)
+        self._replica, self._transport, self._backend, self._trace = replica, transport, backend, trace
+        self._generation, self._repair = command.seq.generation, command.repair
+        self._costs, self._memory = Costs(profile), settings.memory
+        self._repairable = self._costs.memory_budget(layout, self.index, settings.memory, settings.repair).repairs
+        """Whether there is memory for what a repair needs: the tensors sent, and the sums before the all-reduce."""
+        self._splittable = {index for index, layer in enumerate(profile.layers) if layer.deferrable}
+        self._chunks = [index for index, chunk in enumerate(layout.chunks) if chunk.stage == self.index]
+        self._load_reports = LoadReports(transport, self._generation, offload_peers(layout, self.worker))
+        self._pace = SpeedEstimator(profile, layout, self.index)
+        if replica.attempt:  # The interrupted step's sums carry over.
+            self._buckets = replica.attempt.step.buckets
+        else:
+            self._buckets = [replica.new_bucket(group.layer_states, self._repairable) for group in self.gradient_groups]
+        self._all_reduces = {
+            backend.all_reduce(
+                self._generation, group.layer_states[0], group.workers, bucket, self._is_stage_wide(group)
+            ): group
+            for group, bucket in zip(self.gradient_groups, self._buckets, strict=True)
+        }
+        self.set_quotas(layout.quotas)
+
+    def set_quotas(self, quotas: Quotas) -> None:
+        """Sets how many micro-batches each worker computes. Call it between two steps."""
+        layout = self.layout = msgspec.structs.replace(self.layout, quotas=quotas)
+        self._routes = layout.routes()
+        self._queues = pass_queues(layout, self._routes, self._chunks)[self.worker]
+        self._allowance = self._costs.memory_budget(layout, self.index, self._memory, self._repairable)
+        self.spare_memory = self._allowance.free_bytes
+        """Bytes that training does not need. They go to checkpoints, spot checks and the update log."""
+        self._replica.update_log.fit(self.spare_memory)
+        for all_reduce, group in self._all_reduces.items():
+            if self._is_stage_wide(group):
+                all_reduce.balance(quotas[self.index])
+
+    def peers(self) -> set[str]:
+        """The workers that this one exchanges messages with in a step."""
+        peers = set(self._load_reports.names).union(*(all_reduce.peers() for all_reduce in self._all_reduces))
+        if self._repair:
+            peers |= self.layout.neighbours(self.worker, self._repair.routes(self.layout), beside=0)
+        return peers | self.layout.neighbours(self.worker, self._routes)
+
+    def begin_step(self, seq: SequenceNumber, number: int, rescale: bool, sampler: Sampler) -> Attempt:
+        """Returns the interrupted attempt if this step repairs it, and otherwise a new one with zeroed gradients."""
+        replica = self._replica
+        if self._repair is None or replica.attempt is None:
+            with self._trace("update", "clear"):
+                step = replica.numerics.step(replica.model, self._buckets, number, rescale, sampler)
+            # A rescaled attempt cannot be repaired, since a worker that joins it would not know the new scales.
+            replica.attempt = Attempt(step, self.layout, seq.generation, self._allowance.repairs and not rescale)
+        return replica.attempt
+
+    def run_passes(self, seq: SequenceNumber, attempt: Attempt, timed: bool) -> StepTimes:
+        """Runs all passes that are not done yet. On return, every bucket has been all-reduced.
+
+        In a repair, the coordinator's routes spread the lost worker's micro-batches over its data-parallel group.
+        """
+        repair, self._repair = self._repair, None
+        routes = repair.routes(self.layout) if repair else self._routes
+        own_queues = pass_queues(self.layout, routes, self._chunks)[self.worker] if repair else self._queues
+        scheduler = PassScheduler(self.layout, own_queues, attempt.done, attempt.deferred)
+        offloads = Offloader(seq.number, scheduler, self._pace, self._load_reports.names, self._allowance.offloads)
+        device = self._replica.model.device
+        router = Router(
+            self._transport, self._backend, seq, routes, repair, self._load_reports, offloads, device.torch_device
+        )
+        preempted = device.preempted_seconds() if timed else 0.0
+        for pass_, inputs in attempt.sent.items():  # Empty, unless this is a repair.
+            if repair and not repair.is_done(pass_):  # The worker that received these inputs was lost.
+                router.send(pass_, inputs)
+        router.send_load_reports()
+        try:
+            self._run_until_done(scheduler, attempt, router)
+        except Abandoned:
+            if unfinished := router.unfinished_offload(attempt.done):
+                attempt.run(*unfinished, None)
+            raise
+        if not timed:
+            return StepTimes(offloads.finish(), {})
+        preempted, waited = device.preempted_seconds() - preempted, self._trace.since_last("compute")
+        return StepTimes(offloads.finish(), attempt.step.layer_seconds(), preempted, waited)
+
+    def evaluate(self, seq: SequenceNumber) -> Losses:
+        """Runs this worker's share of the held-out set through the current state."""
+        with self._trace("compute", "evaluation"):
+            return PipelineEvaluation(self._replica, self.layout, self._transport, self._backend, seq).run()
+
+    def close(self) -> None:
+        self.spare_memory = 0  # The next layout may need all of it.
+        self._backend.close()
+
+    def _run_until_done(self, scheduler: PassScheduler, attempt: Attempt, router: Router) -> None:
+        """The event loop of a step. A bucket's all-reduce starts when its passes are done, and overlaps the others."""
+        not_started = dict(self._all_reduces)
+        in_progress: dict[Key, Iterator[Key]] = {}  # All-reduces, by the key of the message that each waits for.
+
+        def next_work() -> Router | Pass | Iterator[Key] | None:
+            """In order of priority: offloading, a pass, an all-reduce, and last a deferred weight gradient."""
+            if router.has_offload_work():
+                return router
+            if ready_pass := scheduler.take(arrived=router, idle=False):
+                return ready_pass
+            if (key := next((key for key in in_progress if key in self._transport), None)) is not None:
+                return in_progress.pop(key)
+            for all_reduce, group in not_started.items():
+                if all(map(router.offloads.has_finished, group.chunks)):
+                    del not_started[all_reduce]
+                    return all_reduce.run(router.seq.number)
+            return scheduler.take(arrived=router, idle=True)
+
+        while not_started or in_progress or router.awaited:
+            with self._trace("exchange" if scheduler.finished else "bubble", "wait"):
+                work = self._transport.wait(self._generation, next_work)
+            if isinstance(work, Router):
+                router.do_offload_work(attempt)
+            elif isinstance(work, Pass):
+                self._run_pass(work, scheduler.splits(work), attempt, router)
+            else:
+                with self._trace("exchange"):
+                    if (key := next(work, None)) is not None:
+                        in_progress[key] = work
+
+    def _run_pass(self, pass_: Pass, split: bool, attempt: Attempt, router: Router) -> None:
+        device = self._replica.model.device
+        start, began = device.mark(), time.time()
+        router.send_load_reports()
+        if output := attempt.run(pass_, router.take(pass_), self._splittable if split else None):
+            router.send(*output, made_by=pass_)
+        seconds, summing = device.seconds_between(start, device.mark()), attempt.step.summing_seconds()
+        router.offloads.record(pass_, split, seconds)
+        offloaded = " (offloaded)" if router.offloads.sender_of(pass_) else ""
+        self._trace.add(
+            "compute", f"{pass_.kind.name.lower()} {pass_.chunk}.{pass_.micro_batch}{offloaded}", began, seconds
+        )
+        if summing:
+            self._trace.add("sum", "", began + seconds - summing, summing)
+
+    def _is_stage_wide(self, group: GradientGroup) -> bool:
+        """Whether exactly this stage's data-parallel group holds it. A weight that is tied across stages has more."""
+        return group.workers == self.layout.dp_groups[self.index]
+
+
+def _gradient_groups(profile: JobProfile, layout: Layout, stage: int) -> Sequence[GradientGroup]:
+    """A stage's groups, in the order in which their backward passes end."""
+    own = {index: chunk.layers for index, chunk in reversed(list(enumerate(layout.chunks))) if chunk.stage == stage}
+    workers = layout.dp_groups[stage]
+    groups = [GradientGroup(tuple(map(str, layers)), workers, frozenset([index])) for index, layers in own.items()]
+    for tie in profile.ties:
+        if chunks := frozenset(index for index, layers in own.items() if set(layers) & set(tie.layers)):
+            groups.append(GradientGroup((tie.name,), layout.holders(tie.layers), chunks))
+    return groups

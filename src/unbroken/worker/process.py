@@ -1,0 +1,241 @@
+"""A worker process's entry point, and its two main threads.
+
+The training thread runs tasks, which can take long. The network thread never blocks, so the worker goes on sending
+heartbeats and receiving commands meanwhile.
+"""
+
+import math
+import os
+import queue
+import signal
+import socket
+import threading
+import time
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+import zmq
+
+from unbroken.checkpoint.records.run import open_registered
+from unbroken.checkpoint.writer import Writer
+from unbroken.comm import messages as m
+from unbroken.comm import timings
+from unbroken.comm.backend import ZeroMQBackend
+from unbroken.comm.distributed.backend import TorchBackend
+from unbroken.comm.settings import Credentials, Settings
+from unbroken.comm.sockets import Keys, Network
+from unbroken.comm.spot_checks import SpotCheckResult
+from unbroken.comm.system import Inbox, hurry_sockets
+from unbroken.comm.timings import Stopwatch
+from unbroken.comm.transport import Transport
+from unbroken.device.interface import default_device
+from unbroken.errors import vital
+from unbroken.job import Job
+from unbroken.numerics.calls import Calls
+from unbroken.numerics.model import Model
+from unbroken.numerics.names import BUILDING
+from unbroken.preflight.fingerprint import PreflightResult
+from unbroken.worker.call_timer import CallTimer
+from unbroken.worker.coordinator_connection import CoordinatorConnection
+from unbroken.worker.loading import CheckpointReader
+from unbroken.worker.protocol import Task, WorkerProtocol
+from unbroken.worker.replica import Numerics, Replica
+from unbroken.worker.spot_checks import SpotChecks
+from unbroken.worker.trainer import Trainer
+from unbroken.worker.watchdog import CallWatchdog
+
+_FROM_AGENT = msgspec.msgpack.Decoder(m.Route | SpotCheckResult)
+_TICKS, _TICKS_IN_LONG_CALL = 40, 100
+"""The network thread's wake-ups per deadline, or per call timeout if that is shorter. Each takes the GIL."""
+
+
+def work(
+    job: Job,
+    preflight: PreflightResult,
+    settings: Settings,
+    credentials: Credentials,
+    name: str,
+    restarted: bool,
+    agent: socket.socket,
+    watchdog: int,
+) -> None:
+    """Runs a worker until it is told to exit.
+
+    Over `agent` the host's agent says where the coordinator is, and answers spot checks. `watchdog` is the file
+    descriptor of the page that the worker shares with it.
+    """
+    profile, deadline = preflight.profile, settings.deadline
+    network = Network(Keys(credentials.token, credentials.run), settings)
+    transport = Transport(network, name, deadline)
+    backend = TorchBackend(transport, deadline) if settings.exchange == "torch" else ZeroMQBackend(transport)
+    peer = m.Peer(name, socket.gethostname(), os.getpid(), transport.address, settings.memory, _machine_id())
+    protocol, inbox = WorkerProtocol(peer), Inbox()
+    timer = CallTimer(deadline, settings.call_timeout, preflight.call_times, restarted)
+    training = _TrainingThread(transport, CallWatchdog(watchdog), timer)
+
+    device = default_device()
+    model = Model(job, Calls(job.seed, device, training.announce_call), device)
+    model.calls.retries_loads, model.allowed_uses = False, profile.allowed_uses
+    store = open_registered(settings.directory)
+    writer = Writer(store, name, lambda writing: inbox.post(partial(protocol.wrote, writing)), deadline)
+    spot_checks = SpotChecks(profile, transport, agent, inbox.post)
+    reader = CheckpointReader(store, deadline)
+    trainer = Trainer(settings, Replica(model, profile, Numerics()), transport, backend, reader, writer, spot_checks)
+
+    thread = _NetworkThread(trainer, protocol, inbox, training.tasks, network, agent, CallWatchdog(watchdog), timer)
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    signal.set_wakeup_fd(thread.signal_pipe)  # Python's handlers run on the training thread, which may be busy.
+    threading.Thread(target=vital, args=(thread.run,), name="network", daemon=True).start()
+    vital(partial(training.run, trainer, protocol, inbox))
+
+
+class _TrainingThread:
+    def __init__(self, transport: Transport, watchdog: CallWatchdog, timer: CallTimer) -> None:
+        self.tasks: queue.SimpleQueue[Task] = queue.SimpleQueue()
+        self._transport, self._watchdog, self._timer = transport, watchdog, timer
+        self._generation = 0
+
+    def run(self, trainer: Trainer, protocol: WorkerProtocol, inbox: Inbox) -> NoReturn:
+        while True:
+            task = self.tasks.get()
+            self._generation = task.seq.generation
+            self._watchdog.write(self._generation, "")
+            inbox.post(partial(protocol.finished, task, trainer.perform(task)))
+
+    def announce_call(self, call: str) -> None:
+        """Runs before each call into the user's code with the call's name, and after it with an empty name."""
+        if call:
+            self._transport.yield_to_heartbeat()
+        # A new command interrupts the building of layers, but not a pass, which still counts if the step is repaired.
+        if call.startswith(BUILDING):
+            self._transport.check(self._generation)
+        self._watchdog.write(self._generation, call, self._timer.announce(call))
+
+
+class _NetworkThread:
+    """Receives commands, and sends reports and pings. Only this thread touches `protocol`: others post to `inbox`."""
+
+    def __init__(
+        self,
+        trainer: Trainer,
+        protocol: WorkerProtocol,
+        inbox: Inbox,
+        tasks: "queue.SimpleQueue[Task]",
+        network: Network,
+        agent: socket.socket,
+        watchdog: CallWatchdog,
+        timer: CallTimer,
+    ) -> None:
+        self._transport, self._backend = trainer.transport, trainer.backend
+        self._writer, self._spot_checks = trainer.writer, trainer.spot_checks
+        self._protocol, self._inbox, self._tasks = protocol, inbox, tasks
+        self._agent, self._watchdog, self._timer = agent, watchdog, timer
+        self._deadline = trainer.settings.deadline
+        self._shortest_timeout = min(self._deadline, trainer.settings.call_timeout or math.inf)
+        self._signals, self.signal_pipe = os.pipe2(os.O_NONBLOCK)
+        self._poller = zmq.Poller()
+        self._coordinator = CoordinatorConnection(self._transport.me, network, self._poller, self._deadline)
+        for source in (inbox.bell, self._signals, agent.fileno()):
+            self._poller.register(source, zmq.POLLIN)
+
+    def run(self) -> NoReturn:
+        transport, coordinator = self._transport, self._coordinator
+        clock, heartbeat_due, ping_due, reported = Stopwatch(self._deadline), 0.0, 0.0, None
+        while True:
+            tick = self._shortest_timeout / (_TICKS_IN_LONG_CALL if self._timer.in_long_call else _TICKS)
+            wake = min(_next_multiple(tick, clock.now), heartbeat_due, ping_due)
+            ready = dict(self._poller.poll(math.ceil(1000 * (wake - clock.now))))
+            now = clock.advance(time.monotonic())
+            transport.receive(now)
+            has_news = self._handle_local_events(ready) | self._handle_commands(now)
+            health = transport.unreachable(), transport.reached(), self._hung_call(now), transport.lost_from
+            self._collect_problems()
+            if now >= ping_due:
+                self._update_timeout_scale()
+                ping_due = _next_multiple(transport.ping_seconds, now)
+                transport.ping()
+            if now >= heartbeat_due:
+                heartbeat_due = _next_multiple(timings.heartbeat(self._deadline, self._world_size()), now)
+                has_news = True
+            if coordinator.connection and (has_news or coordinator.report_requested or health != reported):
+                live_peers = transport.live_peers() if self._protocol.reports_live_peers else ()
+                coordinator.send(self._protocol.report(*health[:3], now - coordinator.last_heard, live_peers))
+            reported = health
+
+    def _handle_local_events(self, ready: dict[object, int]) -> bool:
+        """Handles other threads' posts, SIGTERM and the agent's messages. Returns whether a report is due."""
+        if self._inbox.bell in ready:
+            self._inbox.run()
+        if self._signals in ready and signal.SIGTERM in os.read(self._signals, 64):
+            self._protocol.leaving = True
+        if self._agent.fileno() in ready:
+            message = _FROM_AGENT.decode(self._agent.recv(1 << 14) or self._exit())
+            if isinstance(message, m.Route):
+                self._coordinator.follow(message)
+            else:
+                self._spot_checks.take_answer(message)
+                if not message.difference:
+                    del ready[self._agent.fileno()]  # A spot check that passed is not worth a report.
+        return any(isinstance(source, int) for source in ready)
+
+    def _handle_commands(self, now: float) -> bool:
+        """Returns whether a command needed no task, and so can be answered at once."""
+        answered = False
+        for message in self._coordinator.receive(now):
+            match message:
+                case m.Shutdown():
+                    self._exit()
+                case m.Probe():
+                    self._transport.probe(message.peers)
+                case m.Permit():
+                    self._writer.permit(message)
+                case m.Quiesce() | m.Assign() | m.Work() | m.Learn():
+                    tasks = self._protocol.obey(message)
+                    self._transport.begin(self._protocol.seq.generation)
+                    for task in tasks:
+                        self._tasks.put(task)
+                    answered |= not tasks and message.seq == self._protocol.seq
+        return answered
+
+    def _hung_call(self, now: float) -> str:
+        """The name of the current call into the user's code if it has exceeded its timeout. The agent is told too."""
+        call, overrun = self._watchdog.read(), self._timer.overrun(now)
+        self._watchdog.tick(call.serial, overrun)
+        self._protocol.slow_call = self._timer.slowest
+        return call.name if overrun else ""
+
+    def _collect_problems(self) -> None:
+        report, generation = self._protocol.report_problem, self._protocol.seq.generation
+        if peer := self._transport.lost_from:
+            report(m.Problem("broken", f"a message from {peer} was lost", generation))
+        if failure := self._backend.failure():
+            report(m.Problem("group", failure, generation))
+        if mismatch := self._spot_checks.mismatch:
+            report(m.Problem("mismatch", mismatch, generation, step=self._spot_checks.step))
+
+    def _update_timeout_scale(self) -> None:
+        scale = timings.timeout_scale(self._world_size())
+        if scale > 1 == self._transport.timeout_scale:
+            hurry_sockets()  # In a large run, a new layout can bring a hundred handshakes within one deadline.
+        self._transport.timeout_scale = self._writer.timeout_scale = scale
+
+    def _world_size(self) -> int:
+        return max(self._coordinator.world_size, m.size_of(self._protocol.layout))
+
+    def _exit(self) -> NoReturn:
+        self._writer.close(self._deadline)
+        os._exit(0)
+
+
+def _machine_id() -> str:
+    with suppress(OSError):
+        return Path("/proc/sys/kernel/random/boot_id").read_text()[:8]
+    return ""
+
+
+def _next_multiple(period: float, now: float) -> float:
+    """Ticks, heartbeats and pings are due at multiples of their periods, so that one wake-up serves all three."""
+    return now + period - now % period

@@ -1,0 +1,240 @@
+"""The worker's side of the commit protocol, as a state machine without sockets, clocks, threads or tensors.
+
+It turns each command of the coordinator into tasks, which trainer.py runs in order, and turns their outcomes into a
+report. `Apply`, `Stop` and `Snapshot` always run to their end, so an update is never half applied. The other tasks are
+abandoned when their generation ends.
+"""
+
+from dataclasses import dataclass
+
+from unbroken.comm import messages as m
+from unbroken.comm import timings
+from unbroken.events import Stepped
+from unbroken.plan.layout import Layout, Quotas
+
+
+@dataclass(frozen=True, eq=False)
+class Task:
+    seq: m.SequenceNumber
+    """That of the command which asked for it."""
+
+
+@dataclass(frozen=True, eq=False)
+class Apply(Task):
+    """Apply the update of a committed step."""
+
+    decision: m.Decision
+
+
+@dataclass(frozen=True, eq=False)
+class Stop(Task):
+    """Leave the layout and verify the state's hashes. With `discard`, drop the state instead."""
+
+    discard: bool
+
+
+@dataclass(frozen=True, eq=False)
+class Load(Task):
+    """Take a place in a new layout."""
+
+    command: m.Assign
+
+
+@dataclass(frozen=True, eq=False)
+class Snapshot(Task):
+    """Copy this worker's shards of a checkpoint, to be written in the background."""
+
+    cannot_write: tuple[str, ...]
+
+
+@dataclass(frozen=True, eq=False)
+class Compute(Task):
+    """Compute a step, an evaluation or both, and vote. `Work` describes the fields."""
+
+    rescale: bool
+    quotas: Quotas = ()
+    evaluate: bool = False
+    train: bool = True
+    timed: bool = False
+
+
+@dataclass(frozen=True, eq=False)
+class SendToLearners(Task):
+    learners: tuple[m.Learner, ...]
+
+
+@dataclass(frozen=True, eq=False)
+class CatchUp(Task):
+    """Follow the run as a learner."""
+
+    command: m.Learn
+
+
+@dataclass(frozen=True)
+class Outcome:
+    """The worker's state after a task."""
+
+    state_hashes: m.StateHashes
+    vote: m.Vote | None = None
+    problem: m.Problem | None = None
+    progress: m.Progress | None = None
+    logged_updates: tuple[tuple[int, str], ...] = ()
+    """The entries of the update log."""
+
+
+class WorkerProtocol:
+    def __init__(self, peer: m.Peer) -> None:
+        self.seq = m.SequenceNumber(0, 0)
+        self.leaving = False
+        self.slow_call: m.SlowCall | None = None
+        self._peer = peer
+        self._serial = 0
+        self._quiescing = False
+        self._last_task: Task | None = None
+        self._answer: m.Inventory | m.Vote | m.Done | None = None
+        self._state_hashes = m.StateHashes()
+        self._problem: m.Problem | None = None
+        self._writing: m.Writing | None = None
+        self._prepared: m.SequenceNumber | None = None
+        """The command that this worker has voted on, while it waits for the decision."""
+        self._decision: m.Decision | None = None
+        """The last decision that it applied. This and the fields below are remembered for the next coordinator."""
+        self.layout: Layout | None = None
+        self._layout_known_to = -1
+        """The coordinator under which `layout` has trained. It need not be sent the layout at each quiesce."""
+        self._departed: tuple[str, ...] = ()
+        self._suspects, self._as_of = m.Suspects(), m.SequenceNumber(0, 0)
+        self._steps: dict[int, Stepped] = {}
+        self._recorded = self._saved = 0
+
+    def obey(self, command: m.Command) -> list[Task]:
+        """Returns the command's tasks. It is ignored unless it is the next in sequence, or starts a newer sequence."""
+        follows = command.seq == m.SequenceNumber(self.seq.generation, self.seq.number + 1) and self._answer is not None
+        opens = isinstance(command, m.Quiesce) or (isinstance(command, m.Learn) and command.state is None)
+        if command.seq <= self.seq or not (follows or opens):
+            return []
+        self.seq, self._quiescing = command.seq, isinstance(command, m.Quiesce)
+        self._remember(command.history)
+        if isinstance(command, m.Assign | m.Work):
+            self._suspects, self._as_of = command.suspects, command.seq
+        # Corruption may have caused another worker's failure, so it is reported until the next layout.
+        if not (self._quiescing and self._problem and self._problem.kind == "corrupt"):
+            self._problem = None
+        tasks = self._tasks(command)
+        self._last_task, self._answer = (tasks[-1], None) if tasks else (None, m.Done())
+        return tasks
+
+    def finished(self, task: Task, outcome: Outcome) -> None:
+        """Records a task's outcome. After a command's last task, the answer to that command is ready."""
+        self._state_hashes = outcome.state_hashes
+        if not outcome.state_hashes.digests:
+            self._prepared = None
+        if outcome.problem and (task.seq == self.seq or outcome.problem.kind == "corrupt"):
+            self.report_problem(outcome.problem)
+        reported = self._writing is not None and self._writing.seq == task.seq  # The writer's thread may come first.
+        if isinstance(task, Snapshot) and outcome.state_hashes.digests and not outcome.problem and not reported:
+            self.wrote(m.Writing(task.seq))
+        if task is not self._last_task:
+            return
+        if self._quiescing:
+            self._answer = self._inventory(outcome)
+        elif self._problem is None and outcome.vote is not None:
+            self._answer, self._prepared = outcome.vote, task.seq
+        elif self._problem is None and not isinstance(task, Compute):
+            self._answer = m.Done()
+
+    def report_problem(self, problem: m.Problem) -> None:
+        """The first problem is kept, unless a later one means that some bits may be wrong."""
+        if self._problem is None or problem.kind in ("corrupt", "mismatch"):
+            self._problem = problem
+
+    def wrote(self, writing: m.Writing) -> None:
+        """Records the checkpoint writer's progress."""
+        known = self._writing
+        if known is None or writing.seq > known.seq or (writing.seq == known.seq and known.shards is None):
+            self._writing = writing
+
+    @property
+    def reports_live_peers(self) -> bool:
+        """Whether reports should list the peers that respond. The new coordinator of a large run needs that."""
+        is_new = m.coordinator_of(self.seq.generation) != self._layout_known_to
+        return is_new and timings.timeout_scale(m.size_of(self.layout)) > 1
+
+    def report(
+        self,
+        unreachable: tuple[str, ...] = (),
+        reached: tuple[str, ...] = (),
+        hung_call: str = "",
+        coordinator_silence: float = 0.0,
+        live_peers: tuple[str, ...] = (),
+    ) -> m.Report:
+        """The worker's whole state, for the coordinator. `Report` describes the arguments."""
+        self._serial += 1
+        return m.Report(
+            self._peer,
+            self._serial,
+            self.seq,
+            self._answer,
+            self._state_hashes,
+            self._problem,
+            self._writing,
+            unreachable,
+            reached,
+            hung_call,
+            self.leaving,
+            coordinator_silence,
+            live_peers,
+            slow_call=self.slow_call,
+        )
+
+    def _inventory(self, outcome: Outcome) -> m.Inventory:
+        known = m.coordinator_of(self.seq.generation) == self._layout_known_to
+        return m.Inventory(
+            self._prepared,
+            self._decision,
+            m.RecentHistory(tuple(self._steps.values()), self._recorded, self._saved),
+            layout=None if known else self.layout,
+            progress=outcome.progress,
+            departed=self._departed,
+            logged_updates=outcome.logged_updates,
+            suspects=m.Suspects() if known else self._suspects,
+            as_of=self._as_of,
+        )
+
+    def _tasks(self, command: m.Command) -> list[Task]:
+        seq = command.seq
+        match command:
+            case m.Quiesce():
+                self._departed = tuple(sorted({*self._departed, *command.departed}))
+                if discard := self._peer.id in command.discard:
+                    self._prepared = None
+                return [*self._apply(command.decisions), Stop(seq, discard)]
+            case m.Assign():
+                self._prepared, self.layout, self._departed = None, command.layout, ()
+                return [Load(seq, command)]
+            case m.Work():
+                tasks = self._apply((command.decision,) if command.decision else ())
+                self._prepared, self._layout_known_to = None, m.coordinator_of(seq.generation)
+                if command.checkpoint and self._peer.id not in command.cannot_write:
+                    tasks.append(Snapshot(seq, command.cannot_write))
+                if command.learners:
+                    tasks.append(SendToLearners(seq, command.learners))
+                if (train := command.compute) or command.evaluate:
+                    tasks.append(Compute(seq, command.rescale, command.quotas, command.evaluate, train, command.timed))
+                return tasks
+            case m.Learn():
+                self._prepared = None
+                return [CatchUp(seq, command)]
+
+    def _apply(self, decisions: tuple[m.Decision, ...]) -> list[Task]:
+        """Gradients are applied only on a decision for exactly the attempt that this worker voted on."""
+        for decision in decisions:
+            if decision.voted_seq == self._prepared:
+                self._prepared, self._decision = None, decision
+                return [Apply(self.seq, decision)]
+        return []
+
+    def _remember(self, history: m.RecentHistory) -> None:
+        self._recorded, self._saved = max(self._recorded, history.recorded), max(self._saved, history.saved)
+        steps = self._steps | {event.step: event for event in history.steps}
+        self._steps = {step: event for step, event in steps.items() if step > self._recorded}

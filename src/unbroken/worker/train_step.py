@@ -1,0 +1,54 @@
+"""One training step on one worker, from data to commit."""
+
+from collections.abc import Generator
+
+from unbroken.checkpoint.records.logs import Evidence
+from unbroken.checkpoint.writer import Writer
+from unbroken.comm.messages import Decision, Vote
+from unbroken.worker.pipeline import StageRuntime
+from unbroken.worker.protocol import Compute
+from unbroken.worker.replica import Replica
+from unbroken.worker.spot_checks import SpotChecks
+from unbroken.worker.trace import Trace
+
+
+def train_step(
+    task: Compute, stage: StageRuntime, replica: Replica, spot_checks: SpotChecks, writer: Writer, trace: Trace
+) -> Generator[Vote, Decision, None]:
+    """Computes the next step, yields this worker's vote, and applies the update once it is sent the decision.
+
+    This is a two-phase commit. No parameter changes before the `yield`, so a step that a fault interrupts is never half
+    applied. The generator is then dropped, but `replica.attempt` survives, so a repair runs only the missing passes.
+    trainer.py drives the generator, and the coordinator's half is in coordinator/commit.py.
+    """
+    # Zero the gradient accumulators. After a fault, resume the interrupted attempt and keep its finished passes.
+    number = replica.state_hashes.step + 1
+    attempt = stage.begin_step(task.seq, number, task.rescale, spot_checks.sampler(number, stage.layers))
+    step = attempt.step
+
+    # Load the micro-batches, run the forward and backward passes, and all-reduce the gradients as integers.
+    times = stage.run_passes(task.seq, attempt, task.timed)
+    held_out_losses = stage.evaluate(task.seq) if task.evaluate else {}
+
+    # Prepare: collect the losses and gradient norms, and confirm by hash that no bit of the state has flipped.
+    with trace("commit", "check"):
+        stats = step.stats()
+        replica.verify()
+    with trace("commit", "spot checks"):
+        spot_checks.submit(step, replica, task.seq.generation, stage.peers)
+
+    # Vote. When every worker has voted, the coordinator computes the global loss and norm, and commits the step.
+    with trace("commit", "wait"):
+        decision = yield Vote(stats, checksum=attempt.checksum, held_out=held_out_losses, **times._asdict())
+
+    # Apply: clip the gradients, step the optimizers, and hash the new state. The coordinator compares replicas' hashes.
+    assert decision.voted_seq == task.seq
+    before = replica.state_hashes.digests
+    with trace("update"):
+        with spot_checks.checking_update(step, replica, decision.result, stage.spare_memory):
+            replica.apply(step, decision.result)
+        replica.update_log.add(step, [name for name in decision.log_updates if name in before], stage.spare_memory)
+
+    # Record what this worker saw, for `unbroken verify`.
+    after, generation = replica.state_hashes.digests, decision.voted_seq.generation
+    writer.record_evidence(Evidence(stage.worker, number, generation, before, after, step.examples, step.losses))

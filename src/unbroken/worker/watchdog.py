@@ -1,0 +1,67 @@
+"""A page of shared memory in which a worker records its current call into the user's code.
+
+The host's agent reads the page, so it can name the call even if that hangs, crashes the process, or holds the GIL.
+"""
+
+import mmap
+import os
+import struct
+from typing import NamedTuple
+
+_CALL = struct.Struct("QQd240p")
+"""Written by the training thread."""
+_TICK = struct.Struct("QQQ")
+"""Written by the network thread: a counter, a call's serial, and how many of its timeouts that call has lasted."""
+_OVERRUN = 0.97
+"""The fraction of `Call.may_block` at which a call that holds the GIL is reported."""
+
+
+class Call(NamedTuple):
+    serial: int
+    generation: int
+    may_block: float
+    """Seconds for which the call may hold the GIL."""
+    name: str
+    """Empty between calls."""
+
+
+class CallWatchdog:
+    """One thread's view of the page. The agent creates the page, and passes its `descriptor` to the worker."""
+
+    def __init__(self, descriptor: int | None = None) -> None:
+        self.descriptor = os.memfd_create("unbroken-watchdog") if descriptor is None else descriptor
+        os.ftruncate(self.descriptor, _TICK.size + _CALL.size)
+        self._page = mmap.mmap(self.descriptor, _TICK.size + _CALL.size)
+        self._written = 0
+        self._seen = (0, 0)
+        self._since = 0.0
+
+    def write(self, generation: int, name: str, may_block: float = 0.0) -> None:
+        """The training thread calls this as each call begins and ends."""
+        self._written += 1
+        _CALL.pack_into(self._page, _TICK.size, self._written, generation, may_block, name.encode())
+
+    def tick(self, serial: int, overrun: int) -> None:
+        """The network thread calls this regularly. If the ticks stop, the current call is holding the GIL."""
+        self._written += 1
+        _TICK.pack_into(self._page, 0, self._written, serial, overrun)
+
+    def read(self) -> Call:
+        serial, generation, may_block, name = _CALL.unpack_from(self._page, _TICK.size)
+        return Call(serial, generation, may_block, name.decode(errors="replace"))
+
+    def overrun(self, now: float) -> int:
+        """How many timeouts the current call has lasted, or has held the GIL for. The agent polls this."""
+        call, (ticks, serial, overrun) = self.read(), _TICK.unpack_from(self._page)
+        if (call.serial, ticks) != self._seen:
+            self._seen, self._since = (call.serial, ticks), now
+        if not (call.name and call.may_block):
+            return 0
+        return int((now - self._since) / (_OVERRUN * call.may_block)) + (int(overrun) if serial == call.serial else 0)
+
+    def restart_clock(self) -> None:
+        self._seen = (0, 0)
+
+    def close(self) -> None:
+        self._page.close()
+        os.close(self.descriptor)

@@ -1,0 +1,52 @@
+"""Which of the run's events an agent displays, and which of the recorded events `history` prints."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.support.checkpoint_runs import JOB
+from tests.support.harness import sets, unbroken
+from tests.support.servers import S3Server, eventually
+from unbroken.agent.event_feed import EventFeed
+from unbroken.checkpoint.records.logs import history_log, read_terms
+from unbroken.checkpoint.store import open_store
+from unbroken.checkpoint.store.s3 import S3Store
+from unbroken.events import Event, Restored, Saved
+from unbroken.observe.history import history
+
+
+def test_a_stale_coordinator_s_older_checkpoints_are_hidden_but_a_real_restore_is_shown(tmp_path: Path) -> None:
+    shown: list[Event] = []
+    feed = EventFeed(open_store(str(tmp_path)), shown.append)
+    newest, back = Saved(27, 470, "manifest"), Restored(40, 460)
+    for event in (newest, Restored(14, 450), Saved(20, 460, "manifest"), back):
+        feed.put(event)
+    feed.close()
+    assert shown == [newest, back]
+
+
+def test_a_store_that_hangs_as_a_gap_is_filled_stops_no_later_event(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with S3Server(tmp_path) as s3:
+        s3.use(monkeypatch)
+        s3.freeze()
+        shown: list[Event] = []
+        feed = EventFeed(S3Store(s3.location("run"), silence_seconds=10**6), shown.append)
+        feed.put(Restored(1, 10))
+        feed.put(after_the_gap := Restored(2, 20))
+        eventually(lambda: after_the_gap in shown, "the event after the gap")
+        feed.close()
+
+
+def test_history_hides_the_same_events_and_the_store_keeps_them_all(tmp_path: Path) -> None:
+    unbroken("reference", JOB, "--dir", tmp_path, *sets(steps=1))
+    store, newest, back = open_store(str(tmp_path)), Saved(27, 470, "manifest"), Restored(40, 460)
+    terms = [[newest], [Restored(14, 450), Saved(20, 460, "manifest")], [back]]
+    for number, term in enumerate(terms):
+        log = history_log(store, 10**18 + number)
+        for event in term:
+            log.append(event)
+        log.flush()
+    assert list(history(str(tmp_path), examples=False))[-2:] == [newest, back]
+    assert read_terms(store)[-3:] == terms

@@ -1,0 +1,99 @@
+"""A start avoids needless work: extra processes, imports, checkpoint reads, and measuring the hosts' speeds again."""
+
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from tests.support.fault_trial import Trial, reference, settled
+from tests.support.harness import sets, unbroken
+from tests.support.inprocess import path
+from unbroken.checkpoint.records.run import read_status
+from unbroken.checkpoint.store import open_store
+from unbroken.comm import messages as m
+from unbroken.comm.settings import Cadence
+from unbroken.coordinator.balancer import Balancer
+from unbroken.coordinator.catch_up import CatchUpTracker
+from unbroken.coordinator.config import CoordinatorConfig
+from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.rendezvous import Rendezvous
+from unbroken.events import Process
+from unbroken.numerics.data_order import DataOrder
+from unbroken.numerics.digests import Digests
+from unbroken.plan.layout import Chunk, Layout, LayoutConfig
+from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
+
+_LAYER = LayerProfile("Block", Cost(3000, 1000, 2000), 1000, 100, 0.1, 0.2)
+_PROFILE = JobProfile((_LAYER,) * 2, (), DataOrder(1000, 60, 1, 0, False), 10, None, {}, 0)
+
+
+def _config(speeds: dict[str, tuple[float, ...]]) -> CoordinatorConfig:
+    return CoordinatorConfig(
+        _PROFILE, LayoutConfig(max_stages=1), Cadence(50), 5, 1 << 30, 0, Process("", 1), settle=0.5, speeds=speeds
+    )
+
+
+@pytest.mark.parametrize("last", ["plain", "checkpointed"])
+def test_only_like_layers_share_a_process_and_workers_inherit_the_compiler(tmp_path: Path, last: str) -> None:
+    job = path("leaning"), *sets(diary=str(tmp_path / "diary"), last=last)
+    assert unbroken("run", *job, "--dir", tmp_path / "run", "--workers", 1, "--json").bits() == reference(*job)
+    lines = [line.split() for line in (tmp_path / "diary").read_text().splitlines()]
+    built: dict[str, set[str]] = {}
+    for _, pid, kind, _ in (line for line in lines if line[0] == "ub-preflight"):
+        built.setdefault(pid, set()).add(kind)
+    # Two processes probe, and two more compare the layers with the plain loop.
+    assert list(built.values()) == [{"alike"}, {last}, {"alike", last}, {"alike", last}]
+    assert {compiler for role, *_, compiler in lines if role == "ub-worker"} == {"True"}
+
+
+@pytest.mark.parametrize("readers", [1, 2, 4, 125, 200])
+def test_a_checkpoint_reaches_a_dp_group_from_a_few_readers(readers: int) -> None:
+    dp_group, digests = tuple(f"w{n:03}" for n in range(125)), {"0": Digests("a", "a"), "1": Digests("b", "b")}
+    layout = Layout((Chunk(0, 2, 0, 1),), (dp_group,), ((1,) * 125,), "1f1b")
+    held = dict.fromkeys(dp_group, m.StateHashes()) | {"w007": m.StateHashes(3, {"1": digests["1"]})}
+    peer, seq = m.Peer("", "", 0, "", 0), m.SequenceNumber(0, 0)
+    reports = {w: m.Report(peer, 1, seq, None, own, None, None, (), (), "", False) for w, own in held.items()}
+    moves, _ = CatchUpTracker(_PROFILE).transfers(layout, m.StateHashes(3, digests), reports, readers)
+    copies = [move for move in moves if (move.layer_state, move.sender) == ("1", "w007")]
+    assert [move.receiver for move in copies] == [worker for worker in dp_group if worker != "w007"]
+    moves = [move for move in moves if move not in copies]
+    assert [(move.layer_state, move.receiver) for move in moves] == [("0", worker) for worker in dp_group[readers:]]
+    assert all(move.sender < move.receiver for move in moves)
+    assert max(Counter(move.sender for move in moves).values(), default=0) <= 2
+
+
+def test_after_a_loss_of_power_one_worker_of_a_dp_group_reads_the_checkpoint(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--max-stages", 1, "--save-every", 2) as trial:
+        host, store = trial.run(4), open_store(str(trial.directory))
+        settled(host, 4)
+        host.wait_for("saved", since=len(host.events))
+        host.wait_for("saved", since=len(host.events))
+        host.kill()
+        assert (status := read_status(store)) and sum(map(len, status.speeds.values())) > 0
+        before = len(trial.diary("give"))
+        again = trial.run(4)
+        again.wait_for("restored")
+        # To two peer replicas, and on to the last.
+        assert len({entry.pid for entry in trial.diary("give")[before:]}) == 2
+        trial.finish(again)
+
+
+def test_the_first_layout_deals_by_the_speeds_that_the_hosts_had() -> None:
+    membership = Membership(5)
+    for name in ("fast", "slow", "dying", "new"):
+        peer = m.Peer(name, name, 0, "", 1 << 30)
+        membership.hear(
+            m.Report(peer, 1, m.SequenceNumber(0, 0), None, m.StateHashes(), None, None, (), (), "", False), False
+        )
+    speeds = {"fast": (1.7,), "slow": (0.8,), "dying": (0.01,), "gone": (1.0,)}
+    balancer = Balancer(_config(speeds), membership)
+    layout = balancer.plan(dict.fromkeys(sorted(membership.live), frozenset()))
+    quotas = dict(zip(layout.dp_groups[0], layout.quotas[0], strict=True))
+    assert quotas["fast"] > quotas["new"] > quotas["slow"] > quotas["dying"] > 0
+    assert balancer.host_speeds() == speeds  # The power may fail again before a step is timed.
+
+
+@pytest.mark.parametrize(("back", "waits"), [(40, True), (57, True), (58, False), (64, False)])
+def test_a_start_waits_no_longer_once_most_of_the_last_workers_are_back(back: int, waits: bool) -> None:
+    rendezvous = Rendezvous(_config({str(host): (1.0,) for host in range(64)}), Membership(5))
+    assert rendezvous.should_wait(set(map(str, range(back))), None, state_is_held=False) == waits

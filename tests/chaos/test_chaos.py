@@ -1,0 +1,192 @@
+"""`unbroken chaos`: the random faults follow their specification, the measurements are right, the checks can fail."""
+
+import json
+import os
+import signal
+from collections import Counter
+from itertools import accumulate, islice
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from tests.support.harness import ROOT, Command, sets, unbroken
+from unbroken import events
+from unbroken.chaos.analysis import CompletedStep, Timeline
+from unbroken.chaos.evictions import waits
+from unbroken.chaos.faults import FAULT_LOG, STORM, InjectedFault, storm
+from unbroken.chaos.network import why_no_cuts
+
+JOB = ROOT / "benchmarks" / "jobs" / "experts.py"
+PACED = """
+import dataclasses, os, sys, time
+sys.path.insert(0, {folder!r})
+import experts
+
+class Paced(list):
+    def __getitem__(self, index):
+        time.sleep(0 if os.path.exists({hurry!r}) else 0.15)
+        return super().__getitem__(index)
+
+def job():
+    plain = experts.job(steps=150)
+    return dataclasses.replace(plain, dataset=Paced(plain.dataset[i] for i in range(len(plain.dataset))))
+"""
+
+
+def _paced(folder: Path) -> Path:
+    """A job that lasts for minutes, until a file named `hurry` appears."""
+    (folder / "paced.py").write_text(PACED.format(folder=str(JOB.parent), hurry=str(folder / "hurry")))
+    return folder / "paced.py"
+
+
+def _fault_file(folder: Path, *faults: dict[str, object]) -> Path:
+    (folder / "faults").write_text("".join(json.dumps(fault) + "\n" for fault in faults))
+    return folder / "faults"
+
+
+def test_the_storm_is_seeded_and_has_the_stated_mix() -> None:
+    faults = list(islice(storm(seed=1, hosts=40, gap=15, deadline=5), 20_000))
+    assert faults[:50] == list(islice(storm(1, 40, 15, 5), 50)) != list(islice(storm(2, 40, 15, 5), 50))
+    assert faults[-1].at / len(faults) == pytest.approx(15, rel=0.03)
+    for kind, count in Counter(fault.kind for fault in faults).items():
+        assert 100 * count / len(faults) == pytest.approx(STORM[kind], abs=1)
+    for fault in faults:
+        least, most = {"freeze": (10, 20), "slow": (30, 30)}.get(fault.kind, (10, 30))
+        assert fault.seconds is not None and least <= fault.seconds <= most
+        assert len(fault.hosts) == {"eighth": 5, "coordinator": 0}.get(fault.kind, 1)
+    assert {fault.direction for fault in faults if fault.kind == "cut"} == {"both", "in", "out"}
+    hit = Counter(fault.hosts for fault in faults if len(fault.hosts) == 1)
+    assert sum(count for _, count in hit.most_common(4)) / hit.total() == pytest.approx(0.5, abs=0.02)
+
+
+def _steps(seconds: list[float]) -> list[CompletedStep]:
+    return [CompletedStep(time, number, 100) for number, time in enumerate(accumulate(seconds, initial=0.0), 1)]
+
+
+def test_time_lost_is_counted_against_the_capacity_left() -> None:
+    steps = _steps([3] * 10 + [11] + [4] * 10)
+    timeline = Timeline(steps, [InjectedFault(31, "freeze", (0,))], hosts=4)
+    assert [(loss.kind, loss.seconds) for loss in timeline.time_lost()] == [("freeze", 7)]
+    assert timeline.share_of_ideal(host_rate=10) == pytest.approx(21 * 100 / (10 * (4 * 31 + 3 * 50)))
+
+
+def test_recomputed_steps_count_once_and_an_outage_not_at_all() -> None:
+    before = _steps([1] * 9)
+    after = [CompletedStep(32 + number - 6, number, 100) for number in range(6, 21)]
+    timeline = Timeline(before + after, [InjectedFault(9.5, "power", (0, 1), until=30)], hosts=2)
+    assert [(loss.kind, loss.seconds) for loss in timeline.time_lost(returns=[31])] == [("power", 6.5)]
+    assert timeline.goodput() == 19 * 100 / 46
+
+
+def test_faults_that_overlap_are_not_charged_to_either() -> None:
+    faults = [
+        InjectedFault(10.5, "crash", (0,)),
+        InjectedFault(12, "freeze", (1,)),
+        InjectedFault(5, "slow", (2,), until=5.1),
+    ]
+    timeline = Timeline(_steps([1] * 10 + [8] + [2] * 9), faults, hosts=4)
+    assert [(loss.kind, loss.seconds) for loss in timeline.time_lost()] == [("slow", 0), ("overlap", 6)]
+    assert [timeline.capacity(time) for time in (1, 5, 11, 13)] == [4, 3.5, 3, 2]
+
+
+@pytest.mark.parametrize(("evicted", "late"), [(14.9, False), (15.5, True), (None, True)])
+def test_a_late_eviction_is_found(evicted: float | None, late: bool) -> None:
+    layout = events.LaidOut(1, 1, events.Process("b", 2), (events.PlacedWorker("w", "a", 1, (0,), 0),), "1f1b")
+    log = [layout, *([events.Evicted(evicted, "w", "silent")] if evicted else []), events.Finished(40, 9, "")]
+    (wait,) = waits(log, [InjectedFault(10, "freeze", (0,), until=25, workers=("w",))], deadline=5, hosts=2)
+    assert wait.late == late
+
+
+@pytest.mark.parametrize(("crashed", "at", "late"), [(2, 9.04, False), (1, 9.04, True), (2, 9.5, True)])
+def test_a_crash_counts_as_the_coordinator_s_though_the_injector_had_not_seen_its_layout(
+    crashed: int, at: float, late: bool
+) -> None:
+    layout = events.LaidOut(9, 1, events.Process("host2", 2), (events.PlacedWorker("w", "host0", 1, (0,), 0),), "1f1b")
+    faults = [InjectedFault(at, "crash", (crashed,), until=30), InjectedFault(10, "cut", (0,), 25, workers=("w",))]
+    (wait,) = waits([layout, events.Evicted(12, "w", "silent")], faults, deadline=1, hosts=4)
+    assert wait.late == late
+
+
+@pytest.mark.parametrize(("hosts", "late"), [(2, False), (3, True)])
+def test_a_wait_ends_only_when_no_host_is_left_to_wait(hosts: int, late: bool) -> None:
+    layout = events.LaidOut(1, 1, events.Process("b", 2), (events.PlacedWorker("w", "a", 1, (0,), 0),), "1f1b")
+    faults = [InjectedFault(10, "freeze", (0,), until=25, workers=("w",)), InjectedFault(11, "crash", (1,), until=30)]
+    (wait,) = waits([layout, events.Finished(40, 9, "")], faults, deadline=5, hosts=hosts)
+    assert wait.late == late
+
+
+@pytest.mark.parametrize(
+    ("deadline", "seconds", "late"), [(5, 5, False), (5, 5.2, True), (1, 3.5, False), (1, 4, True)]
+)
+def test_only_a_short_deadline_gets_extra_time_for_an_election(deadline: float, seconds: float, late: bool) -> None:
+    layout = events.LaidOut(1, 1, events.Process("a", 2), (events.PlacedWorker("w", "a", 1, (0,), 0),), "1f1b")
+    fault = InjectedFault(10, "freeze", (0,), until=25, workers=("w",), coordinator=True)
+    (wait,) = waits([layout, events.Evicted(10 + seconds, "w", "silent")], [fault], deadline, hosts=2)
+    assert wait.late == late
+
+
+@pytest.mark.parametrize("coordinator", [False, True])
+def test_the_loss_of_etcd_excuses_a_wait_only_if_the_coordinator_is_lost_too(coordinator: bool) -> None:
+    layout = events.LaidOut(1, 1, events.Process("b", 2), (events.PlacedWorker("w", "a", 1, (0,), 0),), "1f1b")
+    fault = InjectedFault(10, "power", (0,), until=25, workers=("w",), coordinator=coordinator)
+    assert any(wait.late for wait in waits([layout, events.Finished(40, 9, "")], [fault], 5, hosts=2)) != coordinator
+
+
+def test_every_kind_of_fault_is_injected_and_every_promise_holds(tmp_path: Path) -> None:
+    kinds = ["crash", "freeze", "slow", "cut", "join", "leave", "coordinator", "stage", "power"]
+    faults = _fault_file(tmp_path, *({"at": 2 * n, "kind": k, "seconds": 4} for n, k in enumerate(kinds)))
+    flags = ["--workers=5", "--stages=2", "--deadline=3", "--save-every=3", "--faults", faults, "--json"]
+    with Command("chaos", _paced(tmp_path), "--dir", tmp_path / "run", *flags) as chaos:
+        chaos.wait_for("fault", lambda fault: fault["kind"] == "power")
+        (tmp_path / "hurry").touch()
+        (result,) = chaos.wait().all("verdict")
+    assert result["passed"] and len(result["findings"]) == 5 and result["goodput"] > 0
+    assert chaos.all("evicted") and chaos.all("restored")
+    hit = set(_injected_kinds(tmp_path / "run"))
+    # The coordinator's host may have been dead already.
+    assert hit >= set(kinds) - {"coordinator", "stage", "cut" if why_no_cuts() else ""}
+
+
+def test_a_coordinator_that_is_asked_to_leave_hands_over_and_evicts_nobody(tmp_path: Path) -> None:
+    faults = _fault_file(tmp_path, {"at": 0, "kind": "leave", "coordinator": True, "forever": True})
+    flags = ["--workers=4", "--faults", faults, "--json"]
+    with Command("chaos", _paced(tmp_path), "--dir", tmp_path / "run", *flags) as chaos:
+        assert chaos.wait_for("fault")["coordinator"]
+        first = chaos.all("layout")[0]["coordinator"]
+        chaos.wait_for("layout", lambda layout: layout["coordinator"] != first)
+        (tmp_path / "hurry").touch()
+        assert chaos.wait().all("verdict")[0]["passed"]
+    assert not chaos.all("evicted") and not chaos.all("restored")
+
+
+def test_the_report_fails_on_different_bits_and_says_which_faults_were_left_out(tmp_path: Path) -> None:
+    gpt, small = ROOT / "examples" / "gpt.py", sets(steps=3, blocks=1, width=8, sequence=8, batch=4)
+    unbroken("reference", gpt, *small, *sets(seed=1), "--dir", tmp_path / "other")
+    unprivileged = ["setpriv", "--bounding-set=-sys_admin,-net_admin"] if os.geteuid() == 0 else []
+    words = ["chaos", gpt, *small, "--dir", tmp_path / "run", "--against", tmp_path / "other", "--max-faults=0"]
+    with Command(*words, prefix=unprivileged) as chaos:
+        output = chaos.wait(1).output
+    assert "BROKEN  The run is exact" in output and "kept    Replicas agree" in output
+    assert "Network cuts were left out" in output and output.endswith("FAILED\n")
+
+
+def test_an_interrupted_storm_leaves_its_log_and_no_process(tmp_path: Path) -> None:
+    faults = _fault_file(tmp_path, {"at": 0, "kind": "freeze", "forever": True})
+    with Command(
+        "chaos", _paced(tmp_path), "--dir", tmp_path / "run", "--workers=2", "--faults", faults, "--json"
+    ) as c:
+        c.wait_for("fault")
+        c.process.send_signal(signal.SIGTERM)
+        c.wait(128 + signal.SIGTERM)
+    assert _injected_kinds(tmp_path / "run") == ["freeze"]
+
+
+@pytest.mark.parametrize("fault", [{"at": 1, "kind": "flood"}, {"at": 1, "kind": "crash", "hosts": [2]}])
+def test_a_bad_list_is_refused_by_line(tmp_path: Path, fault: dict[str, object]) -> None:
+    words = ["chaos", JOB, "--dir", tmp_path / "run", "--workers=2", "--faults", _fault_file(tmp_path, fault)]
+    assert "line 1" in unbroken(*words, status=2).errors
+
+
+def _injected_kinds(run: Path) -> list[str]:
+    return [fault.kind for fault in msgspec.json.Decoder(InjectedFault).decode_lines((run / FAULT_LOG).read_bytes())]

@@ -1,0 +1,221 @@
+"""A store needs room for only four checkpoints, and making room never harms a committed one."""
+
+import itertools
+import os
+import signal
+import socket
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tests.simulation.store import Files
+from tests.support.checkpoint_runs import assert_exact, last, start
+from tests.support.fault_trial import Trial, boss, pids, settled
+from tests.support.harness import Command
+from tests.support.servers import S3Server, eventually
+from unbroken.checkpoint import attempts, catalog
+from unbroken.checkpoint.manifest import Manifest, folder, manifest_path, shard_prefix
+from unbroken.checkpoint.store import Store, open_store
+from unbroken.comm.messages import SequenceNumber, Shard, first_generation
+from unbroken.comm.settings import KEPT
+from unbroken.numerics.digests import digest
+
+OLD, NEW, NEWER = (SequenceNumber(first_generation(term, 0) + 1, 5) for term in (1, 2, 3))
+
+
+def written(store: Store, step: int, seq: SequenceNumber) -> Manifest:
+    shards = tuple(Shard(f"{shard_prefix(step, seq)}{w}-0.safetensors", 1, digest(b"x"), {}) for w in "ab")
+    for shard in shards:
+        store.put(shard.path, b"x")
+    return Manifest(step, {}, shards, {})
+
+
+def folders(store: Store) -> set[str]:
+    return {path.rpartition("/")[0] for path in store.list("saves")}
+
+
+class Stalled(Exception):
+    pass
+
+
+class Client:
+    """A store client that stalls between two requests. To continue, it reruns its work with the answers so far."""
+
+    def __init__(self, files: Files, work: Callable[[Any], int | None]) -> None:
+        self._files, self._work, self._answers = files, work, list[Any]()
+        self.result: int | None = None
+
+    def go(self, requests: int = 1000) -> None:
+        self._asked, self._limit = 0, len(self._answers) + requests
+        with suppress(Stalled):
+            self.result = self._work(self)
+
+    def __getattr__(self, method: str) -> Callable[..., Any]:
+        def ask(*arguments: Any) -> Any:
+            if self._asked == self._limit:
+                raise Stalled
+            if self._asked == len(self._answers):
+                self._answers.append(getattr(self._files, method)(*arguments))
+            self._asked += 1
+            return self._answers[self._asked - 1]
+
+        return ask
+
+
+def race(stalls: tuple[int, ...]) -> bool:
+    """A coordinator commits while two successors clean up, and each stalls once. True if it may report `saved`."""
+    files = Files()
+    attempts.commit(files, written(files, 1, SequenceNumber(OLD.generation, 2)), SequenceNumber(OLD.generation, 2))
+    committer = Client(files, partial(attempts.commit, manifest=written(files, 2, OLD), seq=OLD))
+    first, second = (Client(files, partial(attempts.clean_up, keep=KEPT, current=seq)) for seq in (NEW, NEWER))
+    files.changed = lambda _: catalog.newest_checkpoint(files)  # It raises if a power loss now would leave damage.
+    for client, requests in zip((committer, first, committer, second), stalls, strict=True):
+        client.go(requests)
+    for client in (first, committer, second):
+        client.go()
+    assert folders(files) == {folder(1), folder(committer.result or 1)} == set(map(folder, catalog.saved_steps(files)))
+    return committer.result == 2
+
+
+def test_a_checkpoint_is_committed_or_removed_and_never_both() -> None:
+    assert set(map(race, itertools.product(range(6), range(20), range(6), (0, 7, 1000)))) == {True, False}
+
+
+@pytest.mark.parametrize("successor_checkpoints", [(), (2,), (3, 4, 5, 6)])
+def test_shards_that_a_successor_removes_are_never_reported_as_lost(successor_checkpoints: tuple[int, ...]) -> None:
+    def successor(store: Store) -> None:
+        for step in successor_checkpoints:
+            attempts.commit(store, written(store, step, NEW), NEW)
+        attempts.clean_up(store, KEPT, NEWER)
+
+    for before, looks in itertools.product(range(50), range(6)):
+        files = Files()
+        ours = Client(files, partial(attempts.check_shards_visible, manifest=written(files, 2, OLD), seq=OLD))
+        (theirs := Client(files, successor)).go(before)
+        ours.go(looks)
+        theirs.go()
+        ours.go()
+
+
+def test_a_successor_commits_what_a_dead_coordinator_had_claimed_but_not_after_from_save() -> None:
+    files = Files()
+    Client(files, partial(attempts.commit, manifest=written(files, 2, OLD), seq=OLD)).go(1)
+    assert files.get(manifest_path(2)) is None
+    attempts.clean_up(files, KEPT, NEW)
+    assert catalog.saved_steps(files) == [2]
+    catalog.go_back(files, 0)
+    attempts.clean_up(files, KEPT, NEWER)
+    assert catalog.saved_steps(files) == [] and [manifest.step for manifest in catalog.set_aside(files)] == [2]
+    attempts.commit(files, again := written(files, 2, NEWER), NEWER)
+    attempts.clean_up(files, KEPT, NEWER)
+    assert set(files.list("saves")) == {manifest_path(2), *(shard.path for shard in again.shards)}
+
+
+def test_from_save_does_not_let_a_coordinator_that_wakes_commit_an_aborted_attempt() -> None:
+    files = Files()
+    manifest = written(files, 2, OLD)
+    attempts.clean_up(files, KEPT, NEW)
+    catalog.go_back(files, 0)
+    attempts.commit(files, manifest, OLD)
+    assert catalog.saved_steps(files) == []
+
+
+def test_an_aborted_checkpoint_leaves_no_shards_behind() -> None:
+    files = Files()
+    wanted = [shard.path for seq in (NEW, NEWER) for shard in written(files, 3, seq).shards]
+    for _ in ("prompt", "slow"):
+        written(files, 3, SequenceNumber(NEW.generation, NEW.number - 1))
+        attempts.clean_up(files, KEPT, NEW)
+        assert files.list("saves") == wanted
+
+
+@contextmanager
+def throttled_proxy(endpoint: str, rate: float) -> Iterator[str]:
+    """The URL of a proxy to the server, on which all requests share `rate` bytes a second."""
+    one_at_a_time = threading.Lock()
+
+    def pump(source: socket.socket, target: socket.socket, slow: bool) -> None:
+        with source, suppress(OSError):
+            while data := source.recv(1 << 13):
+                if slow:
+                    with one_at_a_time:
+                        time.sleep(len(data) / rate)
+                target.sendall(data)
+            target.shutdown(socket.SHUT_RDWR)
+
+    def serve() -> None:
+        host, _, port = endpoint.partition(":")
+        with suppress(OSError):
+            while True:
+                client, server = listener.accept()[0], socket.create_connection((host, int(port)))
+                for ends in ((client, server, True), (server, client, False)):
+                    threading.Thread(target=pump, args=ends, daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=serve, daemon=True).start()
+        yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+        listener.shutdown(socket.SHUT_RDWR)
+
+
+def test_four_are_enough_on_a_slow_store_whose_writers_and_coordinators_die(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def look() -> set[str]:
+        found = folders(store)
+        assert len(found) <= KEPT + 1, found
+        return found
+
+    def saved_anew(command: Command) -> None:
+        reached = last(command, "step")
+        eventually(lambda: look() and last(command, "saved") > reached, "a checkpoint of a later step")
+
+    def kill_during_a_checkpoint(victim: int, writer: int) -> None:
+        """The writer is held between its upload and its report of that, so no manifest can come before the kill."""
+        killed = tmp_path / f"killed {victim}"
+        trap = trial.arm("saving", "await a file", str(killed), only=writer)
+        eventually(lambda: look() and trap.firings(), "a checkpoint that is under way")
+        assert store.get(f"{max(look())}/manifest.json") is None
+        os.kill(victim, signal.SIGKILL)
+        killed.touch()
+
+    (trial := Trial(tmp_path)).hurry()
+    with S3Server(tmp_path / "s3") as s3, throttled_proxy(s3.endpoint, 5e6 / 8) as slow:
+        s3.use(monkeypatch)
+        store, place, job = open_store(s3.location("run")), s3.location("run"), {"ballast": 80_000}
+        store.list("saves")  # It connects now, and so bypasses the proxy.
+        monkeypatch.setenv("AWS_ENDPOINT_URL", slow)
+        with monkeypatch.context() as patch:
+            patch.setenv("TRAPS", trial.environment["TRAPS"])
+            command = start(place, "--workers", 4, "--max-stages", 1, "--save-every", 2, **job)
+        with command:
+            eventually(lambda: len(look()) > KEPT, "the store to fill")
+            for victim in (lambda layout: min(pids(layout)), boss):
+                layout = settled(command, 4)
+                kill_during_a_checkpoint(victim(layout), writer=min(pids(layout)))
+                saved_anew(command)
+                saved_anew(command)
+            command.process.terminate()
+            command.wait(128 + signal.SIGTERM)
+        s3.use(monkeypatch)
+        assert len(look()) == KEPT
+        assert_exact(place, tmp_path, command, **job)
+
+
+def test_checkpoints_go_on_in_a_store_that_refuses_deletes(tmp_path: Path) -> None:
+    """Not even root can delete a file whose name the store does not take."""
+    directory = tmp_path / "run"
+    with start(directory, "--save-every", 2, "--deadline", 2) as command:
+        command.wait_for("saved")
+        (stuck := directory / folder(1) / "\n").parent.mkdir()
+        stuck.touch()
+        command.wait_for("warning", lambda event: "cannot be removed" in event["message"])
+        reached = last(command, "step")
+        command.wait_for("saved", lambda event: event["step"] > reached)
+        stuck.unlink()
+        eventually(lambda: len(folders(open_store(str(directory)))) <= KEPT + 1, "the store to be tidied")

@@ -1,0 +1,135 @@
+"""A resume with an edit that the preflight misses is refused or stopped, and leaves the run's record sound."""
+
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.harness import JOBS, Command, sets, unbroken
+from unbroken import events
+from unbroken.checkpoint.catalog import KEPT, go_back, reinstate, saved_steps
+from unbroken.checkpoint.manifest import folder
+from unbroken.checkpoint.records import logs
+from unbroken.checkpoint.records.results import binding_results
+from unbroken.checkpoint.store import open_store
+from unbroken.observe.verify import verify
+
+STEPS = 12
+
+
+def train(directory: Path, *flags: object, edit: str = "", steps: int = STEPS + 2, command: str = "run") -> Command:
+    words = (command, JOBS / "edited.py", "--dir", directory, "--json", *flags, *sets(steps=steps))
+    return unbroken(*words, status=2 if edit else 0, env={"EDIT": edit} if edit else None)
+
+
+def files(directory: Path) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+@pytest.fixture(scope="module")
+def original(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """A run with checkpoints of steps 8 and 12, beside the reference of a longer one."""
+    top = tmp_path_factory.mktemp("original")
+    train(top / "run", "--workers", 2, "--save-every", 8, steps=STEPS)
+    train(top / "reference", command="reference")
+    return top
+
+
+@pytest.fixture
+def run(original: Path, tmp_path: Path) -> Iterator[Path]:
+    """Whatever the test tried, the record is sound, and the run ends with the right bits once the edit is undone."""
+    yield (directory := shutil.copytree(original / "run", tmp_path / "run"))
+    assert (result := verify(str(directory))).ok, str(result)
+    train(directory)
+    result = verify(str(directory), str(original / "reference"))
+    assert result.ok and result.compared == STEPS + 2, str(result)
+
+
+def test_edited_data_is_refused_before_anything_is_written(run: Path) -> None:
+    before = files(run)
+    for step, flags in ((10, ("--from-save", 8)), (3, ("--from-save", 8)), (10, ("--from-save", 0)), (12, ())):
+        refused = train(run, *flags, edit=f"data {step}")
+        assert f"the data set differs: the batch of step {step} is not" in refused.errors
+        assert files(run) == before
+
+
+@pytest.mark.parametrize(
+    ("edit", "from_save", "step", "what"),
+    [
+        ("layer 10", 8, 10, "loss"),
+        ("layer 5", 0, 5, "loss"),
+        ("optimizer 10", 8, 10, "hash after the update"),
+        ("held-out 2", 8, 9, "held-out loss"),
+    ],
+)
+def test_a_step_that_comes_out_differently_stops_the_run(
+    run: Path, edit: str, from_save: int, step: int, what: str
+) -> None:
+    stopped = train(run, "--workers", 3, "--stages", 2, "--save-every", 1, "--from-save", from_save, edit=edit)
+    assert f"Step {step} was computed again, and its {what} is" in stopped.errors and "Traceback" not in stopped.errors
+    assert max(stopped.bits()) == (step if "held-out" in edit else step - 1)
+    assert saved_steps(open_store(str(run)))[-1] == STEPS
+
+
+def test_a_resume_that_is_refused_before_it_checkpoints_leaves_every_checkpoint_as_it_was(run: Path) -> None:
+    before = files(run / "saves")
+    assert "Step 5 was computed again" in train(run, "--from-save", 0, edit="layer 5").errors
+    assert files(run / "saves") == before and saved_steps(open_store(str(run))) == [8, STEPS]
+
+
+def test_the_run_can_return_to_a_checkpoint_that_was_set_aside(run: Path) -> None:
+    train(run, "--from-save", 0, "--save-every", 1, steps=6)
+    assert saved_steps(open_store(str(run)))[-1] == 6 and len({path.parent for path in files(run / "saves")}) <= KEPT
+    assert list(train(run, "--from-save", STEPS).bits()) == [STEPS + 1, STEPS + 2]
+
+
+def test_a_checkpoint_in_doubt_is_never_reinstated(original: Path, tmp_path: Path) -> None:
+    store = open_store(str(shutil.copytree(original / "run", tmp_path / "run")))
+    go_back(store, 8)
+    go_back(store, 0, first_in_doubt=9)
+    reinstate(store)
+    assert saved_steps(store) == [8]
+
+
+def test_a_plain_resume_checks_the_steps_after_its_checkpoint_also_without_hashes_of_the_data(run: Path) -> None:
+    """As if an older version had been killed before its last checkpoint."""
+    store = open_store(str(run))
+    shutil.rmtree(run / folder(STEPS))
+    max(run.glob("receipts/*")).unlink()
+    (path,), (history,) = store.list("history"), logs.read_terms(store)
+    store.delete(path)
+    log = logs.Log(store, path.rpartition("-")[0])
+    for event in history:
+        if not (isinstance(event, events.Saved | events.Finished) and event.step == STEPS):
+            log.append(replace(event, data=0) if isinstance(event, events.Stepped) else event)
+    log.flush()
+    assert saved_steps(store) == [8]
+    assert "Step 10 was computed again, and its loss is" in train(run, edit="data 10").errors
+
+
+def test_a_reference_does_not_add_other_results_to_its_record(original: Path, tmp_path: Path) -> None:
+    directory = shutil.copytree(original / "reference", tmp_path / "reference")
+    assert "Step 10 was computed again" in train(directory, edit="data 10", command="reference").errors
+    assert verify(str(directory)).ok
+
+
+def test_results_are_found_in_any_segment_of_any_coordinator_s_log(tmp_path: Path) -> None:
+    store = open_store(str(tmp_path))
+    for generation, steps in enumerate((range(1, 41), range(11, 16)), 1):
+        log = logs.history_log(store, generation)
+        for step in steps:
+            log.append(events.Stepped(0, step, 1.0, 1.0, 1, "hash", 1.0, tuple(range(10_000))))
+            log.flush()
+    found = logs.read_recorded_results(store, 14, going_back=False).steps
+    assert found.keys() >= set(range(14, 41)) and 1 not in found
+
+
+def test_steps_that_were_in_doubt_may_come_out_differently_once() -> None:
+    def steps(*numbers: int) -> list[events.Event]:
+        return [events.Stepped(0, number, 1.0, 1.0, 1, "hash", 1.0) for number in numbers]
+
+    history = [*steps(1, 2, 3, 4), events.Evaluated(0, 4, 1.0, 1), events.Failed(0, "", 1, in_doubt=(3, 4)), *steps(3)]
+    found = binding_results(history)
+    assert sorted(found.steps) == [1, 2, 3] and not found.evaluations

@@ -1,0 +1,295 @@
+"""Both stores keep one contract, on a real directory and a real S3 server, and under faults."""
+
+import os
+import resource
+import secrets
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import traceback
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from tests.support.servers import S3Server
+from unbroken.checkpoint.records.logs import history_log, read_terms
+from unbroken.checkpoint.store import Store, StoreError, open_store, temp_files
+from unbroken.checkpoint.store.directory import DirectoryStore
+from unbroken.checkpoint.store.s3 import S3Store
+from unbroken.errors import Damaged, Refused
+from unbroken.events import Restored
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[S3Server]:
+    with S3Server(tmp_path_factory.mktemp("s3")) as started:
+        yield started
+
+
+@pytest.fixture
+def s3(server: S3Server, monkeypatch: pytest.MonkeyPatch) -> str:
+    server.use(monkeypatch)
+    return server.location(f"{secrets.token_hex(4)}/my run")
+
+
+@pytest.fixture(params=["tmp_path", "s3"], ids=["directory", "s3"])
+def store(request: pytest.FixtureRequest) -> Store:
+    return open_store(str(request.getfixturevalue(request.param)), make=True)
+
+
+def assert_every_call_raises(store: Store, kind: type[Exception], path: str = "a/b") -> str:
+    """Returns everything that a log of the errors would show."""
+    calls = [
+        store.get,
+        store.list,
+        store.delete,
+        partial(store.put, data=b"x"),
+        partial(store.create, data=b"x"),
+    ]
+    with ThreadPoolExecutor(len(calls)) as threads:
+        errors = [future.exception() for future in [threads.submit(call, path) for call in calls]]
+    assert all(isinstance(error, kind) for error in errors), errors
+    return "".join(line for error in errors for line in traceback.format_exception(error))
+
+
+@pytest.mark.parametrize("path", ["a", "a/b/c.json", "a b/50% #1?+é"])
+def test_an_objects_life(store: Store, path: str) -> None:
+    assert store.get(path) is None
+    assert store.create(path, b"first")
+    assert not store.create(path, b"second")
+    assert store.get(path) == b"first"
+    store.put(path, b"")
+    assert store.get(path) == b""
+    assert store.list("") == [path]
+    store.delete(path)
+    store.delete(path)
+    assert store.get(path) is None
+    assert store.list("") == []
+
+
+def test_a_list_is_of_one_folder_at_any_depth(store: Store) -> None:
+    for path in ["saves/10/b", "saves/1/z/y", "saves/1/a", "other"]:
+        store.put(path, b"x")
+    assert store.list("saves") == ["saves/1/a", "saves/1/z/y", "saves/10/b"]
+    assert store.list("saves/1") == store.list("saves/1/") == ["saves/1/a", "saves/1/z/y"]
+    assert store.list("save") == []
+
+
+def test_an_object_over_the_limit_is_damaged(store: Store) -> None:
+    data = os.urandom(9 << 20)
+    store.put("a/big", data)
+    assert store.get("a/big", limit=len(data)) == data
+    with pytest.raises(Damaged, match="a/big"):
+        store.get("a/big", limit=len(data) - 1)
+
+
+@pytest.mark.parametrize("path", ["/etc/passwd", "../x", "a/../../x", "a//b", "./a", "a\0b"])
+def test_a_path_stays_inside(store: Store, path: str) -> None:
+    assert_every_call_raises(store, Damaged, path)
+
+
+def test_one_of_many_creators_wins(store: Store) -> None:
+    values = [bytes([index]) * 50_000 for index in range(8)]
+
+    def race(path: str) -> None:
+        with ThreadPoolExecutor(len(values)) as threads:
+            won = list(threads.map(partial(store.create, path), values))
+        assert won.count(True) == 1
+        assert store.get(path) == values[won.index(True)]
+
+    with ThreadPoolExecutor(5) as rounds:  # At once, since SeaweedFS makes each loser wait a second.
+        list(rounds.map(race, [f"race/{number}/manifest" for number in range(5)]))
+
+
+def test_a_write_that_timed_out_and_lands_late_takes_nothing_from_a_log(tmp_path: Path) -> None:
+    late = []
+
+    class Slow(DirectoryStore):
+        def put(self, path: str, data: bytes) -> None:
+            if not late:
+                late.append(partial(super().put, path, data))
+                raise StoreError("It timed out.")
+            super().put(path, data)
+
+    store, events = Slow(str(tmp_path)), [Restored(0, step) for step in range(3)]
+    log = history_log(store, 1)
+    for event in events:
+        log.append(event)
+        with suppress(StoreError):
+            log.flush()
+    late[0]()
+    assert read_terms(store) == [events]
+
+
+def test_a_reader_never_sees_a_partial_object(store: Store) -> None:
+    values = [bytes([index]) * 300_000 for index in range(20)]
+    store.put("a", values[0])
+    with ThreadPoolExecutor(2) as threads:
+        writes = [threads.submit(store.put, "a", value) for value in values]
+        while not all(write.done() for write in writes):
+            assert store.get("a") in values
+    assert not any(write.exception() for write in writes)
+
+
+@pytest.mark.parametrize("location", ["", "gs://bucket", "s3://", "s3://key:secret@bucket", "s3://b/../x"])
+def test_an_odd_location_is_refused(location: str) -> None:
+    with pytest.raises(Refused):
+        open_store(location, make=True)
+
+
+def test_links_and_pipes_are_not_opened(tmp_path: Path) -> None:
+    store = open_store(str(tmp_path / "run"), make=True)
+    (tmp_path / "b").write_text("private")
+    (tmp_path / "run/a").symlink_to(tmp_path)
+    (tmp_path / "run/link").symlink_to(tmp_path / "b")
+    os.mkfifo(tmp_path / "run/pipe")
+    assert_every_call_raises(store, Damaged)
+    for path in ["link", "pipe"]:
+        with pytest.raises(Damaged, match=path):
+            store.get(path)
+    store.put("link", b"x")
+    assert (tmp_path / "b").read_text() == "private"
+
+
+def test_a_lost_root_is_an_error_until_it_is_back(tmp_path: Path) -> None:
+    root = tmp_path / "deep/run"
+    assert_every_call_raises(open_store(str(root)), StoreError)
+    store = open_store(str(root), make=True)
+    store.put("a/b", b"kept")
+    root.rename(tmp_path / "away")
+    assert str(root) in assert_every_call_raises(store, StoreError)
+    root.mkdir()  # what an unmount leaves
+    assert_every_call_raises(store, StoreError)
+    root.rmdir()
+    shutil.copytree(tmp_path / "away", root)
+    assert store.get("a/b") == b"kept"
+
+
+def test_a_write_that_runs_out_of_room_changes_nothing(tmp_path: Path) -> None:
+    def little_room() -> None:
+        resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096))
+
+    store = open_store(str(tmp_path))
+    store.put("a", b"kept")
+    script = "import sys, unbroken.checkpoint.store as s; s.open_store(sys.argv[1]).put('a', bytes(100_000))"
+    command = [sys.executable, "-B", "-c", script, str(tmp_path)]
+    writer = subprocess.run(command, preexec_fn=little_room, capture_output=True, text=True)
+    assert "StoreError: Cannot write a" in writer.stderr
+    assert store.get("a") == b"kept"
+    assert [path.name for path in tmp_path.rglob("*") if path.is_file()] == ["a"]
+
+
+STALLING_WRITER = """
+import os, signal, sys
+from unbroken.checkpoint.store import open_store
+sys.addaudithook(lambda event, _: event == "os.rename" and signal.raise_signal(signal.SIGSTOP))
+open_store(sys.argv[1]).put("x/y/z", b"late")
+"""
+
+
+def test_a_delete_clears_up_after_dead_writers_only(tmp_path: Path) -> None:
+    store = open_store(str(tmp_path))
+    with subprocess.Popen([sys.executable, "-B", "-c", STALLING_WRITER, str(tmp_path)]) as writer:
+        try:
+            assert os.WIFSTOPPED(os.waitpid(writer.pid, os.WUNTRACED)[1])
+            assert store.list("") == []
+            store.delete("other")
+            assert len(os.listdir(tmp_path / temp_files.FOLDER)) == 1
+        finally:
+            writer.send_signal(signal.SIGKILL)
+    store.delete("x/y/z")
+    assert list(tmp_path.rglob("*")) == [tmp_path / temp_files.FOLDER]
+
+
+def test_another_hosts_temporary_file_is_kept_until_it_is_old(tmp_path: Path) -> None:
+    (tmp_path / temp_files.FOLDER).mkdir()
+    for name in ["new@elsewhere", "old@elsewhere"]:
+        (tmp_path / temp_files.FOLDER / name).write_text("x")
+    os.utime(tmp_path / temp_files.FOLDER / "old@elsewhere", (0, 0))
+    open_store(str(tmp_path)).delete("other")
+    assert os.listdir(tmp_path / temp_files.FOLDER) == ["new@elsewhere"]
+
+
+def test_writers_outlast_the_removal_of_their_folders(tmp_path: Path) -> None:
+    def churn(name: str) -> None:
+        store, path = open_store(str(tmp_path)), f"a/b/{name}"
+        for _ in range(100):
+            assert store.create(path, b"x")
+            assert path in store.list("a")
+            store.delete(path)
+
+    with ThreadPoolExecutor(3) as threads:
+        list(threads.map(churn, "pqr"))
+
+
+def test_a_missing_bucket_is_not_an_empty_one(s3: str) -> None:
+    assert "s3://absent/run" in assert_every_call_raises(open_store("s3://absent/run"), StoreError)
+
+
+def test_a_refusal_shows_no_secret(s3: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", secrets.token_hex(20))
+    shown = assert_every_call_raises(open_store(s3), StoreError)
+    assert s3 in shown
+    assert os.environ["AWS_SECRET_ACCESS_KEY"] not in shown
+    assert os.environ["AWS_ACCESS_KEY_ID"] not in shown
+
+
+def test_a_stopped_server_is_an_error_until_it_is_back(server: S3Server, s3: str) -> None:
+    store, data = open_store(s3), os.urandom(100_000)
+    store.put("kept", data)
+    server.stop()
+    try:
+        assert_every_call_raises(store, StoreError)
+    finally:
+        server.start()
+    assert store.get("kept") == data
+
+
+def test_a_frozen_server_is_an_error_until_it_thaws(server: S3Server, s3: str) -> None:
+    open_store(s3).put("kept", b"x")
+    server.freeze()
+    try:
+        assert_every_call_raises(S3Store(s3, silence_seconds=0.5), StoreError)
+    finally:
+        server.thaw()
+    assert open_store(s3).get("kept") == b"x"
+
+
+def test_a_server_that_answers_only_reads_is_called_full_and_not_silent(
+    server: S3Server, s3: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A server with a full disk may leave writes without a reply. A proxy that drops them does the same."""
+
+    def pump(source: socket.socket, target: socket.socket) -> None:
+        dropping = False
+        with source, suppress(OSError):
+            while data := source.recv(1 << 16):
+                if not (dropping := dropping or data.startswith(b"PUT ")):
+                    target.sendall(data)
+            target.shutdown(socket.SHUT_RDWR)
+
+    def serve() -> None:
+        host, _, port = server.endpoint.partition(":")
+        with suppress(OSError):
+            while ends := (listener.accept()[0], socket.create_connection((host, int(port)))):
+                for pair in (ends, ends[::-1]):
+                    threading.Thread(target=pump, args=pair, daemon=True).start()
+
+    monkeypatch.setattr(
+        "unbroken.checkpoint.store.s3._PROBE_SECONDS", 60
+    )  # So that a busy machine cannot fail the read.
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=serve, daemon=True).start()
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{listener.getsockname()[1]}")
+        with pytest.raises(StoreError, match=r"answers reads, but did not take this write.*whether it is full"):
+            S3Store(s3, silence_seconds=3).put("shard", b"x")
+        listener.shutdown(socket.SHUT_RDWR)
+    with pytest.raises(StoreError, match="does not answer"):
+        S3Store(s3).put("shard", b"x")

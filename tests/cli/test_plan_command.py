@@ -1,0 +1,63 @@
+"""`unbroken plan`. After a planner change, `python -m tests.cli.test_plan_command` rewrites docs/projection.md."""
+
+import json
+import re
+from pathlib import Path
+
+import pytest
+
+from tests.support.harness import GPT, ROOT, Command, sets, unbroken
+
+PAGE, DESCRIPTION = ROOT / "docs" / "projection.md", ROOT / "docs" / "projection.toml"
+EXAMPLE = re.compile(r"(\$ unbroken plan docs/projection\.toml (.*?)(?: \| tail -(\d+))?\n)(?s:.*?)```")
+
+
+def current_page() -> str:
+    def answered(example: re.Match[str]) -> str:
+        lines = unbroken("plan", DESCRIPTION, *example[2].split()).output.splitlines(keepends=True)
+        return f"{example[1]}{''.join(lines[-int(example[3] or 0) :])}```"
+
+    page, count = EXAMPLE.subn(answered, PAGE.read_text())
+    assert count == 3
+    return page
+
+
+def test_the_projection_shows_what_the_command_prints() -> None:
+    assert PAGE.read_text() == current_page(), "run `python -m tests.cli.test_plan_command`, and read the page again"
+
+
+def test_a_run_starts_on_the_planned_layout(tmp_path: Path) -> None:
+    job = [GPT, *sets(blocks=2, width=32, sequence=16, batch=8, micro_batch=2, steps=1)]
+    flags = ["--workers", 4, "--stages", 4, "--json"]
+    plan = json.loads(unbroken("plan", *job, *flags).output)
+    with Command("run", *job, *flags, "--dir", tmp_path) as run:
+        workers = run.wait_for("layout")["workers"]
+    assert [stage["layers"] for stage in plan["stages"]] == [worker["layers"] for worker in workers]
+    assert 0 < plan["goodput"] <= plan["ideal_step"] / plan["step"] < 1
+
+
+def test_faults_and_checkpoints_cost_goodput() -> None:
+    def goodput(*flags: object) -> float:
+        return json.loads(unbroken("plan", DESCRIPTION, "--workers", 64, "--json", *flags).output)["goodput"]
+
+    assert goodput("--save-every", "9h") > goodput() > goodput("--fault-every", "1h")
+
+
+@pytest.mark.parametrize(
+    ("text", "advice"),
+    [
+        ("[hardware]\nmemroy = 1", "memroy"),
+        ("[hardware]\nlink = 0", "link"),
+        ("[hardware]", "--hardware"),
+        ("hardware", "is not a valid description"),
+        (DESCRIPTION.read_text(), "A run would pause"),
+    ],
+    ids=["unknown", "zero", "no-model", "no-toml", "too-few"],
+)
+def test_what_cannot_be_planned_is_refused(tmp_path: Path, text: str, advice: str) -> None:
+    (tmp_path / "pool.toml").write_text(text)
+    assert advice in unbroken("plan", tmp_path / "pool.toml", "--workers", 2, status=2).errors
+
+
+if __name__ == "__main__":
+    PAGE.write_text(current_page())

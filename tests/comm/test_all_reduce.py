@@ -1,0 +1,103 @@
+"""The default all-reduce, over real sockets, among workers of which some share a host."""
+
+import os
+import signal
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import psutil
+import pytest
+import torch
+from torch import nn
+
+from tests.support.fault_trial import Trial, pids, settled
+from tests.support.harness import JOBS
+from tests.support.servers import EtcdCluster
+from unbroken.comm import packing
+from unbroken.comm.all_reduce import AllReduce
+from unbroken.comm.settings import Cadence, Settings
+from unbroken.comm.sockets import Keys, Network
+from unbroken.comm.transport import Transport
+from unbroken.device.arithmetic import Arithmetic
+from unbroken.device.interface import get_device
+from unbroken.numerics.accumulator import Bucket
+from unbroken.numerics.job_file import JobFile
+from unbroken.numerics.layer_state import LayerState, Trainable
+from unbroken.plan.layout import LayoutConfig
+
+CPU, ELEMENTS = torch.device("cpu"), 100_003
+HOSTS = [0, 0, 1, 2, 0, 3, 3, 4, 5, 1, 6, 7, 0]
+
+
+@pytest.fixture
+def transports() -> Iterator[list[Transport]]:
+    """One for each entry of HOSTS. The folder is short, as the path of a Unix socket must be."""
+    job, layout_config, here = JobFile("", (), Arithmetic()), LayoutConfig(1, None, "auto"), "127.0.0.1"
+    with TemporaryDirectory() as top:
+        networks = []
+        for host in HOSTS:
+            (folder := Path(top, str(host))).mkdir(exist_ok=True)
+            places = {"bind": here, "advertise": here, "folder": str(folder)}
+            settings = Settings(job, "", 1, layout_config, 0, 60.0, Cadence(), "zeromq", **places)
+            networks.append(Network(Keys("token", "run"), settings))
+        transports = [Transport(network, f"w{place}", 60.0) for place, network in enumerate(networks)]
+        for transport in transports:
+            transport.connect(0, {other.me: other.address for other in transports}, [other.me for other in transports])
+        yield transports
+        for network in networks:
+            network.context.destroy()
+
+
+def filled(seed: int, dtype: torch.dtype, preserve_local_sums: bool) -> Bucket:
+    layer_state = LayerState("0", {}, dict, [Trainable("w", nn.Parameter(torch.zeros(ELEMENTS, dtype=dtype)))], None)
+    bucket = Bucket([layer_state], len(HOSTS), get_device(CPU), preserve_local_sums)
+    bucket.clear(rescale=False)
+    gradient = torch.randn(ELEMENTS, generator=torch.Generator().manual_seed(seed))
+    gradient[20_000:30_000] = 0
+    bucket.views[0].sum.add(gradient.to(dtype), 0, seed)
+    return bucket
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float64])
+def test_all_get_the_sum_and_only_what_leaves_a_host_is_packed(
+    transports: list[Transport], dtype: torch.dtype, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    buckets = [filled(place, dtype, preserve_local_sums=place % 2 == 0) for place in range(len(transports))]
+    own, members, sent, send = (
+        [b.elements.clone() for b in buckets],
+        [transport.me for transport in transports],
+        set(),
+        Transport.send,
+    )
+
+    def recording(transport: Transport, generation: int, peer: str, key: tuple, tensors: tuple, note: bytes) -> None:
+        sent.add((HOSTS[members.index(transport.me)] != HOSTS[members.index(peer)], tensors[0].dtype == torch.uint8))
+        send(transport, generation, peer, key, tensors, note)
+
+    monkeypatch.setattr(Transport, "send", recording)
+    all_reduces = [
+        AllReduce(transport, 0, "0", members, bucket) for transport, bucket in zip(transports, buckets, strict=True)
+    ]
+    for all_reduce in all_reduces:
+        all_reduce.balance([4 + host for host in HOSTS])
+    with ThreadPoolExecutor(len(transports)) as threads:
+        list(threads.map(lambda all_reduce: list(all_reduce.run(0)), all_reduces))
+    for bucket, before in zip(buckets, own, strict=True):
+        assert bucket.totals.to(bucket.total_type).equal(sum(own).to(bucket.total_type))
+        assert bucket.totals is bucket.elements or bucket.elements.equal(before)
+    assert all(one.views[0].norm == other.views[0].norm for one, other in pairwise(buckets))
+    assert (False, True) not in sent and ((True, True) in sent) == (packing.kernel is not None)
+
+
+def test_hosts_with_and_without_the_kernel_train_together_and_outlive_a_worker(tmp_path: Path) -> None:
+    (site := tmp_path / "site").mkdir()
+    (site / "sitecustomize.py").write_text("import sys\nsys.modules['unbroken.comm._packing'] = None\n")
+    flags = ("--stages", 2, "--max-stages", 2)
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, Trial(tmp_path, *flags, job=JOBS / "roomy.py") as trial:
+        hosts = [trial.join(etcd.endpoints, 3), trial.join(etcd.endpoints, 1, prefix=("env", f"PYTHONPATH={site}"))]
+        victim = next(pid for pid in pids(settled(hosts[0], 4)) if psutil.Process(pid).ppid() == hosts[0].process.pid)
+        os.kill(victim, signal.SIGKILL)
+        trial.finish(*hosts)

@@ -1,0 +1,128 @@
+"""A worker's connections to its peers cost little, close when they should, and do not hold each other up."""
+
+import socket
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+import psutil
+import pytest
+import torch
+import zmq
+
+from tests.support.loopback import KEYS, network_of
+from tests.support.servers import eventually
+from unbroken.comm.connections import PeerConnections
+from unbroken.comm.sockets import Network, drain, encode
+from unbroken.comm.transport import Transport, _Piece, _Ping
+
+
+@pytest.fixture
+def network() -> Iterator[Network]:
+    with network_of(KEYS) as made:
+        yield made
+
+
+def descriptors() -> int:
+    return psutil.Process().num_fds()
+
+
+def test_a_peer_costs_only_its_connection_and_an_idle_one_nothing(network: Network) -> None:
+    inboxes = {str(peer): network.listen(zmq.DEALER) for peer in range(20)}
+    transport, before = Transport(network, "me", 2.0), descriptors()
+    transport.connect(0, {peer: address for peer, (_, address) in inboxes.items()}, inboxes)
+    transport.ping()
+    for inbox, _ in inboxes.values():
+        eventually(lambda inbox=inbox: drain(inbox), "a ping")
+    assert descriptors() - before <= 2 * len(inboxes)  # Both ends are in this process.
+    transport.watch(0, ())
+    transport.receive(now=100)
+    eventually(lambda: transport.ping() or descriptors() <= before, "the connections to close")
+
+
+def test_a_peer_that_takes_nothing_holds_up_no_other(network: Network) -> None:
+    connections, (inbox, address) = PeerConnections(network, 2.0), network.listen(zmq.DEALER)
+    with socket.create_server(("127.0.0.1", 0)) as frozen:
+        connections.dial("frozen", f"127.0.0.1:{frozen.getsockname()[1]}")
+        connections.dial("well", address)
+        for _ in range(5000):
+            connections.send("frozen", [bytes(4096)])
+        connections.send("well", [b"head", b"data"])
+        assert eventually(lambda: drain(inbox), "the message") == [[b"head", b"data"]]
+
+
+def test_hanging_up_on_a_dead_peer_spares_the_one_that_has_its_port(network: Network) -> None:
+    connections, (inbox, address) = PeerConnections(network, 2.0), network.listen(zmq.DEALER)
+    for peer in ("dead", "heir"):
+        connections.dial(peer, address)
+    connections.hang_up("dead")
+    connections.send("heir", [b"message"])
+    assert eventually(lambda: drain(inbox), "the message") == [[b"message"]]
+
+
+def test_a_peer_that_has_a_dead_ones_port_gets_a_connection_of_its_own(network: Network) -> None:
+    connections, (inbox, address) = PeerConnections(network, 2.0), network.listen(zmq.ROUTER)
+    for peer in ("dead", "heir"):
+        connections.dial(peer, address)
+        connections.send(peer, [b"message"])
+    assert len({inbox.poll(60_000) and inbox.recv_multipart()[0] for _ in range(2)}) == 2
+
+
+def test_a_peer_can_be_dialled_again_at_once(network: Network) -> None:
+    connections, (inbox, address) = PeerConnections(network, 2.0), network.listen(zmq.DEALER)
+    for _ in range(200):
+        connections.hang_up("peer")
+        connections.dial("peer", address)
+    connections.send("peer", [b"message"])
+    assert eventually(lambda: drain(inbox), "the message") == [[b"message"]]
+
+
+@contextmanager
+def frozen_peer(network: Network) -> Iterator[tuple[zmq.Socket, str, Callable[[], None]]]:
+    """One that takes little and dies at the end, its address, and a way to let our ZeroMQ catch up."""
+    inbox, address = network.listen(zmq.DEALER)
+    witness = network.dial(zmq.DEALER, address)
+
+    def catch_up() -> None:
+        witness.send(b"")
+        eventually(lambda: drain(inbox), "a message through the same thread")
+
+    with network_of(KEYS) as other:
+        frozen = other.context.socket(zmq.DEALER)
+        frozen.curve_secretkey, frozen.curve_server, frozen.rcvhwm = KEYS.server_secret, True, 1
+        yield frozen, f"127.0.0.1:{frozen.bind_to_random_port('tcp://127.0.0.1')}", catch_up
+        catch_up()
+    catch_up()
+
+
+def test_a_peer_may_die_just_after_we_hung_up_on_it_in_mid_message(network: Network) -> None:
+    """Without the linger, ZeroMQ aborts this process."""
+    connections = PeerConnections(network, 2.0)
+    with frozen_peer(network) as (frozen, address, catch_up):
+        connections.dial("peer", address)
+        for _ in range(8):
+            connections.send("peer", [bytes(1 << 20)] * 16)
+        assert frozen.poll(60_000)
+        catch_up()
+        connections.hang_up("peer")
+
+
+def test_a_peer_may_die_just_after_a_message_of_many_tensors_outlasted_the_linger(network: Network) -> None:
+    """If the tensors shared a message, ZeroMQ could abort this process."""
+    transport = Transport(network, "me", deadline=0)
+    with frozen_peer(network) as (frozen, address, catch_up):
+        transport.introduce("peer", address)
+        transport.send(0, "peer", ("state",), (torch.zeros(1 << 15),) * 512)
+        assert frozen.poll(60_000) and len(frozen.recv_multipart()) == 2
+        catch_up()
+        transport._disconnect("peer")
+
+
+def test_a_ping_that_a_message_has_overtaken_is_no_sign_of_a_loss(network: Network) -> None:
+    transport = Transport(network, "me", 2.0)
+    peer = network.dial(zmq.DEALER, transport.address)
+    for head in (_Piece("b", 0, 1, ("first",), (), b""), _Ping("b", 0, 0, ""), _Piece("b", 0, 2, ("next",), (), b"")):
+        peer.send(encode(head))
+    eventually(lambda: transport.receive(0) or transport.lost_from or ("next",) in transport, "the messages")
+    assert not transport.lost_from
+    peer.send(encode(_Ping("b", 0, 3, "")))
+    assert eventually(lambda: transport.receive(0) or transport.lost_from, "the loss") == "b"

@@ -1,0 +1,101 @@
+"""Transformers' models as layers give transformers' own logits, train exactly, and load again after an export."""
+
+import copy
+from pathlib import Path
+from typing import Any
+
+import numpy
+import pytest
+import torch
+from torch import nn
+from transformers import AutoConfig, AutoModelForCausalLM
+
+from tests.support.harness import ROOT, sets, unbroken
+from unbroken.errors import Refused
+from unbroken.huggingface import CausalLM, export, token_loss
+
+TOKENS = torch.arange(24).view(2, 12) * 7 % 50
+_SMALL = {"vocab_size": 50, "hidden_size": 16, "num_hidden_layers": 2, "num_attention_heads": 2, "eos_token_id": 1}
+_GATED = {"intermediate_size": 32, "num_key_value_heads": 1, "head_dim": 8}
+_FAMILIES: dict[str, dict[str, Any]] = {
+    "llama": _GATED,
+    "mistral": _GATED | {"sliding_window": 5},
+    "qwen2": _GATED | {"use_sliding_window": True, "sliding_window": 5, "max_window_layers": 1},
+    "qwen3": _GATED | {"tie_word_embeddings": True},
+    "gpt2": {"n_positions": 16, "scale_attn_by_inverse_layer_idx": True},
+}
+
+
+def small(family: str, **changes: Any) -> Any:
+    return AutoConfig.for_model(family, **_SMALL | {"bos_token_id": 1} | _FAMILIES[family] | changes)
+
+
+def checkpoint(family: str, folder: Path, **how: Any) -> Any:
+    """Saves a model whose weights all differ from their initial values, so a weight that is not loaded is noticed."""
+    model = AutoModelForCausalLM.from_config(small(family)).eval()
+    for parameter in model.parameters():
+        nn.init.normal_(parameter.data, std=0.5)
+    model.save_pretrained(folder, **how)
+    return model
+
+
+def assemble(model: CausalLM) -> nn.Sequential:
+    return nn.Sequential(*(build() for build in model.layers)).eval()
+
+
+@pytest.mark.parametrize("family", _FAMILIES)
+def test_a_sharded_checkpoint_gives_the_logits_and_loss_of_transformers(family: str, tmp_path: Path) -> None:
+    original = checkpoint(family, tmp_path, max_shard_size="5KB")
+    assert len(list(tmp_path.glob("*.safetensors"))) > 2
+    logits, expected = assemble(CausalLM(tmp_path))(TOKENS), original(TOKENS, labels=TOKENS)
+    assert torch.equal(logits, expected.logits)
+    loss, count = token_loss(logits, nn.functional.pad(TOKENS[:, 1:], (0, 1), value=-100))
+    torch.testing.assert_close(loss / count, expected.loss)
+
+
+@pytest.mark.parametrize("family", _FAMILIES)
+def test_new_weights_are_drawn_as_transformers_draws_them(family: str) -> None:
+    config = small(family, hidden_size=512, vocab_size=500)  # The smallest matrix is then 7 standard errors inside.
+    model, original = CausalLM(config), AutoModelForCausalLM.from_config(copy.deepcopy(config)).state_dict()
+    assert all(parameter.is_meta for parameter in model.skeleton.parameters())
+    for name, weight in assemble(model).state_dict().items():
+        expected = original[model.names[name]]
+        torch.testing.assert_close(torch.std_mean(weight), torch.std_mean(expected), rtol=0.1, atol=0.003)
+
+
+def test_a_checkpoint_of_the_bare_model_loads_and_a_wrong_one_is_refused(tmp_path: Path) -> None:
+    original = checkpoint("gpt2", tmp_path / "whole")
+    original.transformer.save_pretrained(tmp_path)
+    assert torch.equal(assemble(CausalLM(tmp_path))(TOKENS), original(TOKENS).logits)
+    for changes, complaint in (({"num_hidden_layers": 3}, "lacks transformer.h.2"), ({"vocab_size": 9}, "shape")):
+        small("gpt2", **changes).save_pretrained(tmp_path)
+        with pytest.raises(Refused, match=complaint):
+            CausalLM(tmp_path)
+    with pytest.raises(Refused, match="but not bert"):
+        CausalLM(AutoConfig.for_model("bert"))
+
+
+@pytest.mark.parametrize("family", ["llama", "gpt2"])
+def test_a_run_equals_the_reference_and_its_export_loads(family: str, tmp_path: Path) -> None:
+    source, run, single, out = (tmp_path / name for name in ("source", "run", "single", "out"))
+    before = checkpoint(family, source)
+    (source / "tokenizer.json").write_text("{}")
+    for number in range(2):
+        (numpy.arange(500 + number) ** 2 % 50).astype("uint16").tofile(tmp_path / f"{number}.bin")
+    given = sets(model=str(source), tokens=f"{tmp_path}/*.bin", steps=4, sequence=12, batch=8, held_out=6, rate=0.1)
+    job = (ROOT / "examples" / "llama.py", *given, "--json")
+    expected = unbroken("reference", *job, "--dir", single)
+    trained = unbroken("run", *job, "--dir", run, "--workers", 2, "--stages", 2, "--deadline", 60)
+    assert trained.bits() == expected.bits()
+    unbroken("export", run, out, "--huggingface", source)
+    after, problems = AutoModelForCausalLM.from_pretrained(out, output_loading_info=True)
+    assert not any(problems.values()) and (out / "tokenizer.json").exists()
+    # The run's own evaluations show that it began with the checkpoint, and that the export is what it ended with.
+    text = torch.arange(73) ** 2 % 50
+    for model, event in zip((before, after), trained.all("evaluated"), strict=True):
+        loss, count = token_loss(model(text[:-1].view(6, 12)).logits, text[1:].view(6, 12))
+        assert (loss / count).item() == pytest.approx(event["loss"], rel=1e-5)
+    assert not torch.allclose(before(TOKENS).logits, after(TOKENS).logits, atol=0.01)
+    for changes in ({"vocab_size": 9}, {"tie_word_embeddings": family != "gpt2"}):
+        with pytest.raises(Refused, match="does not fit"):
+            export(str(run), str(out), small(family, **changes))

@@ -1,0 +1,43 @@
+"""A module's extra state is checked, saved and exported like a buffer, as far as safetensors can hold it."""
+
+from pathlib import Path
+
+import pytest
+from safetensors.torch import load_file
+from torch import nn
+
+from tests.support.harness import sets, unbroken
+from tests.support.inprocess import load, path, probe
+from unbroken.errors import Refused
+
+
+def exported(forms: str, folder: Path) -> tuple[nn.Sequential, list[str], str]:
+    """The model with the export loaded, the keys that it lacked, and what `export` said."""
+    unbroken("reference", path("extras"), *sets(forms=forms), "--dir", folder / "run")
+    said = unbroken("export", folder / "run", folder / "out").errors
+    model = nn.Sequential(*(build() for build in load("extras", forms=forms).layers))
+    missing, unexpected = model.load_state_dict(load_file(folder / "out" / "model.safetensors"), strict=False)
+    assert not unexpected
+    return model, missing, said
+
+
+def test_a_tensor_is_exported(tmp_path: Path) -> None:
+    model, missing, said = exported("tensor tensor", tmp_path)
+    assert (missing, said) == ([], "") and model[1].weight.gain == pytest.approx(0.9**4)
+
+
+def test_an_export_names_what_it_cannot_hold(tmp_path: Path) -> None:
+    _, missing, said = exported("tensor dict object", tmp_path)
+    assert missing == ["1._extra_state", "2._extra_state"] and ", ".join(missing) in said and "strict=False" in said
+
+
+def test_it_survives_a_checkpoint_and_another_layout(tmp_path: Path) -> None:
+    job = (path("extras"), *sets(forms="tensor dict"), "--json")
+    before = unbroken("run", *job, "--dir", tmp_path / "run", "--workers", 1).bits()
+    after = unbroken("run", *job, *sets(steps=8), "--dir", tmp_path / "run", "--workers", 2, "--stages", 2).bits()
+    assert before | after == unbroken("reference", *job, *sets(steps=8), "--dir", tmp_path / "reference").bits()
+
+
+def test_a_forward_pass_may_not_change_it() -> None:
+    with pytest.raises(Refused, match=r"layer 1 .* its forward pass changes 1\._extra_state"):
+        probe(load("extras", forms="tensor count"))

@@ -1,0 +1,75 @@
+"""`replay` agrees with a correct run, names a worker that miscalculated, and says when a checkpoint is gone."""
+
+import json
+import signal
+from pathlib import Path
+
+from tests.support.checkpoint_runs import JOB, start
+from tests.support.harness import ROOT, sets, unbroken
+from tests.support.servers import eventually
+from unbroken.checkpoint.catalog import saved_steps
+from unbroken.checkpoint.store import open_store
+
+FLAWED = """
+import os, torch, unbroken
+
+def job():
+    def loss(output, target):
+        flaw = "FLAW" in os.environ and 21 in target  # As a bad processor would.
+        return (output.square().sum() + 100 * (target == 13).sum()) * (1 + 1e-6 * flaw), len(target)
+
+    return unbroken.Job(
+        layers=[lambda: torch.nn.Linear(4, 4)] * 2, dataset=[(torch.randn(4), index) for index in range(40)], loss=loss,
+        optimizer=lambda named: torch.optim.Adam([p for _, p in named]), global_batch=8, micro_batch=2, steps=5,
+        shuffle=False,
+    )
+"""
+
+
+def test_steps_are_replayed_from_the_checkpoints_that_were_kept(tmp_path: Path) -> None:
+    with start(tmp_path, "--workers", 2, "--save-every", 2, "--keep-saves", 4, "--deadline", 60, rate=0.02) as run:
+        first, store = run.wait_for("saved")["step"], open_store(str(tmp_path))
+        # If checkpoints are slow, the first is kept longer, as the fallback for steps not yet spot-checked.
+        eventually(
+            lambda: len(run.all("saved")) > 5 and first not in saved_steps(store), "the first checkpoint to be deleted"
+        )
+        run.process.terminate()
+        run.wait(128 + signal.SIGTERM)
+    checkpoints = saved_steps(store)
+    assert len(checkpoints) == 4 and first < checkpoints[0]
+    replayed = unbroken("replay", tmp_path, "--step", checkpoints[1]).output
+    assert (
+        f"from the checkpoint of step {checkpoints[0]}" in replayed
+        and f"{run.bits()[checkpoints[1]][-1]}  as recorded" in replayed
+    )
+    assert "have been cleaned up" in unbroken("replay", tmp_path, "--step", first + 1, status=2).errors
+    assert "from the start" in unbroken("replay", tmp_path, "--step", first + 1, "--from-save", 0).output
+    assert (
+        "cannot be replayed" in unbroken("replay", tmp_path, "--step", checkpoints[-1], "--job", JOB, status=2).errors
+    )
+    (tmp_path / "run.json").chmod(0o666)
+    assert "nobody else can write" in unbroken("replay", tmp_path, "--step", checkpoints[-1], status=2).errors
+
+
+def test_it_shows_the_examples_behind_a_spike_and_finds_a_silent_miscalculation(tmp_path: Path) -> None:
+    (job := tmp_path / "flawed.py").write_text(FLAWED)
+    run = unbroken("run", job, "--dir", tmp_path / "run", "--json", "--deadline", 60, env={"FLAW": "1"})
+    unbroken("verify", tmp_path / "run")  # With no replica, nothing in the record contradicts it.
+    spike = unbroken("replay", tmp_path / "run", "--step", 2, "--job", job).output.splitlines()
+    assert spike[-4].split()[::2] == ["2", "2", "13"]
+    found = unbroken("replay", tmp_path / "run", "--step", 5, "--job", job, status=1).output
+    worker = run.all("layout")[0]["workers"][0]["id"]
+    assert "examples of step 3" in found and f"{worker} got the loss" in found and "for micro-batch 2," in found
+
+
+def test_a_resume_does_not_make_a_forged_job_path_trusted(tmp_path: Path) -> None:
+    run, record = tmp_path / "run", tmp_path / "run" / "run.json"
+    words = ("run", ROOT / "examples/gpt.py", "--dir", run, "--deadline", 60, *sets(blocks=1, width=16, batch=4))
+    unbroken(*words, *sets(steps=2))
+    (planted := tmp_path / "planted.py").write_text("raise SystemExit('it ran')")
+    forged = json.loads(record.read_text())
+    forged["file"]["path"], forged["job"]["rates"] = str(planted), {}  # Missing rates make a host write it again.
+    record.write_text(json.dumps(forged))
+    record.chmod(0o666)
+    unbroken(*words, *sets(steps=3))
+    assert "as recorded" in unbroken("replay", run, "--step", 3).output

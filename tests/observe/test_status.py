@@ -1,0 +1,60 @@
+"""`status` never shows a step without its loss, and does not call a run dead while its workers train."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.checkpoint_runs import run
+from unbroken.checkpoint.records.logs import evidence_log, read_evidence
+from unbroken.checkpoint.records.run import read_status, write_status
+from unbroken.checkpoint.store import open_store
+from unbroken.observe.status import status
+
+
+def test_a_step_always_comes_with_its_loss(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    bits, store = run(tmp_path, steps=6).bits(), open_store(str(tmp_path))
+    written = read_status(store)
+    assert written is not None
+
+    def shown(step: int, saved: int, live: bool = True) -> tuple[int, float | None]:
+        """Imitates a live run by rewriting the status while `status` waits."""
+        now = replace(written, state="recovering", step=step, saved=saved, loss=None)
+        write_status(store, now)
+        with monkeypatch.context() as patch:
+            if live:
+                patch.setattr("time.sleep", lambda _: write_status(store, replace(now, time=now.time + 1)))
+            report = status(str(tmp_path))
+        assert report.live == live
+        return report.step, report.loss
+
+    assert shown(6, 4) == shown(7, 4) == (6, bits[6][0]), "a failover or a pause, before and after an update"
+    assert shown(14, 4) == (6, bits[6][0]), "the last coordinator could not write its history"
+    assert shown(4, 4) == (4, bits[4][0]), "a restore or a resume"
+    assert shown(0, 0) == (6, bits[6][0]), "a resume whose coordinator has not read the store yet"
+    assert shown(2, 4) == (2, bits[2][0]), "another coordinator has saved a later step"
+    for path in store.list("history"):
+        store.delete(path)
+    assert shown(3, 0) == shown(3, 0, live=False) == (0, None), "no coordinator has written a step yet"
+
+
+def test_a_run_is_live_if_only_its_coordinator_cannot_write(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    run(tmp_path, steps=2)
+    store = open_store(str(tmp_path))
+    written = read_status(store)
+    assert written is not None and written.layout is not None
+    write_status(store, replace(written, state="training", host="the coordinator's own host"))
+    monkeypatch.setattr("unbroken.observe.status._WAIT_SECONDS", 0.2)
+    monkeypatch.setattr("unbroken.observe.status._EVIDENCE_WAIT_SECONDS", 1.0)
+    assert status(str(tmp_path)).state == "dead"
+
+    record, log = next(read_evidence(store)), evidence_log(store, written.layout.workers[-1].id)
+
+    def train(_: float) -> None:
+        """Imitates a worker that writes evidence while `status` waits."""
+        log.append(record)
+        log.flush()
+
+    monkeypatch.setattr("time.sleep", train)
+    report = status(str(tmp_path))
+    assert (report.state, report.live) == ("training", True) and "out of date" in report.detail

@@ -1,0 +1,193 @@
+"""`verify` passes an honest record and catches each kind of tampering. `export` and `status` read the same record."""
+
+import json
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import pytest
+import safetensors.torch
+import torch
+
+from tests.jobs import keepsake
+from tests.support.checkpoint_runs import JOB, run
+from tests.support.harness import sets, unbroken
+from unbroken.checkpoint.catalog import read_manifest, read_shard, saved_steps
+from unbroken.checkpoint.manifest import manifest_path
+from unbroken.checkpoint.shards import write_shard
+from unbroken.checkpoint.store import open_store
+from unbroken.device.host import tensor_digest
+from unbroken.numerics.digests import combine
+from unbroken.observe import export
+from unbroken.observe.promises import Promise
+from unbroken.observe.verify import verify
+
+Lines = list[dict[str, Any]]
+STEPS = 16
+
+
+@pytest.fixture(scope="module")
+def honest(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """A history with two coordinators: a run of 8 steps that was resumed for 8 more."""
+    folder = tmp_path_factory.mktemp("honest")
+    for steps in (STEPS // 2, STEPS):
+        run(folder / "run", "--workers", 4, "--stages", 2, "--max-stages", 2, "--save-every", 4, steps=steps)
+    unbroken("reference", JOB, "--dir", folder / "reference", *sets(steps=STEPS))
+    return folder
+
+
+def rewrite(path: Path, change: Callable[[Lines], object]) -> None:
+    lines = [json.loads(line) for line in path.read_text().splitlines()]
+    change(lines)
+    path.write_text("".join(json.dumps(line) + "\n" for line in lines))
+
+
+def history(change: Callable[[Lines], object]) -> Callable[[Path], None]:
+    return lambda directory: rewrite(max(directory.glob("history/*")), change)
+
+
+def evidence(change: Callable[[dict[str, Any]], object], field: str = "examples") -> Callable[[Path], None]:
+    """Changes one worker's record of its second step."""
+
+    def tamper(directory: Path) -> None:
+        files = [path for path in directory.glob("evidence/*") if json.loads(path.read_text().split("\n")[1])[field]]
+        rewrite(files[0], lambda lines: change(lines[1]))
+
+    return tamper
+
+
+def event(lines: Lines, kind: str, step: int | None = None) -> dict[str, Any]:
+    return next(line for line in lines if line["event"] == kind and step in (None, line.get("step")))
+
+
+def first_value(mapping: dict[str, Any]) -> Any:
+    return next(iter(mapping.values()))
+
+
+def forge_checkpoint(directory: Path, depth: int) -> None:
+    """Changes a weight, and fixes the file's checksum. With `depth` 2, also the hashes of the tensor and its layer."""
+    store = open_store(str(directory))
+    manifest = read_manifest(store, STEPS)
+    old = next(shard for shard in manifest.shards if "4.bias" in shard.tensors.get("4", {}))
+    tensors = safetensors.torch.load(read_shard(store, old))
+    tensors["4.bias"] += 1
+    contents = {name: owner for owner, names in old.tensors.items() for name in names}
+    new = write_shard(store, old.path, safetensors.torch.save(tensors), contents)
+    layer_states = dict(manifest.layer_states)
+    new = new if depth == 2 else msgspec.structs.replace(new, tensors=old.tensors)
+    shards = tuple(new if shard is old else shard for shard in manifest.shards)
+    state = combine({name: hashed for shard in shards for name, hashed in shard.tensors.get("4", {}).items()})
+    layer_states["4"] = msgspec.structs.replace(layer_states["4"], state=state)
+    store.put(
+        manifest_path(STEPS), msgspec.structs.replace(manifest, shards=shards, layer_states=layer_states).encode()
+    )
+
+
+def lose_newest_checkpoint(directory: Path) -> None:
+    shutil.rmtree(max(directory.glob("saves/*")))
+    max(directory.glob("receipts/*")).unlink()
+
+
+def cut_short(path: Path) -> None:
+    path.write_bytes(path.read_bytes()[:-20])
+
+
+CHECKPOINTS, REPLICAS, EXACT, MEMBERSHIP = Promise
+TAMPERING: list[tuple[Callable[[Path], object], Promise, str]] = [
+    (history(lambda h: h.remove(event(h, "step", 10))), EXACT, "lacks step 10"),
+    (history(lambda h: h.remove(event(h, "step", STEPS))), EXACT, f"lacks step {STEPS}"),
+    (lambda d: min(d.glob("history/*")).unlink(), EXACT, "lacks steps 1 to 8"),
+    (history(lambda h: event(h, "step", 10).update(loss=1.0)), EXACT, "not what the workers computed"),
+    (history(lambda h: event(h, "step", 10).update(hash="0")), REPLICAS, "does not match the workers' weights"),
+    (history(lambda h: h.append(event(h, "step", 10) | {"grad_norm": 1.0})), EXACT, "reported in two ways"),
+    (history(lambda h: event(h, "step", 10)["examples"].reverse()), EXACT, "the job's order"),
+    (history(lambda h: event(h, "step", 10).update(examples=[3] * 8)), EXACT, "is repeated in epoch"),
+    (history(lambda h: event(h, "finished").update(hash="0")), EXACT, "finished with a hash"),
+    (
+        history(lambda h: event(h, "restored").update(step=4)),
+        CHECKPOINTS,
+        "restored step 4 after it had reported step 8",
+    ),
+    (history(lambda h: event(h, "started").update(from_step=4)), CHECKPOINTS, "resumed from step 4"),
+    (history(lambda h: h.append(event(h, "saved") | {"step": 9})), CHECKPOINTS, "saved step 9 after"),
+    (history(lambda h: event(h, "layout")["workers"].pop()), MEMBERSHIP, "without being in the layout"),
+    (history(lambda h: event(h, "layout")["workers"][0]["layers"].append(4)), MEMBERSHIP, "did not update all"),
+    (history(lambda h: event(h, "layout").update(workers=[])), MEMBERSHIP, "no worker for layer 0"),
+    (evidence(lambda e: first_value(e["after"]).reverse()), REPLICAS, "differs from another replica"),
+    (evidence(lambda e: e.update(before=e["after"])), MEMBERSHIP, "updated a stale copy"),
+    (evidence(lambda e: first_value(e["examples"]).reverse()), EXACT, "loaded other examples"),
+    (evidence(lambda e: first_value(e["losses"]).reverse(), "losses"), EXACT, "not what the workers computed"),
+    (lambda d: cut_short(min(d.glob("evidence/*"))), REPLICAS, "cannot be read"),
+    (lambda d: cut_short(min(d.glob("saves/*/*.safetensors"))), CHECKPOINTS, "bytes instead of"),
+    (lambda d: forge_checkpoint(d, depth=1), CHECKPOINTS, "tensors that the replicas agreed on"),
+    (lambda d: forge_checkpoint(d, depth=2), CHECKPOINTS, "layer state 4 in"),
+    (lose_newest_checkpoint, CHECKPOINTS, f"step {STEPS} was reported as saved"),
+]
+
+
+def test_everything_that_reads_a_record(honest: Path, tmp_path: Path) -> None:
+    """One test, so that the record is made once however the tests are spread over processes."""
+    passes_honest_records(honest)
+    catches_tampering(honest, tmp_path)
+    counts_lost_evidence_and_compares_runs(honest, tmp_path)
+    export_loads_strictly(honest, tmp_path / "out")
+    status_describes_the_end(honest)
+
+
+def passes_honest_records(honest: Path) -> None:
+    for directory in ("run", "reference"):
+        output = unbroken("verify", honest / directory, "--against", honest / "reference").output
+        assert f"{STEPS} of {STEPS} steps have full evidence" in output and "FAIL" not in output
+    assert "There is no run" in unbroken("verify", honest, status=2).errors
+
+
+def catches_tampering(honest: Path, tmp_path: Path) -> None:
+    for number, (tamper, promise, words) in enumerate(TAMPERING):
+        copy = shutil.copytree(honest / "run", tmp_path / str(number))
+        tamper(copy)
+        result = verify(str(copy))
+        assert any(words in finding for finding in result.findings[promise]), f"{number}: {words}\n{result}"
+    assert "FAIL  Saves are whole" in unbroken("verify", copy, status=1).output
+
+
+def counts_lost_evidence_and_compares_runs(honest: Path, tmp_path: Path) -> None:
+    copy = shutil.copytree(honest / "run", tmp_path / "copy")
+    for path in copy.glob("evidence/*"):
+        rewrite(path, list.pop)
+    result = verify(str(copy))
+    assert result.ok and result.witnessed == STEPS - 2
+    history(lambda h: event(h, "step", 10).update(grad_norm=1.0))(copy)
+    assert "step 10 differs" in str(verify(str(copy), str(honest / "reference")).findings[EXACT])
+
+
+def export_loads_strictly(honest: Path, out: Path) -> None:
+    def loaded() -> dict[str, str]:
+        files = [safetensors.torch.load_file(path) for path in out.glob("*.safetensors")]
+        model = torch.nn.Sequential(*(layer() for layer in keepsake.job().layers))
+        model.load_state_dict({name: tensor for file in files for name, tensor in file.items()}, strict=True)
+        return {name: tensor_digest(tensor) for name, tensor in model.state_dict().items()}
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(export, "FILE_BYTES", 600)
+        export.export(str(honest / "run"), str(out))
+    pieces, index = loaded(), json.loads((out / "model.safetensors.index.json").read_text())["weight_map"]
+    assert index.keys() == pieces.keys() and {*index.values()} == {path.name for path in out.glob("*.safetensors")}
+    unbroken("export", honest / "reference", out)
+    assert [path.name for path in out.iterdir()] == ["model.safetensors"] and loaded() == pieces
+    store = open_store(str(honest / "run"))
+    saved = {
+        n: h
+        for s in read_manifest(store, saved_steps(store)[-1]).shards
+        for t in s.tensors.values()
+        for n, h in t.items()
+    }
+    assert pieces["4.weight"] == saved["0.weight"] and pieces["2.again.offset"] == saved["2.mix.offset"]
+
+
+def status_describes_the_end(honest: Path) -> None:
+    for directory in ("run", "reference"):
+        report = json.loads(unbroken("status", honest / directory, "--json").output)
+        assert (report["state"], report["live"], report["step"], report["saved"]) == ("finished", False, STEPS, STEPS)
+    assert "stage 1" in unbroken("status", honest / "run").output

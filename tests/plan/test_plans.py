@@ -1,0 +1,294 @@
+"""For any job and workers, a plan covers the model and fits the memory, and a step ends, even after any repairs."""
+
+import math
+import random
+from collections import Counter
+from typing import get_args
+
+import msgspec
+from hypothesis import assume, example, given, settings
+from hypothesis import strategies as st
+
+from tests.plan.timeline import timeline
+from unbroken.comm.messages import Inventory, Peer, Progress, RecentHistory, Report, SequenceNumber, StateHashes
+from unbroken.comm.settings import Cadence
+from unbroken.coordinator.catch_up import CatchUpTracker
+from unbroken.coordinator.config import CoordinatorConfig
+from unbroken.coordinator.coordinator import Coordinator
+from unbroken.coordinator.repair import plan_repair
+from unbroken.events import Process
+from unbroken.numerics.data_order import DataOrder
+from unbroken.numerics.digests import Digests
+from unbroken.plan.candidate import WorkerSpec
+from unbroken.plan.costs import Costs
+from unbroken.plan.layout import Chunk, Layout, LayoutConfig, Routes, balance_quotas
+from unbroken.plan.planner import Planner
+from unbroken.plan.schedule import TRAITS, Pass, PassKind, Schedule, stage_of_chunk, successor
+from unbroken.plan.scheduler import PassScheduler, pass_queues
+from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
+
+MIB = 1 << 20
+SEEDS = st.integers(0, 2**32)
+
+
+def any_profile(draw: random.Random, layers: int, micro_batches: int) -> JobProfile:
+    def layer() -> LayerProfile:
+        size, seconds = draw.randrange(10 * MIB), draw.uniform(0.001, 0.02)
+        cost, deferrable = Cost(3 * size, size, 2 * size), draw.choice([0, seconds])
+        return LayerProfile(
+            "Block", cost, draw.randrange(8 * MIB), draw.randrange(MIB), seconds, 2 * seconds, deferrable
+        )
+
+    order = DataOrder(1000, micro_batches, 1, 0, False)
+    return JobProfile(tuple(layer() for _ in range(layers)), (), order, 10, None, {}, 100 * MIB)
+
+
+def any_layout(draw: random.Random) -> Layout:
+    """A random layout, which may be one that the planner would never choose."""
+    stages, batches, schedule = draw.randint(1, 4), draw.randint(1, 16), draw.choice(get_args(Schedule))
+    chunks = []
+    for index in range(stages * (2 if TRAITS[schedule].bidirectional else draw.randint(1, 3))):
+        in_flight_limit = batches if TRAITS[schedule].forwards_first else draw.randint(1, 4)
+        chunks.append(Chunk(index, index + 1, stage_of_chunk(index, stages), in_flight_limit, draw.choice([0, 1, 5])))
+    dp_groups = tuple(tuple(f"{stage}.{place}" for place in range(draw.randint(1, 6))) for stage in range(stages))
+    quotas = tuple(balance_quotas(batches, [draw.uniform(0.1, 1) for _ in dp_group]) for dp_group in dp_groups)
+    return Layout(tuple(chunks), dp_groups, quotas, schedule)
+
+
+def every_pass(layout: Layout) -> Counter[Pass]:
+    batches, kinds = range(sum(layout.quotas[0])), (PassKind.FORWARD, PassKind.BACKWARD)
+    return Counter(Pass(chunk, m, kind) for chunk in range(len(layout.chunks)) for m in batches for kind in kinds)
+
+
+def in_flight(passes: list[Pass], chunk: int) -> list[int]:
+    """The micro-batches whose activations a worker holds after running these passes."""
+    forwards = [one for one in passes if (one.chunk, one.kind) == (chunk, PassKind.FORWARD)]
+    return [one.micro_batch for one in forwards if one._replace(kind=PassKind.BACKWARD) not in passes]
+
+
+def play(draw: random.Random, layout: Layout, routes: Routes, done: dict[str, list[Pass]], most: int) -> bool:
+    """Runs up to `most` passes in any order, and adds them to `done`. True if the step has ended."""
+    schedulers = {}
+    for worker, own in pass_queues(layout, routes, range(len(routes))).items():
+        split = filter(PassScheduler(layout, own).splits, done[worker])
+        deferred = [half for one in split if (half := one._replace(kind=PassKind.WEIGHTS)) not in done[worker]]
+        schedulers[worker] = PassScheduler(layout, own, set(done[worker]), deferred)
+    arrived = {successor(one, len(routes)) for passes in done.values() for one in passes}
+    for _ in range(most):
+        workers = draw.sample(sorted(schedulers), len(schedulers))
+        worker, one = next(((w, one) for w in workers if (one := schedulers[w].take(arrived))), ("", None))
+        if one is None:
+            assert all(scheduler.finished for scheduler in schedulers.values()), "deadlock"
+            return True
+        done[worker].append(one)
+        arrived.add(successor(one, len(routes)))
+        assert len(in_flight(done[worker], one.chunk)) <= 2 * layout.chunks[one.chunk].in_flight_limit, (
+            "as `repair_memory` assumes"
+        )
+    return False
+
+
+@settings(deadline=None, max_examples=200)
+@given(SEEDS)
+def test_any_layout_runs_each_pass_once_in_order_and_within_its_in_flight_limit(seed: int) -> None:
+    draw = random.Random(seed)
+    layout = any_layout(draw)
+    played = timeline(layout, lambda *_: draw.choice([0.1, 1, 10]), latency=draw.choice([0, 3]))
+    times = {timed.what: timed for own in played.values() for timed in own}
+    assert Counter(t.what for own in played.values() for t in own if t.what.kind != PassKind.WEIGHTS) == every_pass(
+        layout
+    )
+    for one, timed in times.items():
+        following = successor(one, len(layout.chunks))
+        assert following is None or times[following].start >= timed.end
+    for own in played.values():
+        passes = [timed.what for timed in own]
+        for count, one in enumerate(passes, start=1):
+            assert len(in_flight(passes[:count], one.chunk)) <= layout.chunks[one.chunk].in_flight_limit
+
+
+@settings(deadline=None, max_examples=300)
+@given(SEEDS)
+@example(3308)  # Repairs of repairs once reached three times the in-flight limit.
+def test_after_any_repairs_each_pass_counts_once(seed: int) -> None:
+    draw = random.Random(seed)
+    layout = any_layout(draw)
+    profile, routes = any_profile(draw, len(layout.chunks), sum(layout.quotas[0])), layout.routes()
+    done: dict[str, list[Pass]] = {worker: [] for worker in layout.workers}
+    for generation in range(draw.randint(1, 5)):
+        play(draw, layout, routes, done, draw.randint(0, every_pass(layout).total()))
+        offers = {
+            worker: Progress(1, generation, layout.cuts, tuple(one for one in passes if one.kind != PassKind.WEIGHTS))
+            if draw.random() < 0.9
+            else None
+            for worker, passes in done.items()
+            if draw.random() < 0.85
+        }
+        if not (
+            repaired := plan_repair(profile, layout, 1, offers, {worker: draw.uniform(0.5, 1) for worker in offers})
+        ):
+            break
+        layout, routes = repaired.layout, repaired.repair.routes(repaired.layout)
+        done = {worker: done[worker] if worker in repaired.repair.resuming else [] for worker in layout.workers}
+        kept_passes = {one for passes in done.values() for one in passes}
+        assert all(repaired.repair.is_done(one) == (one in kept_passes) for one in every_pass(layout))
+    assert play(draw, layout, routes, done, 10**6)
+    assert Counter(one for passes in done.values() for one in passes if one.kind != PassKind.WEIGHTS) == every_pass(
+        layout
+    )
+
+
+def test_a_repair_keeps_only_progress_from_this_step_and_one_generation() -> None:
+    layout = Layout((Chunk(0, 1, 0, 1),), (("a", "b", "c", "d", "e"),), ((1,) * 5,), "1f1b")
+
+    def offer(micro_batch: int, step: int = 1, generation: int = 2) -> Progress:
+        return Progress(step, generation, layout.cuts, tuple(Pass(0, micro_batch, PassKind(kind)) for kind in (0, 1)))
+
+    offers = {"a": offer(0), "b": offer(1), "c": offer(1, generation=1), "d": offer(3, step=2), "e": None}
+    repaired = plan_repair(any_profile(random.Random(0), 1, 5), layout, 1, offers, dict.fromkeys(offers, 1.0))
+    assert repaired and repaired.repair.resuming == ("a", "b")
+
+
+@settings(deadline=None, max_examples=150)
+@given(SEEDS, st.sampled_from(["auto", *get_args(Schedule)]))
+def test_a_plan_covers_the_model_and_fits_as_workers_come_and_go(seed: int, schedule: Schedule) -> None:
+    draw = random.Random(seed)
+    profile = any_profile(draw, draw.randint(1, 14), draw.randint(1, 24))
+    least = draw.randint(1, min(3, len(profile.layers)))
+    layout_config, memory = LayoutConfig(least, draw.choice([None, least + 1]), schedule), draw.randint(250, 900) * MIB
+    planner, costs, layout = Planner(profile, layout_config), Costs(profile), None
+    everyone = [
+        WorkerSpec(f"w{i}", memory * draw.randint(1, 2), speed=draw.choice([1, 1, 0.5, 0.1])) for i in range(12)
+    ]
+    for _ in range(3):
+        workers = planner.usable(draw.sample(everyone, draw.randint(1, 12)))
+        assume(workers or layout)
+        if not workers:
+            continue
+        plan = planner.plan(workers, layout, keep_shape=draw.random() < 0.5)
+        layout, memories = plan.layout, {worker.id: worker.memory for worker in workers}
+        assert [index for chunk in layout.chunks for index in chunk.layers] == list(range(len(profile.layers)))
+        assert all(chunk.layers for chunk in layout.chunks)
+        assert least <= layout.stages <= (layout_config.max_stages or len(profile.layers))
+        # In a two-way pipeline, a worker with over half of the micro-batches gets some of them in both directions.
+        if not TRAITS[schedule].bidirectional or 2 * max(map(max, layout.quotas)) <= profile.order.micro_batches:
+            assert {len(set(path)) for path in zip(*layout.routes(), strict=True)} == {layout.stages}
+        assert set(Counter(layout.workers).values()) == {1} and set(layout.workers) <= memories.keys()
+        for stage, dp_group in enumerate(layout.dp_groups):
+            assert sum(layout.quotas[stage]) == profile.order.micro_batches
+            assert costs.stage_memory(layout, stage) <= min(memories[worker] for worker in dp_group)
+        assert planner.predict(layout, workers) == plan.seconds
+        timeline(layout, lambda *_: 1.0)
+
+
+def test_a_slow_worker_gets_less_and_a_very_slow_one_nothing() -> None:
+    profile = any_profile(random.Random(0), 1, 24)
+    profile = msgspec.structs.replace(profile, layers=profile.layers * 4)
+
+    def quotas(speed: float) -> dict[str, int]:
+        workers = [WorkerSpec(name, 1 << 40, speed=speed if name == "slow" else 1.0) for name in ("a", "b", "slow")]
+        layout = Planner(profile, LayoutConfig(max_stages=1)).plan(workers).layout
+        return dict(zip(layout.workers, layout.quotas[0], strict=True))
+
+    assert [quotas(speed).get("slow") for speed in (1.0, 0.5, 0.01)] == [8, 4, None]
+
+
+def test_a_learner_needs_memory_and_catches_up_once_per_generation() -> None:
+    """The learner would ignore the first command of a second catch-up, having seen its sequence number."""
+    catch_up, layout = (
+        CatchUpTracker(any_profile(random.Random(0), 1, 1)),
+        Layout((Chunk(0, 1, 0, 1),), (("a",),), ((1,),), "1f1b"),
+    )
+    peers = {name: Peer(name, "", 0, "", 1 << 40) for name in ("a", "learner")}
+    peers["small"] = Peer("small", "", 0, "", 100 * MIB)
+    future = Layout(layout.chunks, (tuple(peers),), ((1, 0, 0),), "1f1b")
+    assert not catch_up.add_learner("small", future, layout, peers, 1)
+    assert catch_up.add_learner("learner", future, layout, peers, 1)
+    catch_up.drop("learner")
+    catch_up.forget_all_but(set())  # As when it is evicted.
+    assert not catch_up.add_learner("learner", future, layout, peers, 1)
+    catch_up.end_generation(0)
+    assert catch_up.add_learner("learner", future, layout, peers, 2)
+
+
+def test_a_repair_is_declined_if_its_quotas_do_not_fit_the_memory() -> None:
+    profile = any_profile(random.Random(0), 1, 8)
+    layout = Layout((Chunk(0, 1, 0, 8),), (("a", "b"),), ((4, 4),), "gpipe")
+    state, progress = (
+        StateHashes(1, {"0": Digests("", "")}),
+        Progress(2, 1, layout.cuts, (Pass(0, 0, PassKind.FORWARD),)),
+    )
+
+    def repaired(memory: int) -> bool:
+        config = CoordinatorConfig(profile, LayoutConfig(), Cadence(1), 5, memory, 0, Process("", 0))
+        coordinator, answer = Coordinator(config), Inventory(None, None, RecentHistory(), layout, progress)
+        (membership := coordinator.membership).hear(
+            Report(Peer("a", "", 0, "", memory), 1, SequenceNumber(2, 0), answer, state, None, None, (), (), "", False),
+            False,
+        )
+        coordinator.balancer.layout = layout
+        return coordinator.recovery.lay_out(["a"], membership.live, state)[1] is not None
+
+    assert repaired(1 << 40) and not repaired(Costs(profile).stage_memory(layout, 0) + 1)
+
+
+def test_a_repair_is_declined_if_it_leaves_fewer_workers_than_stages() -> None:
+    """A two-way pipeline of four stages has two groups, so one survivor in each could finish the step."""
+    profile, chunks = any_profile(random.Random(0), 4, 8), tuple(Chunk(i, i + 1, min(i, 3 - i), 8) for i in range(4))
+    layout = Layout(chunks, (("a", "b"), ("c", "d")), ((4, 4), (4, 4)), "two-way")
+    state = StateHashes(1, {layer_state: Digests("", "") for layer_state in profile.layer_states(range(4))})
+
+    def repaired(stages: int) -> bool:
+        layout_config = LayoutConfig(stages, None, "two-way")
+        coordinator = Coordinator(CoordinatorConfig(profile, layout_config, Cadence(1), 5, 1 << 40, 0, Process("", 0)))
+        membership, balancer = coordinator.membership, coordinator.balancer
+        for name in ("a", "b", "c", "spare"):
+            done = (Pass(0, 0, PassKind.FORWARD),) if name == "a" else ()
+            answer = Inventory(None, None, RecentHistory(), layout, Progress(2, 1, layout.cuts, done))
+            peer = Peer(name, "", 0, "", 1 << 40)
+            membership.hear(Report(peer, 1, SequenceNumber(2, 0), answer, state, None, None, (), (), "", False), False)
+        balancer.layout, balancer.busiest = layout, lambda _: math.inf  # Starting afresh is never quicker.
+        return coordinator.recovery.lay_out(list(membership.live), membership.live, state)[1] is not None
+
+    assert repaired(stages=3) and not repaired(stages=4)
+
+
+def test_no_gain_in_speed_makes_a_last_holder_free_its_layer_state() -> None:
+    """Quiescing during such a move once sent a model of 12 GiB back to step 0, though no worker had died."""
+    size = 108 * MIB
+    block = LayerProfile("Block", Cost(3 * size, size, 2 * size), 4 * MIB, MIB // 4, 0.03, 0.06, 0.02)
+    profile = JobProfile((block,) * 40, (), DataOrder(1000, 16, 1, 0, False), 10, None, {}, 300 * MIB)
+    planner, draw = Planner(profile, LayoutConfig(10, 10)), random.Random(0)
+    layout = planner.plan([WorkerSpec(str(n), 3300 * MIB, host=str(n)) for n in range(14)]).layout
+    for _ in range(10):
+        before = {w: frozenset(profile.layer_states(layout.layers_of(layout.stage_of(w)))) for w in layout.workers}
+        speeds = {str(n): draw.uniform(0.6, 1.4) for n in range(22)}
+        workers = [WorkerSpec(w, 3300 * MIB, before.get(w, frozenset()), speed, w) for w, speed in speeds.items()]
+        layout = planner.plan(workers, layout).layout
+        kept = (old & set(profile.layer_states(layout.layers_of(layout.stage_of(w)))) for w, old in before.items())
+        assert set().union(*kept) == set(profile.layer_states())
+
+
+def test_equal_workers_and_equal_layers_get_even_dp_groups() -> None:
+    """62 workers once got a data-parallel group of 32 beside groups of four."""
+    block = LayerProfile("Block", Cost(3 * MIB, MIB, 2 * MIB), 9 * MIB, MIB // 2, 0.009, 0.017, 0.004)
+    end = msgspec.structs.replace(block, forward=0.001, backward=0.001, deferrable=0)
+    profile = JobProfile((end, *(block,) * 32, end), (), DataOrder(1000, 256, 1, 0, False), 10, None, {}, 300 * MIB)
+    for count in range(56, 65):
+        layout = (
+            Planner(profile, LayoutConfig(8))
+            .plan([WorkerSpec(str(n), 3500 * MIB, host=str(n)) for n in range(count)])
+            .layout
+        )
+        assert max(map(len, layout.dp_groups)) < 2 * min(map(len, layout.dp_groups)), count
+
+
+def test_a_late_input_delays_no_other_within_the_in_flight_limit_and_forwards_come_first() -> None:
+    layout = Layout(
+        (Chunk(0, 1, 0, 3), Chunk(1, 2, 1, 3), Chunk(2, 3, 2, 1)), (("a",), ("b",), ("c",)), ((6,),) * 3, "1f1b"
+    )
+    scheduler = PassScheduler(layout, pass_queues(layout, layout.routes(), [1])["b"])
+    arrived = {Pass(1, m, PassKind.FORWARD) for m in range(1, 6)} | {Pass(1, 1, PassKind.BACKWARD)}
+    assert list(iter(lambda: scheduler.take(arrived), None)) == [
+        Pass(1, m, PassKind(kind)) for m, kind in ((1, 0), (2, 0), (1, 1), (3, 0))
+    ]

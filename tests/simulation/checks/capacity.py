@@ -1,0 +1,48 @@
+"""Checks that the store never needs room for more than one checkpoint beyond those that are kept."""
+
+from typing import TYPE_CHECKING
+
+from tests.simulation.world import Violation
+from unbroken.checkpoint.manifest import attempt_of
+from unbroken.comm.messages import SequenceNumber
+from unbroken.comm.settings import KEPT
+
+if TYPE_CHECKING:
+    from tests.simulation.coordinator import Leader
+    from tests.simulation.run import Run
+
+
+class CapacityCheck:
+    def __init__(self, run: "Run") -> None:
+        self.refused: set[SequenceNumber] = set()
+        """The checkpoint attempts for which a clean-up of the store has failed, and none has succeeded since."""
+        self._run = run
+        self._seq = SequenceNumber(0, 0)
+        """Of the latest checkpoint attempt that has asked for a clean-up."""
+        self._awaited: set[str] = set()
+        """That attempt's writers, which must have stopped their uploads for earlier attempts."""
+        self._late: set[str] = set()
+        """The files that silent writers, lost writers and rivals have stored since. Nobody can wait for those."""
+
+    def asked(self, leader: "Leader", seq: SequenceNumber) -> None:
+        if seq > self._seq:
+            self._seq, self._late, live = seq, set(), leader.machine.membership.live
+            writings = {worker: live[worker].writing for worker in leader.machine.checkpointing.checkpoint.writers}
+            self._awaited = {worker for worker, writing in writings.items() if not (writing and writing.silent)}
+
+    def stored(self, path: str) -> None:
+        files, paths = self._run.storage.files, self._run.world.paths
+        if not path.startswith("saves/") or path not in files.data or self._run.checks.damaged:
+            return
+        _, seq = attempt_of(path) or (0, None)
+        if seq and seq > self._seq:
+            raise Violation("capacity", f"{path} was written before room was made for it")
+        if seq != self._seq:
+            self._late.add(path)
+            paths["shard landed late"] += bool(seq)
+            if seq and self._run.storage.client.name in self._awaited:
+                raise Violation("capacity", f"{path} landed after its writer was taken to have stopped")
+        elif len(folders := {file.split("/")[1] for file in set(files.list("saves")) - self._late}) > KEPT + 1:
+            paths["saved in a store that cannot be cleaned up"] += 1
+            if seq not in self.refused:
+                raise Violation("capacity", f"the store holds {', '.join(sorted(folders))}")

@@ -1,0 +1,47 @@
+"""Checks liveness in a run with no last step: every healthy worker ends up in a layout, and that layout stays."""
+
+from typing import TYPE_CHECKING
+
+from tests.simulation.scenario import ENDLESS
+from tests.simulation.world import DEADLINE
+from unbroken.comm import messages as m
+
+if TYPE_CHECKING:
+    from tests.simulation.coordinator import Leader
+    from tests.simulation.run import Run
+
+_STABLE_SECONDS, _STABLE_STEPS = 1.5 * DEADLINE, 12
+"""How long a layout must stay: longer than an eviction takes, and than the balancer needs to trust a new speed."""
+
+
+class SettlingCheck:
+    def __init__(self, run: "Run") -> None:
+        self.settled = False
+        self.obstacle = "no step was made"
+        """Why the run has not settled yet."""
+        self._run = run
+        self._stable_since: dict[int, tuple[float, int]] = {}
+        """By generation, the time and number of its first step with nobody missing."""
+
+    def stepped(self, leader: "Leader", step: int) -> None:
+        run, command = self._run, leader.machine.command
+        if run.scenario.steps != ENDLESS or run.faults.finish_by == float("inf") or not isinstance(command, m.Work):
+            return
+        permanently_hit, placed = run.faults.injector.permanently_hit, run.checks.placed[command.seq.generation]
+        hosts = (
+            host
+            for host in run.hosts
+            if host.alive and host.stopping_since is None and host.name not in permanently_hit
+        )
+        missing = [
+            w.name for host in hosts for w in host.workers if w.name not in placed and w.name not in permanently_hit
+        ]
+        if missing:
+            self.obstacle = f"{', '.join(missing)} still had no place at {run.world.now:.0f} s"
+            self._stable_since.pop(command.seq.generation, None)
+            return
+        self.obstacle = f"no layout has stayed. The last step was at {run.world.now:.0f} s"
+        since, first = self._stable_since.setdefault(command.seq.generation, (run.world.now, step))
+        if run.world.now - since > _STABLE_SECONDS and step - first > _STABLE_STEPS and not self.settled:
+            self.settled = True
+            run.world.note("", "layout settled with everyone in it")

@@ -1,0 +1,94 @@
+"""Decides when a run's random faults occur.
+
+Most wait for a coordinator's Nth effect or message, since the critical moments are too short to hit by time.
+"""
+
+from collections import Counter
+from typing import TYPE_CHECKING
+
+from tests.simulation.coordinator import Leader
+from tests.simulation.faults import FaultInjector
+from tests.simulation.scenario import CORRUPTING, GRACEFUL, HARMLESS
+from tests.simulation.world import DEADLINE
+from unbroken.coordinator.effects import Effect, Send
+
+if TYPE_CHECKING:
+    from tests.simulation.run import Run
+
+_PATIENCE = 60 * DEADLINE
+"""The seconds in which a run must finish once the faults have stopped. An evicted worker may wait twelve deadlines."""
+
+
+class FaultSchedule:
+    """Injects the scenario's faults one after the other, and then heals them. `injected` counts them by kind."""
+
+    _injector = FaultInjector
+
+    def __init__(self, run: "Run") -> None:
+        self.injected: Counter[str] = Counter()
+        self.finish_by = float("inf")
+        self._run, self._world, self.injector = run, run.world, self._injector(run)
+        self._left = run.scenario.faults
+        self._effects = self._messages = 0
+        """How many more effects, or messages, the coordinators produce before the next fault."""
+        if self._left:
+            self._arm()
+
+    def spared_workers(self) -> bool:
+        """Whether none of the faults so far is a reason to evict or suspect a worker."""
+        # Without etcd, hosts cannot find a new coordinator, and a frozen one cannot learn that it was replaced.
+        kinds = self.injected.keys()
+        blind = "etcd_away" in kinds and kinds & {"kill_coordinator", "freeze_coordinator"}
+        return kinds <= set(HARMLESS) and not blind
+
+    def were_graceful(self) -> bool:
+        return self.injected.keys() <= set(GRACEFUL)
+
+    def saw(self, leader: Leader, effect: Effect) -> None:
+        self._effects -= 1
+        if self._effects == 0:
+            self._world.after(self._world.random.choice((0, 0.005, 0.03)), None, self._inject_next, self._left)
+
+    def sent(self, leader: Leader, effect: Send) -> None:
+        """Called after each message, so that a fault can occur in the middle of a broadcast."""
+        self._messages -= 1
+        if self._messages == 0:
+            self._inject_next(self._left)
+
+    def _arm(self) -> None:
+        world, scenario = self._world, self._run.scenario
+        gap = world.random.choice((3, 3 + 6 * min(scenario.steps, 14) // scenario.faults))
+        self._effects = self._messages = 0
+        if world.chance(0.5):
+            self._effects = world.random.randint(1, gap) + 4 * (not self.injected)
+        elif world.chance(0.7):
+            self._messages = world.random.randint(1, gap * sum(scenario.hosts))
+        world.after(world.random.random() * DEADLINE + (not self.injected), None, self._inject_next, self._left)
+
+    def _inject_next(self, left: int) -> None:
+        if left != self._left:
+            return
+        self._left -= 1
+        kind = self._world.random.choice(self._run.scenario.kinds)
+        # With more than two of these, the coordinator would rightly blame the job.
+        like = next((kinds for kinds in (("hang",), ("raise_once",), CORRUPTING) if kind in kinds), ())
+        if sum(self.injected[other] for other in like) < 2:
+            self._inject(kind)
+        if self._left:
+            self._arm()
+        else:
+            self._left = -1
+            self._effects = self._messages = 0
+            self._world.after(self._world.random.random() * 2 * DEADLINE, None, self._stop)
+
+    def _inject(self, kind: str) -> None:
+        self.injected[kind] += 1
+        self._world.note("FAULT", f"fault: {kind}")
+        getattr(self.injector, kind)()
+
+    def _stop(self) -> None:
+        self._world.say("FAULT", "all faults are healed")
+        self.injector.heal()
+        if self._run.scenario.permanent:
+            self._inject("permanent")
+        self.finish_by = self._world.now + _PATIENCE

@@ -1,0 +1,150 @@
+"""A stand-in for coordinator/storage_thread.py. It runs the real catalog and the real history log."""
+
+from functools import partial
+from typing import TYPE_CHECKING
+
+from tests.simulation.store import Client
+from tests.simulation.world import DEADLINE, Thread
+from unbroken.checkpoint import attempts, catalog
+from unbroken.checkpoint.manifest import Manifest, claim_path
+from unbroken.checkpoint.records.logs import history_log
+from unbroken.checkpoint.store import Store, StoreError
+from unbroken.comm.messages import SequenceNumber
+from unbroken.comm.settings import KEPT
+from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint
+from unbroken.errors import UnbrokenError
+from unbroken.events import Event, Stepped
+
+if TYPE_CHECKING:
+    from tests.simulation.coordinator import Leader
+
+_FLUSH_SECONDS = 1.0
+_RETRY_SECONDS = 0.5
+
+
+class StorageThread:
+    """Makes one coordinator's requests to the store. A second thread deletes old checkpoints."""
+
+    def __init__(self, leader: "Leader") -> None:
+        self.closing = False
+        self.floor = 0
+        """For the checks: the last step that had been reported as saved when the latest finished search began."""
+        self._leader, self._machine, self._storage = leader, leader.machine, leader.run.storage
+        self._log = history_log(Client(self._storage, leader), leader.machine.config.generation)
+        self._events: list[Event] = []
+        self._requests: list[FindCheckpoint | CommitCheckpoint] = []
+        self._logged = 0
+        self._urgent = self._needs_clean_up = False
+        self._current = SequenceNumber(0, 0)
+        self._thread = Thread(leader, self._run)
+        self._cleaner = Thread(leader, self._clean)
+
+    def record(self, event: Event) -> None:
+        self._events.append(event)
+        if not isinstance(event, Stepped):
+            self._wake()
+        elif len(self._events) == 1:
+            self._leader.world.after(_FLUSH_SECONDS, self._leader, self._wake)
+
+    def take_on(self, request: FindCheckpoint | CommitCheckpoint) -> None:
+        self._requests.append(request)
+        self._wake()
+
+    def clean_up(self, request: CleanUp) -> None:
+        self._current, self._needs_clean_up = request.seq, True
+        self._cleaner.wake()
+
+    def close(self) -> None:
+        self.closing = True
+        self._wake()
+        self._leader.world.after(DEADLINE, self._leader, self._exit)
+
+    def _exit(self) -> None:
+        self._leader.lease.give_up()
+        self._leader.kill()
+
+    def _wake(self) -> None:
+        self._urgent = True
+        self._thread.wake()
+
+    def _run(self) -> None:
+        while True:
+            while not self._urgent:
+                self._thread.wait()
+            closing, self._urgent = self.closing, False
+            try:
+                self._work(list(self._requests))
+                if closing:
+                    return self._exit()
+            except StoreError as error:
+                self._leader.post(self._machine.store_failed, error)
+                self._urgent = True
+                self._leader.world.sleep(_RETRY_SECONDS)
+            except UnbrokenError as error:
+                self._requests.clear()
+                self._leader.post(self._machine.fail, error)
+
+    def _work(self, requests: list[FindCheckpoint | CommitCheckpoint]) -> None:
+        leader, machine, storage = self._leader, self._machine, self._storage
+        for request in (request for request in requests if isinstance(request, FindCheckpoint)):
+            floor = leader.run.checks.saved
+            checkpoint = storage.run(leader, self._find)
+            self.floor = floor
+            self._requests.remove(request)
+            leader.post(machine.found, checkpoint)
+        events, self._events = self._events, []
+        for event in events:
+            self._log.append(event)
+            self._logged = max(self._logged, event.step if isinstance(event, Stepped) else 0)
+        storage.wait()
+        storage.hang(leader, partial(leader.post, machine.store_silent))
+        self._log.flush()
+        leader.post(machine.recorded, self._logged)
+        for commit in (request for request in requests if isinstance(request, CommitCheckpoint)):
+            if storage.holds_a_commit:
+                self._die_during_commit(commit)
+                return
+            newest = storage.run(leader, partial(attempts.commit, manifest=commit.manifest, seq=commit.seq))
+            self._needs_clean_up = True
+            self._cleaner.wake()
+            self._requests.remove(commit)
+            leader.world.paths["checkpoint commit overtaken by a rival's"] += newest > commit.manifest.step
+            leader.world.paths["checkpoint commit forestalled by a successor's claim"] += newest == 0
+            leader.post(machine.checkpoint_committed, commit.manifest, newest)
+
+    def _die_during_commit(self, commit: CommitCheckpoint) -> None:
+        """Kills the coordinator before or after it claims the checkpoint. The rest of its commit lands much later."""
+        storage, manifest = self._storage, commit.manifest
+        if storage.world.chance(0.5):
+            storage.world.note(self._leader.name, "lost between claim and manifest")
+            storage.files.create(claim_path(manifest.step, commit.seq), manifest.encode())
+        storage.holds_a_commit = False
+        storage.delayed.append(partial(attempts.commit, storage.files, manifest, commit.seq))
+        self._leader.kill()
+
+    def _find(self, store: Store) -> Manifest | UnbrokenError | None:
+        try:
+            checkpoint = catalog.newest_checkpoint(store)
+            for shard in (
+                checkpoint.shards if checkpoint and checkpoint.step >= self._machine.config.profile.steps else ()
+            ):
+                catalog.read_shard(store, shard)
+        except StoreError:
+            raise
+        except UnbrokenError as error:
+            return error
+        return checkpoint
+
+    def _clean(self) -> None:
+        refused = self._leader.run.checks.capacity.refused
+        while True:
+            while not self._needs_clean_up:
+                self._cleaner.wait()
+            self._needs_clean_up, seq, failure = False, self._current, None
+            try:
+                self._storage.run(self._leader, partial(attempts.clean_up, keep=KEPT, current=seq))
+                refused.discard(seq)
+            except UnbrokenError as error:
+                failure = error
+                refused.add(seq)
+            self._leader.post(self._machine.cleaned_up, seq, failure)

@@ -1,0 +1,261 @@
+"""Scripted scenarios for bugs that particular seeds once found. journal/simulation.md tells what each seed did.
+
+Each script must pass, and must fail again when its fix is taken out.
+"""
+
+from collections.abc import Callable
+from typing import Any
+
+import pytest
+
+from tests.simulation.arithmetic import Shape
+from tests.simulation.planted import BUGS, Bug
+from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.world import DEADLINE, Violation
+from unbroken import events
+from unbroken.comm import messages as m
+from unbroken.comm.settings import Cadence
+from unbroken.coordinator import checkpointing, retries
+from unbroken.coordinator.coordinator import Coordinator
+from unbroken.coordinator.effects import CommitCheckpoint, Send
+from unbroken.coordinator.lease import Lease
+from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.recovery import Recovery
+from unbroken.coordinator.rendezvous import Rendezvous
+from unbroken.plan.layout import LayoutConfig
+
+_SHAPE, _ONE_STAGE, _TWO_STAGES = Shape(4, False, 6), LayoutConfig(1, 1), LayoutConfig(2, 2)
+
+
+def transient_error_between_two_of_a_bad_host(seed: int) -> None:
+    """Seed 21000000434. The same call raises in three attempts, yet the job is not to blame."""
+    script = Script(scenario((1, 1), _SHAPE, _ONE_STAGE, steps=12), seed)
+    script.until_event(events.Stepped, step=2)
+    script.declare("lose_mount", "raise_once")
+    script.run.errors.bad_host = "h0"
+    script.until_event(events.Warned)
+    script.until_command(m.Assign)
+    script.run.errors.once.append("a layer")
+    script.finish()
+    assert [event.message.split()[1] for event in script.events(events.Warned)[:3]] == ["h0-0-0", "h1-0-0", "h0-0-0"]
+
+
+def coordinator_loses_the_store_while_etcd_is_away(seed: int) -> None:
+    """Seed 78661. The coordinator must not step down until a successor can be elected."""
+    script = Script(scenario((1, 1, 1), _SHAPE, _ONE_STAGE, steps=40), seed)
+    script.until_event(events.Saved)
+    script.declare("etcd_away", "store_away")
+    heal_etcd = script.cut(["etcd"], [host.name for host in script.run.hosts])
+    script.wait(DEADLINE / 2)
+    script.cut(["h0"], ["store"])
+    script.wait(4 * DEADLINE)
+    assert script.leader.alive and script.world.paths["stayed because etcd is away"], "it stepped down"
+    heal_etcd()
+    script.finish()
+    assert script.world.paths["resigned because it lacks the store"] and not script.evicted()
+
+
+def only_the_coordinator_s_host_wrote_and_it_loses_the_store(seed: int) -> None:
+    """Seed 2000001421. No other host has written for this checkpoint, and the coordinator must step down anyway."""
+    script = Script(scenario((2,), _SHAPE, _ONE_STAGE), seed)
+    script.until_effect(lambda effect: isinstance(effect, CommitCheckpoint))
+    script.declare("lose_store", "join")
+    script.cut(["h0"], ["store"])
+    script.run.add_host(1)
+    script.finish()
+    assert script.world.paths["resigned because it lacks the store"]
+
+
+def last_report_of_a_frozen_worker_comes_late(seed: int) -> None:
+    """Seed 78035. The report's stamp shows its age, so the eviction is still within the deadline."""
+    script = Script(scenario((1, 1, 1, 1), _SHAPE, _ONE_STAGE), seed)
+    script.until_event(events.Stepped, step=2)
+    script.declare("bad_network", "freeze_worker")
+    worker = script.run.workers["h3-0-0"]
+    script.run.network.delays[worker.name] = 2.0
+    worker.report()
+    worker.freeze()
+    script.until(script.evicted, within=DEADLINE)
+    (eviction,) = script.events(events.Evicted)
+    assert eviction.worker == worker.name and eviction.reason.startswith("out of touch")
+    script.finish()
+
+
+def repair_would_leave_a_two_way_pipeline_too_few_workers(seed: int) -> None:
+    """Seed 31000000099. With a newcomer the run has the six workers that `--stages` asks for, but a repair has not."""
+    script = Script(scenario((1,) * 6, Shape(6, False, 12), LayoutConfig(6, None, "two-way"), steps=8), seed)
+    script.until_event(events.Stepped, step=2)
+    script.declare("freeze_worker", "join", "kill_worker")
+    script.wait(0.8)
+    script.dp_groups()[-1][-1].freeze()
+    script.run.add_host(1)
+    script.until_event(events.LaidOut)
+    assert len(script.commands(m.Assign)[-1].layout.workers) == 6, "too few workers"
+    script.run.workers["h6-0-0"].kill()
+    script.finish()
+
+
+def worker_moves_to_a_rival_while_etcd_is_away(seed: int) -> None:
+    """Seed 39753. Only the worker's disconnect message can tell the first coordinator that it has been replaced."""
+    script = Script(scenario((1, 1, 1), _SHAPE, _ONE_STAGE), seed)
+    script.until_event(events.Stepped, step=2)
+    script.declare("empty_etcd", "etcd_away")
+    first = script.leader
+    script.cut([first.name], ["etcd"])
+    script.run.etcd.empty()
+    script.run.hosts[1].stand(0)
+    script.until(lambda: not first.alive, within=2 * DEADLINE)
+    script.finish()
+    assert not script.evicted()
+
+
+def update_always_raises(seed: int) -> None:
+    """Seed 22000000277. The step is voted on again after each restore, and those votes must not clear the job."""
+    script = Script(scenario((1, 1, 1, 1), _SHAPE, _ONE_STAGE), seed)
+    script.declare("plant_bug")
+    script.run.errors.bug = "the update", 4
+    script.until(script.run.is_over)
+    assert isinstance(script.run.checks.ending, events.Failed) and not script.evicted()
+
+
+def worker_and_coordinator_die_while_a_layout_drops_that_worker(seed: int) -> None:
+    """Seed 22000000212. The last `layout` event lists the worker, but the successor inherits a layout without it."""
+    script = Script(scenario((0, 1, 1, 1), _SHAPE, _ONE_STAGE), seed)
+    script.until_event(events.Stepped, step=2)
+    script.declare("lose_mount", "kill_worker", "kill_coordinator")
+    script.run.errors.bad_host = "h3"
+    script.until_command(m.Assign)
+    script.run.errors.bad_host = ""
+    script.cut(script.run.workers, [script.leader.name], both_ways=False)
+    script.until(lambda: all("h3-0-0" not in worker.protocol.layout.workers for worker in script.dp_groups()[0]))
+    script.leader.kill()
+    script.run.workers["h3-0-0"].kill()
+    script.finish()
+    assert script.evicted() == {"h3-0-0"}
+
+
+def latecomer_is_slow_to_find_a_second_successor(seed: int) -> None:
+    """Seed 9783. It reported to the first successor, but only after that one's last command had called it awaited."""
+    script = Script(scenario((0, 1, 1, 1), Shape(4, False, 90), _ONE_STAGE, step_seconds=3.0, steps=5), seed)
+    script.until_event(events.Stepped, step=1)
+    script.declare("freeze_coordinator", "kill_coordinator")
+    script.leader.freeze()
+    heal = script.cut(["h3"], ["etcd"])
+    script.elect(script.run.hosts[1])
+    script.until_event(events.LaidOut)
+    heal()
+    latecomer = script.run.workers["h3-0-0"]
+    script.until(lambda: latecomer.line is script.leader)
+    script.wait(0.1)
+    script.leader.kill()
+    script.world.after(0.45, None, script.cut(["h3"], ["etcd"]))
+    script.elect(script.run.hosts[2])
+    script.finish()
+    assert not script.evicted()
+
+
+def upload_outlasts_its_aborted_checkpoint(seed: int) -> None:
+    """The next checkpoint must wait for that upload, or the late shard lands in a store that was cleaned up."""
+    script = Script(scenario((0, 1, 1, 1), _SHAPE, _ONE_STAGE, step_seconds=0.3, cadence=Cadence(1)), seed)
+    script.until_event(events.Saved, step=2)
+    script.declare("slow_store", "kill_worker")
+    slow, lost = script.run.workers["h1-0-0"], script.run.workers["h2-0-0"]
+    script.until_effect(lambda e: isinstance(e, Send) and isinstance(e.message, m.Permit) and slow.name in e.workers)
+    script.run.storage.delays[slow.name] = 3.0
+    lost.kill()
+    script.wait(0.1)
+    script.run.storage.delays.clear()
+    script.finish()
+
+
+def _evict_the_awaited_at_once(real: Any, rendezvous: Rendezvous, *arguments: Any) -> None:
+    give_up_at = rendezvous._give_up_at
+    real(rendezvous, *arguments)
+    rendezvous._give_up_at = give_up_at
+
+
+def _forget_the_left_out(real: Any, membership: Membership, left_out: object = None) -> m.Suspects:
+    return real(membership)
+
+
+def _hold_against_the_step_itself(real: Any, self: Any, peer: m.Peer, problem: Any, step: int, now: float) -> Any:
+    return real(self, peer, problem, step - 1, now)
+
+
+def _blame_the_job_sooner(real: Any, self: retries.Retries, call: str, step: int) -> bool:
+    return len({error.generation for error in self._open if error.call == call}) >= retries._SAME_CALL
+
+
+def _always_replaceable(real: Any, lease: Lease) -> int:
+    rival, lease.replaceable = real(lease), True
+    return rival
+
+
+def _wait_for_another_host_s_write(real: Any, others: dict[str, m.Report], checkpoint: Any) -> bool:
+    return any(report.writing and report.writing.seq == checkpoint.seq for report in others.values())
+
+
+def _repair_with_too_few(real: Any, recovery: Recovery, *arguments: Any) -> Any:
+    recovery._balancer.usable = lambda _: True
+    try:
+        return real(recovery, *arguments)
+    finally:
+        del recovery._balancer.usable
+
+
+_WITHOUT_THE_FIX = {
+    transient_error_between_two_of_a_bad_host: Bug(retries.Retries, "exhausted", _blame_the_job_sooner, "failed: "),
+    coordinator_loses_the_store_while_etcd_is_away: Bug(Lease, "rival", _always_replaceable, "stepped down"),
+    only_the_coordinator_s_host_wrote_and_it_loses_the_store: Bug(
+        checkpointing, "_may_fare_better", _wait_for_another_host_s_write, "waited 300 s in vain"
+    ),
+    last_report_of_a_frozen_worker_comes_late: Bug(Membership, "_age", lambda *_: 0.0, "waited 5 s in vain"),
+    repair_would_leave_a_two_way_pipeline_too_few_workers: Bug(Recovery, "_repair", _repair_with_too_few, "too few"),
+    worker_moves_to_a_rival_while_etcd_is_away: Bug(Coordinator, "disconnect", lambda *_: None, "healthy: "),
+    update_always_raises: Bug(retries.Retries, "record", _hold_against_the_step_itself, "healthy: |in vain"),
+    worker_and_coordinator_die_while_a_layout_drops_that_worker: Bug(
+        Membership, "suspects", _forget_the_left_out, "unreported: "
+    ),
+    latecomer_is_slow_to_find_a_second_successor: Bug(Rendezvous, "inherit", _evict_the_awaited_at_once, "healthy: "),
+    upload_outlasts_its_aborted_checkpoint: BUGS["uploads to an aborted checkpoint are not awaited"],
+}
+"""For each script, the bug that its fix removed. `caught_by` is a pattern for how the script then fails."""
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+@pytest.mark.parametrize("play", _WITHOUT_THE_FIX)
+def test_a_script_passes_only_with_its_fix(
+    play: Callable[[int], None], seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    play(seed)
+    bug = _WITHOUT_THE_FIX[play]
+    bug.plant(monkeypatch.setattr)
+    with pytest.raises(AssertionError, match=bug.caught_by):
+        play(seed)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=Violation,
+    reason="A successor goes by the latest layout that it hears of, and misses the workers of an earlier one.",
+)
+@pytest.mark.parametrize("seed", JITTERS)
+@pytest.mark.parametrize("checkpoint_every", [2, 50], ids=["seed 10000021989", "seed 10000022022"])
+def test_a_dead_worker_is_reported_although_only_a_frozen_one_knew_of_it(checkpoint_every: int, seed: int) -> None:
+    """The second coordinator meets only newcomers, and assigns them a layout from a checkpoint or from step 0."""
+    script = Script(scenario((2, 1), _SHAPE, _TWO_STAGES, cadence=Cadence(checkpoint_every)), seed)
+    script.until_event(events.Stepped, step=3)
+    script.declare("freeze_before_failover", "kill_worker")
+    witness, first = script.run.workers["h1-0-0"], script.leader
+    witness.freeze()
+    first.freeze()
+    for worker in script.run.hosts[0].workers:
+        worker.kill()
+    script.elect(script.run.hosts[0])
+    script.until_command(m.Assign)
+    script.until(lambda: all(worker.protocol.layout for worker in script.run.hosts[0].workers))
+    script.leader.freeze()
+    witness.thaw()
+    script.elect(script.run.hosts[1])
+    script.finish()
+    assert {"h0-0-0", "h0-1-0"} <= script.evicted()

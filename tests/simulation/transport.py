@@ -1,0 +1,115 @@
+"""A stand-in for comm/transport.py: messages between workers, and the pings that tell whether a peer is in reach."""
+
+from collections.abc import Callable, Iterable, Mapping
+from typing import TYPE_CHECKING, TypeVar
+
+from tests.simulation.world import DEADLINE
+from unbroken.comm.transport import Abandoned, Key, Message
+from unbroken.numerics.tensors import Tensors
+
+if TYPE_CHECKING:
+    from tests.simulation.worker import Worker
+
+T = TypeVar("T")
+_UNHEARD = 0.6 * DEADLINE
+"""Seconds of silence after which a peer is reported."""
+
+
+class Transport:
+    """Messages take no time. A cut holds them up as TCP would, and a broken connection loses them."""
+
+    def __init__(self, worker: "Worker") -> None:
+        self.me, self.generation = worker.name, 0
+        self.messages: dict[Key, Message] = {}
+        self.lost = False
+        """Whether a message has gone missing. All later ones of this generation are then dropped."""
+        self.peers: list[Worker] = []
+        self.probed: list[Worker] = []
+        self.unreachable: tuple[str, ...] = ()
+        self.reached: tuple[str, ...] = ()
+        self._worker, self._workers, self._network = worker, worker.run.workers, worker.run.network
+        self._addresses: Mapping[str, str] = {}
+        self._heard: dict[str, float] = {}
+        self._answering: set[str] = set()
+        self._held_up: list[tuple[Worker, Key, Message]] = []
+
+    # The interface of the real transport, for the training thread.
+
+    def check(self, generation: int) -> None:
+        if generation != self.generation:
+            raise Abandoned
+
+    def connect(self, generation: int, addresses: Mapping[str, str], peers: Iterable[str]) -> None:
+        self.watch(generation, peers)
+        for peer in self.peers:  # A peer that was watched before gets half of the time at least.
+            self._heard[peer.name] = max(self._heard[peer.name], self._worker.clock.now - _UNHEARD / 2)
+        self._addresses, self.probed, self._answering = addresses, [], set()
+        self.unreachable = self.reached = ()
+
+    def watch(self, generation: int, peers: Iterable[str]) -> None:
+        self.check(generation)
+        watched = sorted(set(peers) - {self.me})
+        self._heard |= dict.fromkeys(set(watched) - {peer.name for peer in self.peers}, self._worker.clock.now)
+        self.peers = [self._workers[peer] for peer in watched]
+        self.unreachable = tuple(peer for peer in self.unreachable if peer in watched)
+
+    def introduce(self, peer: str, address: str) -> None:
+        self._addresses = {**self._addresses, peer: address}
+        self._worker.reach("sending to a learner")
+
+    def is_remote(self, peer: str) -> bool:
+        return False
+
+    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
+        self._worker.trainer.before_send(key)
+        if peer == self.me:  # This takes no connection, and is never lost.
+            if generation == self.generation:
+                self.messages[key] = Message(tensors, note)
+            return
+        self.check(generation)
+        self._deliver(self._workers[self._addresses[peer]], key, Message(tuple([t.clone() for t in tensors]), note))
+
+    def __contains__(self, key: Key) -> bool:
+        return key in self.messages
+
+    def wait(self, generation: int, ready: Callable[[], T | None]) -> T:
+        while generation == self.generation:
+            if (answer := ready()) is not None:
+                return answer
+            self._worker.training.wait()
+        raise Abandoned
+
+    def take(self, generation: int, key: Key, device: object) -> Message:
+        return self.wait(generation, lambda: self.messages.pop(key, None))
+
+    # For the worker's heartbeat.
+
+    def begin(self, generation: int) -> None:
+        if generation != self.generation:
+            self.generation, self.messages, self.lost, self._held_up = generation, {}, False, []
+
+    def ping(self, now: float) -> None:
+        heard, held_up, self._held_up = self._heard, self._held_up, []
+        for message in held_up:
+            self._deliver(*message)
+        for peer in self.peers + self.probed:
+            if peer.running and (not self._network.cuts or self._is_pinged_by(peer)):
+                heard[peer.name] = now
+                self._answering.add(peer.name)
+        self.unreachable = tuple([peer.name for peer in self.peers if now - heard[peer.name] >= _UNHEARD])
+        self._answering.difference_update(self.unreachable)
+        self.reached = tuple([p.name for p in self.probed if now - heard.get(p.name, -DEADLINE) < _UNHEARD / 2])
+
+    def live_peers(self) -> tuple[str, ...]:
+        return tuple(peer.name for peer in self.peers if peer.name in self._answering)
+
+    def _deliver(self, receiver: "Worker", key: Key, message: Message) -> None:
+        if self._network.cuts and not self._network.reaches(self._worker, receiver):
+            self._held_up.append((receiver, key, message))
+        elif receiver.transport.generation == self.generation and not receiver.transport.lost:
+            receiver.transport.messages[key] = message
+            receiver.training.wake()
+
+    def _is_pinged_by(self, peer: "Worker") -> bool:
+        reaches, me = self._network.reaches, self._worker
+        return reaches(peer, me) and (me in peer.transport.peers or me in peer.transport.probed or reaches(me, peer))

@@ -1,0 +1,1 @@
+"""Helpers that the tests share: running commands, real servers, injecting faults, and a plain PyTorch loop."""

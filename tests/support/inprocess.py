@@ -1,0 +1,33 @@
+"""Loads, probes and trains a job in the test's own process, for tests that need no separate processes."""
+
+from pathlib import Path
+
+from tests.support.harness import JOBS
+from tests.support.plain_loop import Curve
+from unbroken.job import Job, load_job
+from unbroken.numerics import reference
+from unbroken.numerics.model import Model, empty_model
+from unbroken.preflight.profiling.probe import Activations, LayerProbe, probe_layer
+
+
+def path(name: str) -> Path:
+    return JOBS / "exact" / f"{name}.py"
+
+
+def load(name: str, **arguments: object) -> Job:
+    return load_job(path(name), [f"{key}={value!r}" for key, value in arguments.items()])
+
+
+def probe(job: Job, thorough: bool = False) -> list[LayerProbe]:
+    probes: list[LayerProbe] = []
+    outputs: Activations = ((), ())
+    for index in range(len(job.layers)):
+        one, outputs = probe_layer(empty_model(job), index, outputs, () if thorough else probes)
+        probes.append(one)
+    return probes
+
+
+def train(job: Job) -> tuple[Curve, Model]:
+    probe(job)
+    model = empty_model(job)
+    return [(v.loss, v.grad_norm, v.count) for *_, v in reference.train(model)], model

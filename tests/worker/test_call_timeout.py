@@ -1,0 +1,102 @@
+"""`--call-timeout`: calls that outlast the deadline, and the stalls that must still be noticed. See test_stalls.py."""
+
+import os
+import signal
+from pathlib import Path
+
+from tests.support.fault_trial import DEADLINE, Trial, evicted_in_time, evictions, settled
+from unbroken.numerics.names import BUILDING
+from unbroken.preflight.profile import CallTimes
+from unbroken.worker.call_timer import CallTimer
+
+LAYER, NEXT = "the forward pass of layer 1 (Block)", "the forward pass of layer 2 (Block)"
+QUICK = {LAYER: CallTimes(0.01, 0.02), NEXT: CallTimes(0.01, 0.02)}
+
+
+def test_a_long_call_is_allowed_but_a_freeze_in_it_and_a_held_gil_are_not(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--max-stages", 1, "--call-timeout", 600) as trial:
+        run = trial.run(3)
+        settled(run, 3)
+        trial.arm("forward", "sleep", 1.5 * DEADLINE).fired()
+        run.wait_for("step", lambda step: step["seconds"] > DEADLINE)
+        assert not run.all("evicted")
+        frozen = trial.arm("forward", "freeze").fired()
+        evicted_in_time(run, frozen.pid, frozen.time)
+        os.kill(frozen.pid, signal.SIGCONT)
+        settled(run, 3)
+        since, blocked = len(run.events), trial.arm("forward", "hold the GIL", 3600).fired()
+        evicted_in_time(run, blocked.pid, blocked.time, since)
+        settled(run, 3, without=[blocked.pid])
+        trial.finish(run)
+
+
+def test_a_timeout_below_the_deadline_evicts_a_hung_worker(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--max-stages", 1, "--call-timeout", DEADLINE, deadline=3600) as trial:
+        run = trial.run(2)
+        settled(run, 2)
+        hung = trial.arm("forward", "sleep", 3600).fired()
+        assert "stuck in the forward pass" in evicted_in_time(run, hung.pid, hung.time)["reason"]
+        trial.finish(run)
+        assert evictions(run).keys() == {hung.pid}
+
+
+def test_by_default_first_calls_compiling_and_measured_times_get_longer(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--max-stages", 1) as trial:
+        trial.arm("forward", "sleep", 1.2 * DEADLINE)
+        run = trial.run(1)
+        settled(run, 1)
+        assert not run.all("warning")
+        for phase, action, seconds in (
+            ("forward", "compile", 1.2),
+            ("example", "sleep", 0.6),
+            ("example", "sleep", 1.2),
+        ):
+            fired = trial.arm(phase, action, seconds * DEADLINE).fired()
+            run.wait_for("step", lambda step: step["time"] > fired.time + seconds * DEADLINE)  # noqa: B023
+        trial.finish(run)
+        assert not run.all("evicted")
+        assert any("the data set takes" in event["message"] for event in run.all("warning"))
+
+
+class Calls:
+    """A timer on a made-up clock, with a deadline of 5 s."""
+
+    def __init__(self, preflight: dict[str, CallTimes], fixed: float | None = None, restarted: bool = False) -> None:
+        self.timer, self._now = CallTimer(5, fixed, preflight, restarted), 0.0
+
+    def survives(self, name: str, seconds: float) -> bool:
+        self.timer.announce(name)
+        self.timer.overrun(self._now)
+        self._now += seconds
+        overrun = self.timer.overrun(self._now)
+        self.timer.announce("")
+        return not overrun
+
+
+def test_a_slow_first_call_does_not_lengthen_the_timeout_for_good() -> None:
+    calls = Calls(QUICK)
+    assert calls.survives(LAYER, 100) and calls.survives(LAYER, 0.01)
+    assert calls.timer.slowest is None
+    assert not calls.survives(LAYER, 5)
+
+
+def test_a_new_layer_of_a_known_kind_and_a_restarted_worker_go_by_the_preflight() -> None:
+    calls = Calls(QUICK)
+    assert calls.survives(LAYER, 0.01) and not calls.survives(NEXT, 5)
+    assert not Calls(QUICK, restarted=True).survives(LAYER, 5)
+    assert Calls({LAYER: CallTimes(0.01, 4)}, restarted=True).survives(LAYER, 30)
+
+
+def test_a_layer_that_is_built_again_has_a_first_call_again() -> None:
+    calls = Calls({LAYER: CallTimes(0.01, 4)})
+    assert calls.survives(LAYER, 4) and calls.survives(LAYER, 0.01) and calls.survives(f"{BUILDING} layer 1", 60)
+    assert calls.survives(LAYER, 30)
+
+
+def test_the_default_follows_a_host_that_slows_down_and_a_given_timeout_does_not() -> None:
+    slowing = (3, 3, 8, 20, 50)
+    default, fixed = Calls({LAYER: CallTimes(3, 3)}), Calls({LAYER: CallTimes(3, 3)}, fixed=10)
+    assert default.timer.slowest and default.timer.slowest.timeout == 9
+    assert all(default.survives(LAYER, seconds) for seconds in slowing)
+    assert [fixed.survives(LAYER, seconds) for seconds in slowing] == [True, True, True, False, False]
+    assert fixed.timer.slowest is None

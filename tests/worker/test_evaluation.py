@@ -1,0 +1,114 @@
+"""The held-out loss means what it does in plain PyTorch, is exact through faults, and changes no bit of training."""
+
+import dataclasses
+import math
+import os
+import signal
+from collections.abc import Sequence
+from pathlib import Path
+
+import pytest
+import torch
+from torch import nn
+
+from tests.support.fault_trial import VARIED, Trial, boss, dp_groups, reference, settled
+from tests.support.harness import JOBS, Event, sets, unbroken
+from unbroken import Job, events
+from unbroken.agent.event_feed import EventFeed
+from unbroken.checkpoint.records.logs import history_log
+from unbroken.checkpoint.store import open_store
+from unbroken.errors import Refused
+from unbroken.numerics.model import empty_model
+from unbroken.numerics.reference import build_whole, evaluate
+from unbroken.numerics.step_result import evaluation_loss
+
+
+def scores(told: Sequence[Event]) -> dict[int, tuple[float, int]]:
+    found: dict[int, tuple[float, int]] = {}
+    for event in (event for event in told if event["event"] == "evaluated"):
+        assert found.setdefault(event["step"], (event["loss"], event["count"])) == (event["loss"], event["count"])
+    return found
+
+
+def test_it_is_the_plain_loss_in_eval_mode_and_each_module_gets_its_own_mode_back() -> None:
+    examples = torch.utils.data.TensorDataset(x := torch.randn(7, 4), y := torch.randn(7, 4))
+    job = Job(
+        layers=[lambda: nn.Sequential(nn.Linear(4, 4), nn.Dropout(0.5), nn.BatchNorm1d(4).eval())] * 2,
+        dataset=examples,
+        loss=lambda output, target: ((output - target).square().sum(), len(target)),
+        optimizer=lambda named: torch.optim.SGD([p for _, p in named]),
+        global_batch=6,
+        micro_batch=3,
+        steps=1,
+        eval_dataset=examples,
+        eval_every=1,
+    )
+    build_whole(model := empty_model(job))
+    loss, count = evaluate(model, 0, micro_batches=3)
+    assert [module.training for module in model.layers[1].modules()] == [True, True, True, False]
+    plain = nn.Sequential(*model.layers.values()).eval()
+    assert (loss, count) == (pytest.approx((plain(x) - y).square().sum().item() / 7), 7)
+    with pytest.raises(Refused, match="go together"):
+        dataclasses.replace(job, eval_every=None)
+
+
+def test_a_loss_that_is_not_finite_can_be_recorded() -> None:
+    assert evaluation_loss([{0: (math.inf, 1.0)}, {1: (-math.inf, 1.0)}]) == (None, 2)
+
+
+def test_kills_change_no_evaluation_and_leave_no_gap(tmp_path: Path) -> None:
+    given = {"steps": 61, "spikes": True}
+    flags = ("--stages", 2, "--max-stages", 2, "--schedule", "interleaved", "--save-every", 4)
+    with Trial(tmp_path, *flags, deadline=20, job=VARIED, every=3, **given) as trial:
+        run = trial.run(4)
+        settled(run, 4)
+        victim = trial.arm("evaluating", "kill").fired().pid
+        coordinator = boss(settled(run, 4, without=[victim]))
+        trial.arm("evaluating", "kill", coordinator).fired()
+        stage = dp_groups(settled(run, 4, without=[coordinator]))[0]
+        for pid in stage:
+            os.kill(pid, signal.SIGSTOP)  # So that none can give its layers away.
+        for pid in stage:
+            os.kill(pid, signal.SIGKILL)
+        run.wait_for("restored")
+        trial.arm("evaluating-the-end", "kill")
+        trial.finish(run)
+    single = unbroken("reference", VARIED, "--dir", tmp_path / "single", "--json", *sets(every=3, **given))
+    assert single.bits() == reference(VARIED, *sets(**given))
+    expected = scores(single.events)
+    assert list(expected) == [*range(0, 61, 3), 61]
+    assert scores(run.events) == scores(unbroken("history", trial.directory).events) == expected
+    assert f"{expected[61][0]:.4f} at step 61" in unbroken("status", trial.directory).output
+    assert "22 of them compared" in unbroken("verify", trial.directory, "--against", tmp_path / "single").output
+
+    (log,) = (tmp_path / "single" / "history").iterdir()
+    lines = [line for line in log.read_text().splitlines() if repr(expected[3][0]) not in line]
+    log.write_text("\n".join(lines).replace(repr(expected[6][0]), "0.5"))
+    result = unbroken("verify", tmp_path / "single", "--against", trial.directory, status=1).output
+    assert "lacks the evaluation of step 3" in result and "the evaluation of step 6 differs" in result
+    refusal = unbroken("reference", VARIED, "--dir", trial.directory, *sets(every=2, **given), status=2).errors
+    assert "41 examples every 3 steps in the run" in refusal
+
+
+def test_a_host_that_was_out_of_touch_shows_the_evaluations_that_it_missed(tmp_path: Path) -> None:
+    story: list[events.Event] = []
+    for step in (1, 2, 3):
+        evaluated = events.Evaluated(0, step - 1, 1.0, 1)
+        story += [evaluated, events.Stepped(0, step, 1.0, 1.0, 1, "hash", 1.0, None, evaluated)]
+    story += [events.Evaluated(0, 3, 1.0, 1), events.Finished(0, 3, "hash")]
+    log, shown = history_log(store := open_store(str(tmp_path)), 1), []
+    for event in story:
+        log.append(event)
+    log.flush()
+    feed = EventFeed(store, shown.append)
+    for event in (*story[:2], story[-1]):
+        feed.put(event)
+    feed.close()
+    assert shown == [event.brief() if isinstance(event, events.Stepped) else event for event in story]
+
+
+def test_a_cache_that_outlives_an_evaluation_is_refused_unless_training_drops_it(tmp_path: Path) -> None:
+    job = JOBS / "eval_cache.py", "--dir", tmp_path
+    refusal = unbroken("reference", *job, *sets(drops=False), status=2).errors
+    assert "layer 1 (Cached)" in refusal and "earlier evaluations" in refusal
+    unbroken("reference", *job, *sets(drops=True))

@@ -1,0 +1,152 @@
+"""One worker's `Trainer` in the test's own process, given its tasks in orders that real faults seldom produce."""
+
+import gc
+import socket
+import weakref
+from collections.abc import Iterator
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+
+import pytest
+import torch
+from torch import nn
+
+from unbroken import Job
+from unbroken.checkpoint.store import open_store
+from unbroken.checkpoint.writer import Writer
+from unbroken.comm import messages as m
+from unbroken.comm.backend import ZeroMQBackend
+from unbroken.comm.settings import Cadence, Settings
+from unbroken.comm.sockets import Keys, Network
+from unbroken.comm.transport import Transport
+from unbroken.device.arithmetic import Arithmetic
+from unbroken.numerics import reference
+from unbroken.numerics.batches import data_order
+from unbroken.numerics.job_file import JobFile
+from unbroken.numerics.model import empty_model
+from unbroken.numerics.step_result import combine_step_stats
+from unbroken.plan.layout import Chunk, Layout, LayoutConfig
+from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
+from unbroken.worker.catch_up import StateTransfer
+from unbroken.worker.loading import CheckpointReader
+from unbroken.worker.protocol import Apply, CatchUp, Compute, Load, Stop
+from unbroken.worker.replica import Numerics, Replica
+from unbroken.worker.spot_checks import SpotChecks
+from unbroken.worker.trainer import Trainer
+from unbroken.worker.updates import encode_update
+
+ME, HERE, LAYERS = "w", "127.0.0.1", (0, 1)
+LAYOUT = Layout((Chunk(0, 2, 0, 1),), ((ME,),), ((2,),), "1f1b")
+JOB = Job(
+    layers=[partial(nn.Linear, 3, 3)] * 2,
+    dataset=[(torch.full((3,), i / 4), torch.ones(3)) for i in range(4)],
+    loss=lambda output, target: ((output - target).square().sum(), len(output)),
+    optimizer=lambda named: torch.optim.AdamW([parameter for _, parameter in named]),
+    learning_rate=lambda _: 0.01,
+    global_batch=4,
+    micro_batch=2,
+    steps=10,
+)
+
+
+@pytest.fixture
+def trainer(tmp_path: Path) -> Iterator[Trainer]:
+    """It is the only worker of generation 1, and has not yet computed a step."""
+    job, config = JobFile("", (), Arithmetic()), LayoutConfig(1, None, "auto")
+    settings = Settings(job, "", 1, config, 1 << 30, 60.0, Cadence(), "zeromq", bind=HERE, advertise=HERE)
+    layer = LayerProfile("Linear", Cost(144, 48, 96), 24, 24, 0.001, 0.002)
+    profile = JobProfile((layer,) * 2, (), data_order(JOB), JOB.steps, None, {}, 0)
+    with ExitStack() as stack:
+        agent, _ = map(stack.enter_context, socket.socketpair())
+        stack.callback((network := Network(Keys("token", "run"), settings)).context.destroy)
+        transport, store = Transport(network, ME, 60.0), open_store(str(tmp_path))
+        stack.callback((writer := Writer(store, ME, lambda _: None, 60.0)).close, 60.0)
+        replica, checks = Replica(empty_model(JOB), profile, Numerics()), SpotChecks(profile, transport, agent, print)
+        reader = CheckpointReader(store, 60.0)
+        trainer = Trainer(settings, replica, transport, ZeroMQBackend(transport), reader, writer, checks)
+        load(trainer, 1)
+        yield trainer
+
+
+def load(trainer: Trainer, generation: int) -> None:
+    trainer.transport.begin(generation)
+    seq, state = m.SequenceNumber(generation, 1), trainer.replica.state_hashes
+    command = m.Assign(seq, m.RecentHistory(), LAYOUT, {ME: trainer.transport.address}, state.step, state.digests, ())
+    assert trainer.perform(Load(seq, command)).problem is None
+
+
+def decide(trainer: Trainer, generation: int) -> m.Decision:
+    """Has the worker vote on step 1, and returns the decision that a coordinator would make."""
+    vote = trainer.perform(Compute(seq := m.SequenceNumber(generation, 2), rescale=False)).vote
+    result = combine_step_stats(1, [vote.stats], None) if vote else None
+    assert result
+    return m.Decision(seq, result, 0.0)
+
+
+def quiesce(trainer: Trainer, generation: int) -> m.SequenceNumber:
+    trainer.transport.begin(generation)
+    seq = m.SequenceNumber(generation, 0)
+    assert trainer.perform(Stop(seq, discard=False)).problem is None
+    return seq
+
+
+def after_one_step() -> m.StateHashes:
+    _, _, after, _ = next(reference.train(empty_model(JOB)))
+    return m.StateHashes(1, after)
+
+
+def test_a_decision_that_arrives_after_a_quiesce_is_applied_once(trainer: Trainer) -> None:
+    decision = decide(trainer, 1)
+    seq = quiesce(trainer, 2)
+    for _ in range(2):
+        assert trainer.perform(Apply(seq, decision)).state_hashes == after_one_step()
+
+
+def test_a_new_layout_frees_a_step_that_was_voted_on_and_never_decided(trainer: Trainer) -> None:
+    decide(trainer, 1)
+    assert trainer.replica.attempt and trainer.stage
+    held = weakref.ref(trainer.replica.attempt.step.buckets[0].elements), weakref.ref(trainer.stage)
+    gc.disable()  # The accumulators are as large as the model, so they cannot wait for the collector.
+    try:
+        quiesce(trainer, 2)
+        load(trainer, 2)
+        assert [ref() for ref in held] == [None, None]
+    finally:
+        gc.enable()
+    decision = decide(trainer, 2)
+    assert trainer.perform(Apply(decision.voted_seq, decision)).state_hashes == after_one_step()
+
+
+def test_an_update_that_raises_halfway_leaves_no_state(trainer: Trainer) -> None:
+    decision = decide(trainer, 1)
+    optimizer = trainer.replica.model.layer_states["1"].optimizer
+    assert optimizer
+    optimizer.register_step_pre_hook(lambda *_: 1 // 0)
+    outcome = trainer.perform(Apply(decision.voted_seq, decision))
+    assert outcome.problem and (outcome.problem.kind, outcome.problem.step) == ("raised", 2)
+    assert not (outcome.state_hashes.digests or trainer.replica.model.layer_states or trainer.stage)
+
+
+@pytest.mark.parametrize("corrupt", [False, True])
+def test_a_learner_reports_corruption_that_its_next_update_would_overwrite(trainer: Trainer, corrupt: bool) -> None:
+    """The result would be right, but the machine that changed the state has to be reported."""
+    steps = reference.train(peer := empty_model(JOB))
+    _, _, first, _ = next(steps)
+    seq = quiesce(trainer, 2)
+    transfer = StateTransfer(Replica(peer, trainer.replica.profile, Numerics()), trainer.transport, 2)
+    trainer.perform(CatchUp(seq, m.Learn(seq, LAYERS, {}, None, None)))
+    for name in first:
+        transfer.send_snapshot(name, ME, copy=True)
+    assert trainer.perform(CatchUp(seq, m.Learn(seq, LAYERS, {}, m.StateHashes(1, first), None))).problem is None
+
+    step, _, second, result = next(steps)
+    for name in second:
+        transfer.send_update(name, ME, 2, encode_update(step, name))
+    if corrupt:
+        optimizer = trainer.replica.model.layer_states["0"].optimizer
+        assert optimizer
+        optimizer.param_groups[0]["lr"] *= 2
+    outcome = trainer.perform(CatchUp(seq, m.Learn(seq, LAYERS, {}, m.StateHashes(2, second), result)))
+    assert (outcome.problem and outcome.problem.kind) == ("corrupt" if corrupt else None)
+    assert outcome.state_hashes == (m.StateHashes() if corrupt else m.StateHashes(2, second))
