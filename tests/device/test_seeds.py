@@ -7,6 +7,8 @@ import numpy
 import pytest
 import torch
 
+from unbroken.device.arithmetic import REVISION
+from unbroken.device.cpu.device import CpuDevice
 from unbroken.device.interface import get_device
 from unbroken.numerics.digests import keyed, keyed_by_number
 
@@ -43,6 +45,17 @@ def test_fast_seeding_equals_plain_seeding_whatever_was_drawn_before(earlier: st
         way(value)
         results.append(draws())
     assert results[0] == results[1]
+
+
+@pytest.mark.parametrize("value", [0, 7, 2**64 - 1])
+@pytest.mark.parametrize("fast", [False, True])
+@pytest.mark.parametrize("revision", [1, REVISION])
+def test_numpy_and_torch_share_a_stream_only_in_the_first_revision(revision: int, fast: bool, value: int) -> None:
+    device = CpuDevice(torch.device("cpu"))
+    device.revision = revision
+    (device.fast_seeder() if fast else device.seed)(value)
+    equal = (numpy.random.randint(4, size=400) == torch.randint(4, (400,)).numpy()).mean()
+    assert equal == 1 if revision == 1 else 0.15 < equal < 0.35
 
 
 @pytest.mark.parametrize("key", [(0,), (-3, "forward", 2, 10), (2**64 - 1, "100%d", 0)])

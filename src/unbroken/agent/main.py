@@ -26,8 +26,8 @@ from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.checkpoint.catalog import check_checkpoint_exists, saved_steps, set_aside
 from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
 from unbroken.checkpoint.records.logs import highest_term
-from unbroken.checkpoint.records.run import register_run
-from unbroken.checkpoint.store import Store, open_store
+from unbroken.checkpoint.records.run import register_run, with_run_revision
+from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.etcd import Etcd, EtcdAway
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.sockets import Keys, Network
@@ -63,13 +63,19 @@ def run_agent(
         feed = EventFeed(store, show)
         stack.callback(feed.close)
         # Check the job, then the run directory.
+        with suppress(StoreError):
+            settings = replace(settings, job=with_run_revision(settings.job, store))
         preflight = checks.preflight_job(fork_client, settings)
-        checker = CheckerRole(settings, preflight, read_sources(preflight))
+        sources = read_sources(preflight)
         Planner(preflight.profile, settings.layout_config).check(settings.memory)
         retry = partial(checks.retry_until_available, deadline=settings.deadline, warn=feed.warn)
         checks.claim_directory(store, settings.directory, stack, alone=local)
         if not local and retry(lambda: checks.is_unmounted(store, etcd, token, settings)):
             retry(lambda: checks.require_run(store, settings.directory))
+        if (file := retry(lambda: with_run_revision(settings.job, store))) != settings.job:  # The store came late.
+            settings = replace(settings, job=file)
+            preflight = checks.preflight_job(fork_client, settings)
+        checker = CheckerRole(settings, preflight, sources)
         retry(lambda: refuse_if_in_doubt(store, settings.from_save))
         changed_data = partial(checks.changed_data, fork_client, store, settings, alone=local)
         run = retry(lambda: register_run(store, preflight, settings.workers > 0, changed_data))

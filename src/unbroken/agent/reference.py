@@ -3,7 +3,7 @@
 import math
 import time
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 from typing import cast
 
@@ -15,9 +15,9 @@ from unbroken.agent.startup_checks import claim_directory, memory_share
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.manifest import Manifest, folder, manifest_path
 from unbroken.checkpoint.records.logs import Evidence, evidence_log, highest_term, history_log, read_recorded_results
-from unbroken.checkpoint.records.run import register_run
+from unbroken.checkpoint.records.run import register_run, with_run_revision
 from unbroken.checkpoint.shards import serialise, write_shard
-from unbroken.checkpoint.store import Store, open_store
+from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.messages import first_generation
 from unbroken.errors import Refused
 from unbroken.numerics.digests import model_hash
@@ -31,6 +31,8 @@ _FLUSH_SECONDS = 1.0
 
 def reference(file: JobFile, directory: str, show: Callable[[events.Event], None]) -> None:
     """Always starts from step 0, since resumed runs are checked against it."""
+    with suppress(StoreError):  # The directory need not exist yet.
+        file = with_run_revision(file, open_store(directory))
     preflight = preflight_in_child(file)
     job = open_profiled(file, preflight, math.inf, memory_share(1), restarted=False)
     store = open_store(directory)

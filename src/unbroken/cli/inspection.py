@@ -13,6 +13,7 @@ import msgspec
 from unbroken.cli import flags
 from unbroken.cli.display import format_layers, format_loss
 from unbroken.cli.parser import AddCommand, Parser, at_least
+from unbroken.device.arithmetic import REVISION
 from unbroken.errors import Refused
 from unbroken.numerics.job_file import JobFile
 
@@ -127,12 +128,13 @@ def _replay(args: Namespace) -> int:
     from unbroken.observe.history import open_run, trusted_job_file
 
     directory = flags.directory(args)
-    arithmetic = open_run(directory)[1].job.arithmetic
+    identity = open_run(directory)[1].job
+    arithmetic, revision = identity.arithmetic, min(identity.revision, REVISION)
     if args.job:
-        file = JobFile(str(Path(args.job).absolute()), tuple(args.set), arithmetic)
+        file = JobFile(str(Path(args.job).absolute()), tuple(args.set), arithmetic, revision)
     else:
         recorded = trusted_job_file(directory)
-        file = JobFile(recorded.path, (*recorded.arguments, *args.set), arithmetic)
+        file = JobFile(recorded.path, (*recorded.arguments, *args.set), arithmetic, revision)
     flags.enter_environment(arithmetic)
     from unbroken.observe.replay import replay
 

@@ -4,9 +4,12 @@ import os
 import secrets
 from argparse import Namespace
 
+from msgspec.structs import replace
+
 from unbroken.cli import flags
 from unbroken.cli.display import display
 from unbroken.cli.parser import AddCommand
+from unbroken.device.arithmetic import REVISION
 from unbroken.errors import Refused
 
 
@@ -21,6 +24,8 @@ def register(add_command: AddCommand) -> None:
         flags.add_host_flags(parser)
         flags.add_dashboard_flag(parser, optional=True)
         parser.switch("--tensorboard", "write TensorBoard files to DIR/tensorboard")
+    revisions = [str(revision) for revision in range(REVISION, 0, -1)]
+    reference.choice("--revision", revisions, "of the arithmetic; an older run's is `format` in its run.json")
     join.add_argument("--etcd", required=True, metavar="A:PORT,B:PORT", help="etcd endpoints; prefix https:// for TLS")
     route = "the local address of the route to etcd"
     join.option("--advertise HOST", str, "name or address at which other hosts reach this one", "", unset=route)
@@ -58,7 +63,7 @@ def _run_agent(args: Namespace, token: str) -> int:
 
 
 def _reference(args: Namespace) -> int:
-    file = flags.job_file(args)
+    file = replace(flags.job_file(args), revision=int(args.revision))
     flags.enter_environment(file.arithmetic)
     from unbroken.agent.reference import reference
 

@@ -7,6 +7,14 @@ from typing import Literal
 
 import msgspec
 
+REVISION = 2
+"""The revision of the arithmetic that a new run gets. A run keeps the revision that it began with, so a change that
+alters any job's bits needs a new revision, and must leave the older ones as they are.
+
+1. The first.
+2. NumPy's seed differs from PyTorch's.
+"""
+
 
 class Arithmetic(msgspec.Struct, frozen=True):
     """Fixed for the life of a run, since either field can change the bits."""

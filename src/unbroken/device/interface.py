@@ -16,7 +16,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from unbroken.device.arithmetic import Arithmetic
+from unbroken.device.arithmetic import REVISION, Arithmetic
 from unbroken.device.gradient_sum import GradientSum
 from unbroken.errors import Refused
 
@@ -35,6 +35,8 @@ class Device(ABC):
 
     def __init__(self, torch_device: torch.device) -> None:
         self.torch_device = torch_device
+        self.revision = REVISION
+        """Of the arithmetic that this process computes. `open_job` sets it."""
 
     @abstractmethod
     def configure(self, arithmetic: Arithmetic) -> None:

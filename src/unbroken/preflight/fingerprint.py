@@ -16,14 +16,12 @@ from unbroken.preflight.profile import CallTimes, JobProfile
 K = TypeVar("K")
 V = TypeVar("V")
 
-FORMAT = 1
-"""Increase this with any change to Unbroken that alters the bits, so that an older run is refused, not continued."""
 
-
-class JobIdentity(msgspec.Struct, frozen=True):
+class JobIdentity(msgspec.Struct, frozen=True, rename={"revision": "format"}):
     """What must be the same on every host, whatever its processor."""
 
-    format: int
+    revision: int
+    """See `REVISION`."""
     arithmetic: Arithmetic
     order: DataOrder
     settings: dict[str, str]
@@ -62,7 +60,7 @@ class PreflightResult(msgspec.Struct, frozen=True):
 
 def job_differences(run: JobIdentity, here: JobIdentity) -> Iterator[str]:
     """Says how this host's job differs from the run's, in clauses for an error message."""
-    if run.format != here.format:
+    if run.revision != here.revision:
         yield "it was started by a version of Unbroken whose arithmetic differs; go on with that version"
     flags = {"mode": "--arithmetic", "threads": "--threads", "size": "the length of the data set"}
     for in_run, on_host in ((run.arithmetic, here.arithmetic), (run.order, here.order)):

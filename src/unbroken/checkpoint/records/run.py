@@ -79,6 +79,15 @@ def register_run(
     return run
 
 
+def with_run_revision(file: JobFile, store: Store) -> JobFile:
+    """`file` with the revision of the arithmetic that the store's run began with, if there is a run.
+
+    A revision that this version does not know is not taken, and `register_run` then refuses the run.
+    """
+    run = read_run(store)
+    return msgspec.structs.replace(file, revision=min(run.job.revision, file.revision)) if run else file
+
+
 def open_registered(location: str) -> Store:
     """Opens the store of a registered run. If its mount is gone, the directory underneath is not used instead."""
     return open_store(location, marker=_RUN)

@@ -2,7 +2,7 @@
 
 import ctypes
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -20,8 +20,6 @@ _WORTH_TRIMMING = 32 << 20
 class CpuDevice(Device):
     configure = staticmethod(kernels.configure)
     probe_kernels = staticmethod(kernels.probe_kernels)
-    seed = staticmethod(seeds.seed_everything)
-    fast_seeder = staticmethod(seeds.fast_seeder)
     new_sum = staticmethod(fused.FusedSum)
     add_gradients = staticmethod(fused.add_gradients)
     is_known_finite = staticmethod(fused.is_known_finite)
@@ -29,6 +27,12 @@ class CpuDevice(Device):
 
     def describe(self) -> tuple[str, str]:
         return kernels.library(), kernels.processor()
+
+    def seed(self, value: int) -> None:
+        seeds.seed_everything(value, self.revision)
+
+    def fast_seeder(self) -> Callable[[int], None]:
+        return seeds.fast_seeder(self.revision)
 
     def read(self, numbers: Sequence[float | Tensor]) -> list[float]:
         return list(map(float, numbers))

@@ -13,7 +13,7 @@ from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, tie_names
 from unbroken.numerics.names import layer_name
 from unbroken.preflight.checks.lr_schedules import check_one_rate, summed_rates
-from unbroken.preflight.fingerprint import FORMAT, BitsIdentity, JobIdentity, PreflightResult
+from unbroken.preflight.fingerprint import BitsIdentity, JobIdentity, PreflightResult
 from unbroken.preflight.profile import JobProfile, LayerProfile, Tie
 from unbroken.preflight.profiling.probe import LayerProbe, builder_signature
 
@@ -40,7 +40,7 @@ def assemble(
     aliases = {alias: name for probe in probes for alias, name in probe.aliases.items()}
     layers, ties, held = layer_profiles(probes, job.layers), _ties(job, probes), held_out(job)
     profile = JobProfile(layers, ties, data_order(job), job.steps, job.clip_norm, aliases, footprint, held)
-    identity = JobIdentity(FORMAT, file.arithmetic, profile.order, _settings(job, probes), rates, held)
+    identity = JobIdentity(file.revision, file.arithmetic, profile.order, _settings(job, probes), rates, held)
     bits = BitsIdentity(*model.device.describe(), kernels, examples, {name: p.digest for name, p in by_name.items()})
     return PreflightResult(profile, identity, bits, _sources(file), file=file)
 

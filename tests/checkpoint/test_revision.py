@@ -1,0 +1,22 @@
+"""A run keeps the revision of the arithmetic that it began with."""
+
+import json
+from pathlib import Path
+
+from tests.support.harness import JOBS, sets, unbroken
+from unbroken.device.arithmetic import REVISION
+
+JOB = JOBS / "two_generators.py"
+
+
+def test_a_run_of_the_first_revision_resumes_and_replays_with_its_old_seeds(tmp_path: Path) -> None:
+    unbroken("reference", JOB, "--dir", tmp_path, "--revision", 1, *sets(steps=2))
+    resumed = unbroken("run", JOB, "--dir", tmp_path, "--json", *sets(steps=4))
+    assert [(step["step"], step["loss"]) for step in resumed.all("step")] == [(3, 1.0), (4, 1.0)]
+    unbroken("replay", tmp_path, "--step", 4, "--from-save", 2)
+
+    record = json.loads((tmp_path / "run.json").read_text())
+    assert record["job"]["format"] == 1
+    record["job"]["format"] = REVISION + 1
+    (tmp_path / "run.json").write_text(json.dumps(record))
+    assert "whose arithmetic differs" in unbroken("run", JOB, "--dir", tmp_path, *sets(steps=6), status=2).errors
