@@ -629,4 +629,15 @@ its first layout. That layout had not reached the injector, so the fault was not
 
 An independent reader confirmed this from the record, and rejected our first correction: it relabelled faults from layouts of any age, and so could excuse a late
 eviction. The check now relabels a fault only if the layout is at most 0.1 s older. On the records of seeds 0 to 11 that relabels 2 of 3,449 faults, and none of the 2,000 waits is late.
-The seed was not run again, and the reader has not seen this second version. The reader also noted that the workers of such a layout go unchecked.
+The seed was not run again, and the reader did not see this second version. The reader also noted that the workers of such a layout go unchecked.
+
+An independent audit then compared the second version (`_hit_coordinator`, as of 506cd13), the rest of `chaos/` and `benchmarks/storm.py` with fae5830.
+**The correction is right for seed 11, but it is looser than fae5830 in two narrow cases, the last two rows.**
+
+| question | judgement |
+|---|---|
+| Are the storm's jobs, flags, seeds, fault mixes and limits the same? | Yes. So are the injector's choice of targets, the timeout for a hang, and the checks for growth and tracebacks. |
+| Did anything else in the check of waits change? | No. On 20,000 random logs with 24,885 waits, its results equal those of fae5830's check, once that is given the corrected labels. |
+| Can a fault that missed the coordinator be relabelled? | Not if it hit another host, or came before the layout, more than 0.1 s after it, or after a newer one. A slowdown or a cut between two hosts excuses nothing. After a true hit, the limit is fae5830's. |
+| A deposed coordinator's layout | **Too loose.** Generation 7 is laid out on host 1 at 8 s, and generation 3 on host 2 at 9 s. Host 2 crashes at 9.04 s. A wait of 2 s that begins at 10 s now passes, though host 1 lived throughout. A layout should count only if no earlier one has a higher generation. fae5830's injector makes the same mistake once such a layout has reached it. |
+| Hosts without names of their own | **Too loose.** Without root, or on S3, there is no virtual network, and every coordinator has the machine's name. On a machine named `host0`, any fault of host 0 just after a layout is relabelled. The name should count only on the virtual network. The storm, which needs root, is not affected. |
