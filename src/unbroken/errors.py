@@ -36,6 +36,13 @@ class Damaged(UnbrokenError):
     """A checkpoint or another file of the run is missing or corrupt."""
 
 
+class WentBack(UnbrokenError):
+    """The run has begun a later timeline than this process's, so nothing that this process holds may be used."""
+
+    def __init__(self) -> None:
+        super().__init__("Another host has taken the run back with --from-save, so this host must start again.")
+
+
 def error_for(status: int, message: str) -> UnbrokenError:
     """Rebuilds an error from the status and message that another process reported."""
     return Refused(message) if status == Refused.status else JobFailed(message)

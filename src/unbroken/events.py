@@ -26,6 +26,8 @@ class Started(_Event, frozen=True, tag="started"):
     dashboard: str | None
     steps: int
     from_save: bool = False  # Whether --from-save chose `from_step`.
+    timeline: int = 0  # The timeline that this event begins, if this host was the one to take the run back.
+    retracts_from: int = 0  # The first of the steps in doubt that this timeline retracts, if there were any.
 
 
 class LaidOut(_Event, frozen=True, tag="layout", omit_defaults=False):

@@ -16,13 +16,14 @@ from tests.support.harness import JOBS, Command, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
 from unbroken.agent.fork_client import Child
 from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
+from unbroken.checkpoint import timelines
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.store import open_store
 from unbroken.comm.settings import Cadence, Settings
 from unbroken.comm.sockets import encode
 from unbroken.comm.spot_checks import Unchecked
 from unbroken.device.arithmetic import Arithmetic
-from unbroken.events import Failed, describe_doubt
+from unbroken.events import Failed, Started, describe_doubt
 from unbroken.numerics.job_file import JobFile
 from unbroken.plan.layout import LayoutConfig
 
@@ -81,12 +82,12 @@ def test_a_user_who_may_not_raise_a_priority_loses_no_sample(tmp_path: Path) -> 
 def test_a_second_finding_soon_after_going_back_names_the_same_checkpoint(tmp_path: Path) -> None:
     store = open_store(str(tmp_path))
     assert in_doubt.mark(store, finding(5050, 5150), [5000, 5100, 5140]).message.endswith("--from-save 5000.")
-    in_doubt.unmark(store, 5000)
-    again = in_doubt.mark(store, finding(4933, 5033), [5000, 5020, 5030])
+    timelines.begin(store, Started(0, "", 5000, None, 9000, True, timeline=1, retracts_from=5050))
+    again = in_doubt.mark(store, finding(4933, 5033), [5000, 5020, 5030], timeline=1)
     assert again.in_doubt == (5001, 5033) and "steps 5001 to 5033" in again.message
     assert again.message.endswith("a host is wrong. Then resume with --from-save 5000.")
-    in_doubt.unmark(store, 0)
-    assert in_doubt.mark(store, finding(1, 33), [20, 30]).message.endswith("--from-save 0.")
+    timelines.begin(store, Started(0, "", 0, None, 9000, True, timeline=2, retracts_from=5001))
+    assert in_doubt.mark(store, finding(1, 33), [20, 30], timeline=2).message.endswith("--from-save 0.")
 
 
 def test_a_coordinator_that_missed_a_finding_does_not_carry_the_run_on(tmp_path: Path) -> None:

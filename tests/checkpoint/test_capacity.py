@@ -22,11 +22,14 @@ from tests.support.servers import S3Server, eventually
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.manifest import Manifest, folder, manifest_path, shard_prefix
 from unbroken.checkpoint.store import Store, open_store
-from unbroken.comm.messages import SequenceNumber, Shard, first_generation
+from unbroken.comm.messages import SequenceNumber, Shard, first_generation, first_term
 from unbroken.comm.settings import KEPT
+from unbroken.events import Started
 from unbroken.numerics.digests import digest
 
 OLD, NEW, NEWER = (SequenceNumber(first_generation(term, 0) + 1, 5) for term in (1, 2, 3))
+BACK_TO_0 = Started(0, "", 0, None, 10, from_save=True, timeline=1)
+AFTERWARDS = SequenceNumber(first_generation(first_term(1) + 1, 0) + 1, 5)
 
 
 def written(store: Store, step: int, seq: SequenceNumber) -> Manifest:
@@ -109,11 +112,11 @@ def test_a_successor_commits_what_a_dead_coordinator_had_claimed_but_not_after_f
     assert files.get(manifest_path(2)) is None
     attempts.clean_up(files, KEPT, NEW)
     assert catalog.saved_steps(files) == [2]
-    catalog.go_back(files, 0)
-    attempts.clean_up(files, KEPT, NEWER)
+    catalog.go_back(files, BACK_TO_0)
+    attempts.clean_up(files, KEPT, AFTERWARDS)
     assert catalog.saved_steps(files) == [] and [manifest.step for manifest in catalog.set_aside(files)] == [2]
-    attempts.commit(files, again := written(files, 2, NEWER), NEWER)
-    attempts.clean_up(files, KEPT, NEWER)
+    attempts.commit(files, again := written(files, 2, AFTERWARDS), AFTERWARDS)
+    attempts.clean_up(files, KEPT, AFTERWARDS)
     assert set(files.list("saves")) == {manifest_path(2), *(shard.path for shard in again.shards)}
 
 
@@ -121,7 +124,7 @@ def test_from_save_does_not_let_a_coordinator_that_wakes_commit_an_aborted_attem
     files = Files()
     manifest = written(files, 2, OLD)
     attempts.clean_up(files, KEPT, NEW)
-    catalog.go_back(files, 0)
+    catalog.go_back(files, BACK_TO_0)
     attempts.commit(files, manifest, OLD)
     assert catalog.saved_steps(files) == []
 

@@ -87,8 +87,8 @@ def test_the_run_can_return_to_a_checkpoint_that_was_set_aside(run: Path) -> Non
 
 def test_a_checkpoint_in_doubt_is_never_reinstated(original: Path, tmp_path: Path) -> None:
     store = open_store(str(shutil.copytree(original / "run", tmp_path / "run")))
-    go_back(store, 8)
-    go_back(store, 0, first_in_doubt=9)
+    go_back(store, events.Started(0, "", 8, None, STEPS, True, timeline=1))
+    go_back(store, events.Started(0, "", 0, None, STEPS, True, timeline=2, retracts_from=9))
     reinstate(store)
     assert saved_steps(store) == [8]
 

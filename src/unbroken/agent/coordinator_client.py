@@ -23,7 +23,7 @@ from unbroken.comm import timings
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.system import Inbox
 from unbroken.coordinator.election import Candidacy, Claim, Election, Leadership
-from unbroken.errors import Refused
+from unbroken.errors import Refused, WentBack
 from unbroken.events import Event
 
 # As multiples of the deadline.
@@ -106,6 +106,8 @@ class CoordinatorClient:
         """Returns a batch's unseen events. A batch that does not follow on from the last one is ignored."""
         if isinstance(message, m.Refusal):
             raise Refused(message.message)
+        if not self._is_on_this_timeline(message.after.generation):
+            return ()
         if not self.connections.answered(address, message, self._now):
             return ()
         self._heard, self._connected_to = self._now, address
@@ -205,6 +207,8 @@ class CoordinatorClient:
         if not self._lost.is_set():
             return None
         claim = leadership.claim
+        if claim is not None and not self._is_on_this_timeline(claim.generation):
+            return self._stand(leadership.revision)
         if claim is not None:
             self._record_term(claim)
             if not self.connections.route:
@@ -237,7 +241,15 @@ class CoordinatorClient:
         )
         self.candidates.append(self._fork_client.start(CandidateRole(candidacy)))
 
+    def _is_on_this_timeline(self, generation: int) -> bool:
+        """False for a coordinator from before the run went back. Raises if this host is the one left behind."""
+        if m.timeline_of(generation) > self._candidacy.timeline:
+            raise WentBack
+        return m.timeline_of(generation) == self._candidacy.timeline
+
     def _record_term(self, claim: Claim) -> None:
+        if not self._is_on_this_timeline(claim.generation):
+            return
         term = max(self._candidacy.term, m.term_of(claim.generation))
         self._candidacy = msgspec.structs.replace(self._candidacy, term=term)
 

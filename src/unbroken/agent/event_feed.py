@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from contextlib import closing, suppress
 
+from unbroken.checkpoint import timelines
 from unbroken.checkpoint.catalog import newest_checkpoint
 from unbroken.checkpoint.records.logs import read_backwards, read_steps
 from unbroken.checkpoint.records.run import read_status
@@ -91,10 +92,12 @@ class FinishWatcher:
     """Sets `event` if the store shows that the run has finished.
 
     A `run` stops its etcd when it finishes, so a host that joined late, or was frozen, has no other way to find out.
+    Likewise, it sets `went_back` if the store shows a later timeline than this host's.
     """
 
     def __init__(self, store: Store, settings: Settings, steps: int) -> None:
         self.event: Finished | None = None
+        self.went_back = False
         self._store, self._settings, self._steps = store, settings, steps
 
     def run_unless_finished(self, attempt: Callable[[], None]) -> None:
@@ -106,14 +109,16 @@ class FinishWatcher:
             if self.event is None:
                 raise
 
-    def watch(self, silence: Callable[[], float]) -> None:
+    def watch(self, silence: Callable[[], float], timeline: int) -> None:
         """Checks the store whenever the coordinator is silent. It uses a thread, since the store may hang."""
 
         def check_while_silent() -> None:
             while self.event is None:
                 time.sleep(self._settings.deadline)
                 if silence() > _SILENT_DEADLINES * self._settings.deadline:
-                    self._check_store()
+                    with suppress(UnbrokenError):
+                        self.went_back = timelines.current(self._store) > timeline
+                        self._check_store()
 
         threading.Thread(target=check_while_silent, name="finish-watcher", daemon=True).start()
 

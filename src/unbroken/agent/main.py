@@ -11,6 +11,7 @@ import zmq
 from msgspec.structs import replace
 
 from unbroken import events
+from unbroken.agent import going_back
 from unbroken.agent import startup_checks as checks
 from unbroken.agent.connections import AgentConnections
 from unbroken.agent.coordinator_client import CoordinatorClient
@@ -23,17 +24,18 @@ from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
 from unbroken.agent.spot_checks.source_snapshot import read_sources
 from unbroken.agent.supervisor import StopSignals, Supervisor
 from unbroken.agent.worker_processes import WorkerProcesses
-from unbroken.checkpoint.catalog import check_checkpoint_exists, saved_steps, set_aside
+from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
 from unbroken.checkpoint.records.logs import highest_term
 from unbroken.checkpoint.records.run import register_run, with_run_revision
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.etcd import Etcd, EtcdAway
+from unbroken.comm.messages import first_term
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.sockets import Keys, Network
 from unbroken.comm.system import set_urgent
 from unbroken.coordinator.election import Candidacy, Election
-from unbroken.errors import Refused
+from unbroken.errors import Refused, WentBack
 from unbroken.plan.planner import Planner
 from unbroken.preflight.profile import JobProfile
 
@@ -76,6 +78,9 @@ def run_agent(
             settings = replace(settings, job=file)
             preflight = checks.preflight_job(fork_client, settings)
         checker = CheckerRole(settings, preflight, sources)
+        flag = settings.from_save
+        if not retry(lambda: going_back.is_due(store, flag, settings.timeline)):
+            settings = replace(settings, from_save=None)
         retry(lambda: refuse_if_in_doubt(store, settings.from_save))
         changed_data = partial(checks.changed_data, fork_client, store, settings, alone=local)
         run = retry(lambda: register_run(store, preflight, settings.workers > 0, changed_data))
@@ -87,7 +92,7 @@ def run_agent(
         if not local:
             retry(lambda: finish.run_unless_finished(lambda: checks.refuse_wrong_token(election, settings.deadline)))
             if finish.event:
-                feed.put(started)
+                retry(lambda: _announce(started, flag, store, feed))
                 feed.put(finish.event)
                 return 0
             settings = retry(lambda: _with_addresses(settings))
@@ -95,30 +100,65 @@ def run_agent(
         set_urgent(True)
         network = Network(keys, settings)
         network.listen(zmq.PULL)[0].close()  # Refuses a bad --bind once, rather than in each worker.
-        feed.put(started)
+        # Only a host that has passed every check may take the run back.
+        if settings.from_save is not None:
+            start = retry(lambda: going_back.go_back(store, started, settings.timeline))
+            settings = replace(settings, from_save=None)
+            resumed = retry(lambda: _started_event(settings, preflight.profile.steps, store, dashboard))
+            started = start or resumed
+        timeline = retry(lambda: _announce(started, flag, store, feed))
         _warn_of_risks(settings, etcd, feed, local)
-        term = retry(lambda: highest_term(store))
+        term = retry(lambda: _highest_term(store, timeline))
         candidacy = _candidacy(settings, credentials, preflight.profile, term, started, local)
+        candidacy = replace(candidacy, timeline=timeline)
         workers = WorkerProcesses(settings, fork_client, partial(WorkerRole, settings, credentials, preflight))
         start_relay = partial(RelayProcess, fork_client, RelayRole(settings, credentials))
         connections = AgentConnections(workers.name, random.random(), network, settings, feed.warn, start_relay)
         client = CoordinatorClient(connections, election, fork_client, candidacy, feed.warn)
         checkers = CheckDispatcher(partial(fork_client.start, checker), connections.poller, settings, feed.warn)
+        finish = FinishWatcher(store, settings, preflight.profile.steps)
         if not local:
-            finish.watch(lambda: client.silence)
+            finish.watch(lambda: client.silence, timeline)
         signals.graceful = True
-        return Supervisor(candidacy, workers, checkers, client, feed, signals, server, finish).run()
+        try:
+            return Supervisor(candidacy, workers, checkers, client, feed, signals, server, finish).run()
+        except WentBack as error:
+            signals.graceful = False
+            if signals.received:
+                return 128 + signals.received
+            fork_client.close()
+            retry(lambda: going_back.refuse_to_follow_after_a_finding(store, timeline))
+            feed.warn(str(error))
+            set_urgent(False)
+            raise
 
 
 def _started_event(settings: Settings, steps: int, store: Store, dashboard: str | None) -> events.Started:
-    """The `started` event. Refuses a starting step that has no checkpoint, or is beyond the job's end."""
-    checkpoints = saved_steps(store)
-    if settings.from_save is not None:
-        check_checkpoint_exists(checkpoints + [manifest.step for manifest in set_aside(store)], settings.from_save)
-    from_step = max(checkpoints, default=0) if settings.from_save is None else settings.from_save
+    """The `started` event. Refuses a starting step that is beyond the job's end."""
+    with suppress(WentBack):  # Then the host that has just gone back does this.
+        catalog.settle(store)
+    from_step = max(catalog.saved_steps(store), default=0) if settings.from_save is None else settings.from_save
     if from_step > steps:
         raise Refused(f"The run is saved at step {from_step}, beyond the job's {steps} steps. steps can only rise.")
-    return events.Started(time.time(), settings.etcd, from_step, dashboard, steps, settings.from_save is not None)
+    return events.Started(time.time(), settings.etcd, from_step, dashboard, steps)
+
+
+def _announce(started: events.Started, from_save: int | None, store: Store, feed: EventFeed) -> int:
+    """Shows `started`, and says so if it does not start where --from-save asks. Returns this host's timeline."""
+    timeline = started.timeline or timelines.current(store)
+    warning = "" if from_save in (None, started.from_step) else going_back.describe_spent(store, from_save or 0)
+    feed.put(replace(started, from_save=from_save == started.from_step))
+    if warning:
+        feed.warn(warning)
+    return timeline
+
+
+def _highest_term(store: Store, timeline: int) -> int:
+    term = max(highest_term(store), first_term(timeline))
+    if term + 1 >= first_term(timelines.current(store) + 1):
+        again = f"--from-save {max(catalog.saved_steps(store), default=0)} --timeline {timeline + 1}"
+        raise Refused(f"The run has had too many elections. Resume it from its newest checkpoint with {again}.")
+    return term
 
 
 def _candidacy(

@@ -5,6 +5,7 @@ import signal
 import sys
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from types import FrameType
 
@@ -17,7 +18,7 @@ from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.comm.messages import HostHeartbeat, Incident
 from unbroken.comm.timings import Stopwatch
 from unbroken.coordinator.election import Candidacy
-from unbroken.errors import UnbrokenError, error_for
+from unbroken.errors import UnbrokenError, WentBack, error_for
 
 _ECHO_SECONDS = 0.5  # A second SIGINT this soon is ignored, as a wrapper may forward the one that the terminal sent.
 _HEARTBEATS, _TICKS = 10, 100  # Per deadline.
@@ -68,6 +69,13 @@ class Supervisor:
     def run(self) -> int:
         """Supervises until the end, shuts down, and returns the exit status."""
         self._run_until(lambda: bool(self._ended or self.signals.received))
+        with suppress(WentBack):  # Then nothing is left to hand over.
+            self._shut_down()
+        if isinstance(self._ended, events.Failed):
+            raise error_for(self._ended.status, self._ended.message)
+        return 0 if self._ended else 128 + self.signals.received
+
+    def _shut_down(self) -> None:
         self.client.connections.may_relay = False
         if not self._ended:
             self._hand_over()
@@ -77,9 +85,6 @@ class Supervisor:
         self._run_until(lambda: not self.workers.children, 1.2 * self._deadline)
         self._retire_coordinator()
         self._run_until(lambda: not self.client.connections.in_use, _RELAY_DRAIN * self._deadline)
-        if isinstance(self._ended, events.Failed):
-            raise error_for(self._ended.status, self._ended.message)
-        return 0 if self._ended else 128 + self.signals.received
 
     def _hand_over(self) -> None:
         """Asks the workers to leave. The coordinator dismisses them once their state is on other hosts, or saved."""
@@ -123,6 +128,8 @@ class Supervisor:
         self.checkers.tend(now, self.workers.children, ready)
         for event in self.client.tend(now, ready):
             self._handle_event(event)
+        if self.finish.went_back:
+            raise WentBack
         if self.finish.event:
             self._handle_event(self.finish.event)
         self.workers.follow(self.client.connections.route)

@@ -19,7 +19,7 @@ the manifest that it finds in the claim.
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.manifest import LARGEST_MANIFEST, Manifest, attempt_of, claim_path, decode_manifest, folder
 from unbroken.checkpoint.store import Store
-from unbroken.comm.messages import SequenceNumber, coordinator_of
+from unbroken.comm.messages import SequenceNumber, coordinator_of, timeline_of
 from unbroken.errors import Damaged
 
 ABORTED = 0
@@ -49,7 +49,9 @@ def clean_up(store: Store, keep: int, current: SequenceNumber) -> None:
     """Deletes all but `keep` checkpoints, the `current` attempt, and the attempts of later coordinators."""
     earlier = {(step, seq) for step, seq in filter(None, map(attempt_of, store.list("saves"))) if seq < current}
     own = {(step, seq) for step, seq in earlier if coordinator_of(seq.generation) == coordinator_of(current.generation)}
+    own |= {(step, seq) for step, seq in earlier if timeline_of(seq.generation) < timeline_of(current.generation)}
     # This coordinator's own attempts go first. Deleting them needs no claim, for which a full store may have no room.
+    # Nor do those of an earlier timeline, which nobody can commit any more.
     newest = catalog.clean(store, keep, dead=own)
     if inherited := sorted((step, seq) for step, seq in earlier - own if step > newest):
         dead = set()

@@ -1,13 +1,18 @@
 """The committed checkpoints in a store: listing, reading, committing, pruning and rolling back.
 
-attempts.py explains the manifests, receipts and claims that these functions handle.
+attempts.py explains the manifests, receipts and claims that these functions handle, and timelines.py the going back.
+
+A checkpoint counts unless the run has gone back to before its step since it was committed. All timelines use one path
+for a step's manifest, so a process of an earlier one that wakes may still write or delete that file, once. Receipts
+therefore have the timeline in their names, and after timeline 0 they hold a copy of the manifest.
 """
 
 import math
 import re
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 
+from unbroken.checkpoint import timelines
 from unbroken.checkpoint.manifest import (
     LARGEST_MANIFEST,
     Manifest,
@@ -17,27 +22,31 @@ from unbroken.checkpoint.manifest import (
     folder,
     manifest_path,
 )
-from unbroken.checkpoint.store import Store
+from unbroken.checkpoint.store import Store, StoreError
+from unbroken.checkpoint.timelines import Timelines, is_abandoned, is_retracted
 from unbroken.comm.messages import SequenceNumber, Shard
 from unbroken.comm.settings import DOUBT_STEPS, KEPT
-from unbroken.errors import Damaged, Refused
+from unbroken.errors import Damaged, Refused, WentBack
+from unbroken.events import Started
 from unbroken.numerics.digests import digest
+
+_READS = 3
 
 
 def saved_steps(store: Store) -> list[int]:
     """The steps of the committed checkpoints, oldest first, including any whose manifest has been lost."""
-    return _committed_steps(store.list("saves") + store.list("receipts"))
+    return _committed_steps(store, store.list("saves") + store.list("receipts"))
 
 
 def is_committed(store: Store, step: int) -> bool:
     """False if the checkpoint was pruned, or if a newer checkpoint overtook it before it was reported as saved."""
     steps = saved_steps(store)
-    return step in steps and (step == steps[-1] or store.get(_receipt_path(step)) is not None)
+    return step in steps and (step == steps[-1] or _receipt(store, step) is not None)
 
 
 def read_manifest(store: Store, step: int) -> Manifest:
     data = store.get(manifest_path(step), LARGEST_MANIFEST)
-    if data is None:
+    if data is None and not (data := _receipt(store, step)):
         raise damaged(manifest_path(step), "is missing")
     return decode_manifest(data, step)
 
@@ -66,21 +75,28 @@ def newest_checkpoint(store: Store) -> Manifest | None:
 
 def commit(store: Store, manifest: Manifest) -> int:
     """Writes the manifest and the receipt. Returns the newest saved step, which may be another coordinator's."""
-    if not store.create(manifest_path(manifest.step), manifest.encode()):
+    known, step = timelines.read(store), manifest.step
+    if is_abandoned(known, manifest.timeline, step):
+        raise WentBack
+    while not store.create(manifest_path(step), manifest.encode()):
+        if _move_aside(store, known, step):
+            continue
         try:
-            earlier = read_manifest(store, manifest.step)
+            earlier = read_manifest(store, step)
         except Damaged:
-            if (newest := max(saved_steps(store), default=0)) > manifest.step:
+            if (newest := max(saved_steps(store), default=0)) > step:
                 return newest  # Another coordinator, which is far ahead, has just pruned this step.
             raise
         if earlier.layer_states != manifest.layer_states:
-            raise Damaged(f"{manifest_path(manifest.step)} exists already, and holds another state.")
+            raise Damaged(f"{manifest_path(step)} exists already, and holds another state.")
+        manifest = earlier
+        break
     # Listed after the write: a coordinator with a newer checkpoint may have deleted our shards as orphans.
-    newest = saved_steps(store)[-1]
-    if newest == manifest.step:
-        store.put(_receipt_path(newest), b"")
-    elif store.get(_receipt_path(manifest.step)) is None:
-        store.delete(manifest_path(manifest.step))
+    newest = max(saved_steps(store), default=0)
+    if newest == step:
+        _write_receipt(store, manifest, len(known))
+    elif _receipt(store, step) is None:
+        store.delete(manifest_path(step))
     return newest
 
 
@@ -89,15 +105,16 @@ def clean(store: Store, keep: int = KEPT, dead: Collection[tuple[int, SequenceNu
 
     A shard that no manifest names is deleted if it is no newer than that step, or belongs to a `dead` attempt.
     """
-    files = store.list("saves")
-    steps = _committed_steps(files + store.list("receipts"))
+    settle(store)
+    files, receipts = store.list("saves"), store.list("receipts")
+    steps = _committed_steps(store, files + receipts)
     newest = max(steps, default=0)
     # Checkpoints that --from-save set aside count towards `keep`. The newest stays until the run has saved as far.
     aside = _set_aside(store, files, newest)[-max(1, keep - len(steps)) :]
     kept = to_keep(steps, max(1, keep - len(aside)))
     for step in (step for step in steps if step not in kept):
-        store.delete(_receipt_path(step))
-        store.delete(manifest_path(step))
+        for path in (*(receipt for receipt in receipts if _step_of(receipt) == step), manifest_path(step)):
+            store.delete(path)
     wanted = {manifest_path(step) for step in kept} | {shard.path for other in aside for shard in other.shards}
     for step in kept:
         try:
@@ -124,25 +141,39 @@ def to_keep(steps: Sequence[int], keep: int) -> list[int]:
     return sorted(list(wanted)[:keep])
 
 
-def go_back(store: Store, step: int, first_in_doubt: float = math.inf) -> Manifest | None:
-    """`--from-save`: makes `step` the newest checkpoint. Newer ones are set aside, or dropped if they are in doubt."""
-    reinstate(store, up_to=step)
-    steps = saved_steps(store)
-    check_checkpoint_exists(steps, step)
-    manifest = _read_checkpoint(store, step) if step else None
-    for shard in manifest.shards if manifest else ():
-        read_shard(store, shard)
-    for claim in (claim for claim in store.list("claims") if _step_of(claim) > step):
-        store.put(claim, b"")  # Aborts the attempt, so that no successor and no waking coordinator commits it.
-    for newer in (other for other in steps if other > step):
-        if (data := store.get(manifest_path(newer), LARGEST_MANIFEST)) is not None:
-            store.put(_set_aside_path(newer), data)
-        store.delete(_receipt_path(newer))
-        store.delete(manifest_path(newer))
-    for path in store.list("set-aside"):
-        if _step_of(path.removesuffix(".json")) >= first_in_doubt:
+def go_back(store: Store, start: Started) -> bool:
+    """`--from-save`: begins the timeline of `start`, if its checkpoint is there. False if another host was first."""
+    store, step = timelines.Fenced(store, start.timeline - 1), start.from_step
+    try:
+        settle(store)
+        steps, aside = saved_steps(store), [manifest.step for manifest in set_aside(store)]
+        check_checkpoint_exists(steps + aside, step)
+        if step in steps:  # The copy brings the checkpoint back if a coordinator is pruning it just now.
+            store.put(_set_aside_path(step), _read_checkpoint(store, step).encode())
+        return timelines.begin(store, start)
+    except WentBack:
+        return False
+
+
+def settle(store: Store) -> None:
+    """Makes the files agree with the current timeline. It can be repeated, and interrupted at any point."""
+    if not (known := timelines.read(store)):
+        return
+    store, start = timelines.Fenced(store, len(known)), known[-1].from_step
+    files = store.list("saves") + store.list("receipts")
+    steps = _committed_steps(store, files)
+    for path in files:
+        if (step := _step_of(path)) not in steps and path == manifest_path(step):
+            _move_aside(store, known, step)
+    for path, step, timeline in _receipts(files):
+        if is_abandoned(known, timeline, step):
             store.delete(path)
-    return manifest
+    if start >= max(steps, default=1) and _receipt_path(start, len(known)) not in files:
+        reinstate(store, up_to=start)
+        with suppress(Damaged):  # That is reported when it is loaded, and must not prevent going back further.
+            _write_receipt(store, read_manifest(store, start), len(known))
+    if steps and manifest_path(steps[-1]) not in files and (copy := _receipt(store, steps[-1])):
+        store.create(manifest_path(steps[-1]), copy)
 
 
 def set_aside(store: Store) -> list[Manifest]:
@@ -151,10 +182,47 @@ def set_aside(store: Store) -> list[Manifest]:
 
 
 def reinstate(store: Store, up_to: float = math.inf) -> None:
-    """Undoes `go_back`: commits the checkpoints that it set aside again."""
+    """Makes the checkpoints that were set aside count again, on the current timeline."""
     for manifest in set_aside(store):
         if manifest.step <= up_to:
-            commit(store, manifest)
+            if timeline := timelines.current(store):  # First, or another host might move the manifest aside again.
+                _write_receipt(store, manifest, timeline)
+                store.put(manifest_path(manifest.step), manifest.encode())
+            else:
+                commit(store, manifest)
+
+
+def is_reinstated(store: Store) -> bool:
+    """Whether the newest checkpoint is one that the run had gone back from."""
+    with suppress(Damaged):
+        if steps := saved_steps(store):
+            return is_abandoned(timelines.read(store), read_manifest(store, steps[-1]).timeline, steps[-1])
+    return False
+
+
+def _move_aside(store: Store, known: Timelines, step: int) -> bool:
+    """Frees the path of the manifest of `step`, unless the checkpoint counts. One that cannot be read is dropped."""
+    if not is_abandoned(known, 0, step):
+        return False
+    data, manifest = _read_if_possible(store, manifest_path(step)), None
+    with suppress(Damaged):
+        manifest = decode_manifest(data or b"", step)
+    if (manifest and not is_abandoned(known, manifest.timeline, step)) or _receipt(store, step) is not None:
+        return False
+    if manifest:
+        store.put(_set_aside_path(step), manifest.encode())
+    store.delete(manifest_path(step))
+    return True
+
+
+def _read_if_possible(store: Store, path: str) -> bytes | None:
+    """None for a file that fails again and again, while the store answers other requests."""
+    for _ in range(_READS):
+        try:
+            return store.get(path, LARGEST_MANIFEST)
+        except (StoreError, Damaged):
+            timelines.read(store)  # Raises if the whole store is away.
+    return None
 
 
 def _set_aside(store: Store, files: Collection[str], newest: int) -> list[Manifest]:
@@ -163,7 +231,9 @@ def _set_aside(store: Store, files: Collection[str], newest: int) -> list[Manife
         with suppress(Damaged):
             if data := store.get(_set_aside_path(step), LARGEST_MANIFEST):
                 found.append(decode_manifest(data, step))
-    return [manifest for manifest in found if {shard.path for shard in manifest.shards}.issubset(files)]
+    known = timelines.read(store) if found else []
+    whole = [manifest for manifest in found if {shard.path for shard in manifest.shards}.issubset(files)]
+    return [manifest for manifest in whole if not is_retracted(known, manifest.timeline, manifest.step)]
 
 
 def _set_aside_path(step: int) -> str:
@@ -185,15 +255,46 @@ def _read_checkpoint(store: Store, step: int) -> Manifest:
     return manifest
 
 
-def _receipt_path(step: int) -> str:
-    return f"receipts/step-{step:09}"
+def _receipt_path(step: int, timeline: int) -> str:
+    return f"receipts/step-{step:09}" + (f".{timeline}" if timeline else "")
+
+
+def _write_receipt(store: Store, manifest: Manifest, timeline: int) -> None:
+    store.put(_receipt_path(manifest.step, timeline), manifest.encode() if timeline else b"")
+
+
+def _receipt(store: Store, step: int) -> bytes | None:
+    """The contents of the latest receipt of `step` that counts, if it has one."""
+    known = timelines.read(store)
+    standing = [timeline for timeline in range(len(known), -1, -1) if not is_abandoned(known, timeline, step)]
+    found = (store.get(_receipt_path(step, timeline), LARGEST_MANIFEST) for timeline in standing)
+    return next((data for data in found if data is not None), None)
+
+
+def _receipts(paths: Collection[str]) -> list[tuple[str, int, int]]:
+    """The receipts among `paths`, each with its step and its timeline."""
+    matches = (re.fullmatch(r"receipts/step-(\d{9,18})(?:\.(\d{1,9}))?", path) for path in paths)
+    return [(match[0], int(match[1]), int(match[2] or 0)) for match in matches if match]
 
 
 def _step_of(path: str) -> int:
-    match = re.match(r"[\w-]+/step-(\d{9,18})(/|$)", path)
+    match = re.match(r"[\w-]+/step-(\d{9,18})([/.]|$)", path)
     return int(match[1]) if match else 0
 
 
-def _committed_steps(paths: Iterable[str]) -> list[int]:
-    steps = {_step_of(p) for p in paths if p in (manifest_path(_step_of(p)), _receipt_path(_step_of(p)))}
-    return sorted(steps - {0})
+def _committed_steps(store: Store, paths: Collection[str]) -> list[int]:
+    """Reads the timelines after `paths` were listed, so that it knows those of all the files."""
+    known = timelines.read(store)
+    steps = {step for _, step, timeline in _receipts(paths) if not is_abandoned(known, timeline, step)}
+    without_receipt = {_step_of(path) for path in paths if path == manifest_path(_step_of(path))} - steps
+    return sorted((steps | {step for step in without_receipt if _has_own_manifest(store, known, step)}) - {0})
+
+
+def _has_own_manifest(store: Store, known: Timelines, step: int) -> bool:
+    """Whether the listed manifest of `step` counts, although it has no receipt that does."""
+    if not is_abandoned(known, 0, step):
+        return True
+    with suppress(Damaged):
+        if data := _read_if_possible(store, manifest_path(step)):
+            return not is_abandoned(known, decode_manifest(data, step).timeline, step)
+    return False

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 
 import msgspec
 
-from unbroken.comm.messages import SequenceNumber, Shard
+from unbroken.comm.messages import SequenceNumber, Shard, timeline_of
 from unbroken.errors import Damaged
 from unbroken.numerics.digests import Digests, combine, digest, model_hash
 
@@ -24,6 +24,12 @@ class Manifest(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
     @property
     def hash(self) -> str:
         return model_hash(self.layer_states)
+
+    @property
+    def timeline(self) -> int:
+        """The timeline that wrote the checkpoint. Each shard's name starts with its writer's generation."""
+        match = re.search(r"/(\d{1,20})-[^/]*$", self.shards[0].path) if self.shards else None
+        return timeline_of(int(match[1])) if match else 0
 
     def encode(self) -> bytes:
         unsigned = msgspec.structs.replace(self, checksum="")

@@ -11,6 +11,7 @@ import msgspec
 from unbroken.cli.parser import Parser, address, at_least, duration, port_range, size, step_list, steps_or_duration
 from unbroken.comm.settings import FAN_IN, KEPT, BackendName, Settings
 from unbroken.device.arithmetic import Arithmetic, environment
+from unbroken.errors import Refused
 from unbroken.numerics.job_file import JobFile
 from unbroken.plan.layout import LayoutConfig
 from unbroken.plan.schedule import Schedule
@@ -58,7 +59,9 @@ def add_host_flags(parser: Parser) -> None:
     option = parser.option
     option("--workers N", at_least(0), "worker processes on this host; with 0 the host only coordinates", 1)
     add_layout_flags(parser)
-    option("--from-save STEP", at_least(0), "resume from an older checkpoint", unset="the newest")
+    option("--from-save STEP", at_least(0), "go back to an older checkpoint, once", unset="the newest")
+    again = "with --from-save: go back to the same step again, as the run's Nth going back"
+    option("--timeline N", at_least(1), again, unset="each step only once")
     option("--keep-saves N", at_least(KEPT), "number of checkpoints to keep", KEPT)
     option("--max-restarts N", at_least(0), "how many times a dead worker is restarted", unset="no limit")
     parser.add_argument(
@@ -98,6 +101,8 @@ def directory(args: Namespace) -> str:
 
 def host_settings(args: Namespace, memory: int) -> Settings:
     """The settings of `run`, `join` and `chaos`. `memory` is the default of --memory, in bytes."""
+    if args.timeline is not None and args.from_save is None:
+        raise Refused("--timeline needs --from-save STEP, the checkpoint to go back to.")
     return from_flags(
         Settings,
         args,

@@ -2,7 +2,9 @@
 
 import os
 import secrets
+import sys
 from argparse import Namespace
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -10,7 +12,7 @@ from unbroken.cli import flags
 from unbroken.cli.display import display
 from unbroken.cli.parser import AddCommand
 from unbroken.device.arithmetic import REVISION
-from unbroken.errors import Refused
+from unbroken.errors import Refused, WentBack
 
 
 def register(add_command: AddCommand) -> None:
@@ -56,10 +58,13 @@ def _run_agent(args: Namespace, token: str) -> int:
 
     settings = flags.host_settings(args, memory_share(args.workers))
     with (
+        suppress(WentBack),
         display(args.json) as print_event,
         sidecars(settings.directory, args.dashboard, args.tensorboard, print_event) as (show, url),
     ):
         return run_agent(settings, token, show, dashboard=url)
+    # A new process keeps nothing of the timeline that the run has left, and loads and checks the job afresh.
+    return os.execv(sys.executable, [sys.executable, "-P", "-m", "unbroken", *sys.argv[1:]])
 
 
 def _reference(args: Namespace) -> int:

@@ -23,6 +23,10 @@ from unbroken.plan.schedule import Pass, PassKind
 KEPT_UPDATES = 2
 """How many steps' updates are kept for a suspected worker. Three would be as large as Adam's state."""
 _RADIX = 10**6
+_FIRST_TERMS, _TERMS = 10**6, 20_000
+"""How many terms timeline 0 has room for, and how many each later one. See checkpoint/timelines.py."""
+LAST_TIMELINE = 400
+"""Generations must fit in 63 bits."""
 
 
 def first_generation(term: int, coordinator: int) -> int:
@@ -32,6 +36,15 @@ def first_generation(term: int, coordinator: int) -> int:
 
 def term_of(generation: int) -> int:
     return generation // _RADIX**2
+
+
+def first_term(timeline: int) -> int:
+    return _FIRST_TERMS + (timeline - 1) * _TERMS if timeline else 0
+
+
+def timeline_of(generation: int) -> int:
+    """How often the run had gone back with --from-save by this generation."""
+    return max((term_of(generation) - _FIRST_TERMS) // _TERMS + 1, 0)
 
 
 def coordinator_of(generation: int) -> int:

@@ -34,6 +34,8 @@ class Settings(msgspec.Struct, frozen=True):
     cadence: Cadence
     exchange: BackendName
     from_save: int | None = None
+    timeline: int | None = None
+    """The number of the timeline that `from_save` is to begin."""
     max_restarts: int | None = None
     etcd: str = ""
     """Empty for `run`, until it has started its own."""

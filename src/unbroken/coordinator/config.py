@@ -19,7 +19,6 @@ class CoordinatorConfig:
     """Bytes that a worker is assumed to have until one has reported."""
     generation: int
     process: Process
-    from_save: int | None = None
     settle: float = 0.0
     """Seconds to wait for more hosts at a cold start."""
     vacancy: float = 0.0

@@ -162,7 +162,7 @@ class Coordinator:
         was_live, was_suspected = worker in membership.live, worker in membership.suspected
         if self._resign_for_rival(report.seq.generation):
             return
-        if self.ended:
+        if self.ended or self._is_left_behind(report):
             self.out.send([worker], m.Shutdown())
         elif report.problem and report.problem.kind == "mismatch":
             self._fail_spot_check(report.problem)
@@ -206,6 +206,11 @@ class Coordinator:
         if superseded := m.coordinator_of(generation) > m.coordinator_of(self.config.generation):
             self.out.request(Resign(m.term_of(generation)))
         return superseded
+
+    def _is_left_behind(self, report: m.Report) -> bool:
+        """Whether the worker's state and news are from before the run went back. Its host normally ends it first."""
+        generation = report.seq.generation
+        return generation != 0 and m.timeline_of(generation) < m.timeline_of(self.config.generation)
 
     def _route(self, worker: str, report: m.Report) -> None:
         """Passes each part of a live worker's report to the state machine that it concerns."""
@@ -314,6 +319,10 @@ class Coordinator:
         self.store_failed(error, "store silent")
         if self.checkpointing.hosts_that_wrote(silence) - {self.config.process.host}:
             self._resign_as_unfit()
+
+    def went_back(self) -> None:
+        """The store shows that a later timeline has begun."""
+        self.out.request(Resign(m.first_term(m.timeline_of(self.config.generation) + 1)))
 
     def fail(self, error: UnbrokenError) -> None:
         self.commit.fail(error)

@@ -30,9 +30,7 @@ class Emit(Struct, frozen=True):
 
 
 class FindCheckpoint(Struct, frozen=True):
-    """Look up the newest checkpoint, or go back to the one of an older step. Answered by `found`."""
-
-    go_back_to: int | None = None
+    """Look up the newest checkpoint. Answered by `found`."""
 
 
 class CommitCheckpoint(Struct, frozen=True):

@@ -42,6 +42,8 @@ class Candidacy(msgspec.Struct, frozen=True):
     """The addresses of the previous coordinator's relays."""
     made: float = 0.0
     """When the agent created this candidacy, by the machine's monotonic clock."""
+    timeline: int = 0
+    """The timeline on which the host started. It never takes part in another."""
 
 
 class Claim(msgspec.Struct, frozen=True):

@@ -59,7 +59,7 @@ class Recovery:
     def __init__(
         self, config: CoordinatorConfig, membership: Membership, balancer: Balancer, log: StepLog, out: EffectQueue
     ) -> None:
-        self.restore = Restore(log, out, config.from_save)
+        self.restore = Restore(log, out)
         self.retries, self.failures = Retries(config.deadline), FailureCounter(config.deadline)
         self.corrupt: set[str] = set()
         """Workers that have yet to drop a state that is known to be wrong."""

@@ -9,19 +9,18 @@ from unbroken.coordinator.step_log import StepLog
 
 
 class Restore:
-    def __init__(self, log: StepLog, out: EffectQueue, from_save: int | None) -> None:
+    def __init__(self, log: StepLog, out: EffectQueue) -> None:
         self.needed = False
         """Whether the run is waiting for the store's answer. A damaged checkpoint ends the run only then."""
         self.readers = 1
         """How many workers of each data-parallel group read the checkpoint. They pass it on to the rest."""
-        self._log, self._out, self._go_back_to = log, out, from_save
+        self._log, self._out = log, out
         self._step: int | None = None
         """The step of the checkpoint that the workers are loading."""
         self._found: StateHashes | None = None
         self._requested, self._saved_at_request = False, 0
         self._polled_at, self._failing_since = 0.0, math.inf
-        if from_save is None:
-            self.request()  # The run may have finished already.
+        self.request()  # The run may have finished already.
 
     @property
     def description(self) -> str:
@@ -33,16 +32,16 @@ class Restore:
         self.needed |= needed
         if not self._requested:
             self._requested, self._saved_at_request = True, self._log.saved
-            self._out.request(FindCheckpoint(self._go_back_to))
+            self._out.request(FindCheckpoint())
 
     def poll(self, now: float, interval: float) -> None:
-        if now - self._polled_at >= interval and self._go_back_to is None:
+        if now - self._polled_at >= interval:
             self._polled_at = now
             self.request()
 
     def take_answer(self, checkpoint: Manifest | None) -> None:
         self._found = StateHashes(checkpoint.step, checkpoint.layer_states) if checkpoint else StateHashes()
-        self._go_back_to, self._log.saved = None, max(self._log.saved, self._found.step)
+        self._log.saved = max(self._log.saved, self._found.step)
 
     def drop_answer(self) -> None:
         """An answer is used at once or not at all, since it may be out of date later."""
@@ -59,8 +58,6 @@ class Restore:
         """The state to restore, or None until the store has answered. Raises if a reported checkpoint is gone."""
         self.needed = True
         if self._found is None:
-            if self._log.saved or self._log.decisions:
-                self._go_back_to = None  # The run is under way, so --from-save has been obeyed already.
             self.request()
             return None
         if self._found.step < self._saved_at_request:
@@ -77,5 +74,5 @@ class Restore:
 
     def finish(self) -> int | None:
         """The workers have loaded their state. Returns the step of the checkpoint that was chosen, if one was."""
-        step, self._step, self._go_back_to, self.readers = self._step, None, None, 1
+        step, self._step, self.readers = self._step, None, 1
         return step

@@ -61,6 +61,9 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
     # Falling back to 0 is safe: a worker that has seen a later term makes this coordinator resign.
     term = max(candidacy.term, _ask_store(0, partial(highest_term, store), settings.deadline / 10)) + 1
     generation = m.first_generation(term, secrets.randbits(32))
+    if m.timeline_of(generation) > candidacy.timeline:  # The run has gone back. This tells the agent so.
+        agent.send(encode(Claim(generation, address="")))
+        return
     election = Election(Etcd(settings.etcd, timeout=max(1.0, settings.deadline / 5)), credentials.run, keys)
     claim = Claim(generation, address, directory=directory_tag(settings.directory))
     lease = Lease(election, claim, settings.deadline)
@@ -113,7 +116,6 @@ def _config(candidacy: Candidacy, generation: int, store: Store) -> CoordinatorC
         memory=s.memory,
         generation=generation,
         process=events.Process(socket.gethostname(), os.getpid()),
-        from_save=s.from_save if candidacy.started else None,
         settle=candidacy.settle,
         vacancy=candidacy.vacancy,
         speeds=last.speeds if last and last.live else {},
@@ -136,8 +138,8 @@ class _Server:
         self._resigned = False
         self._resumed_at = time.monotonic()
         """The election, or the end of the last freeze. For a deadline after either, a rival may have won too."""
-        if candidacy.started:
-            self._storage.record(candidacy.started)
+        if candidacy.started and not candidacy.started.timeline:  # One that began a timeline is in the history already.
+            self._storage.record(replace(candidacy.started, from_save=False))
 
     def run(self) -> None:
         coordinator, poller, listener = self._coordinator, zmq.Poller(), self._listener

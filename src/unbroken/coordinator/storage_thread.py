@@ -6,18 +6,18 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
-from unbroken.checkpoint import attempts, catalog
+from unbroken.checkpoint import attempts, catalog, timelines
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import history_log, read_recorded_results
 from unbroken.checkpoint.records.run import Status, write_status
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.timeouts import StoreWatchdog
-from unbroken.comm.messages import SequenceNumber
+from unbroken.comm.messages import SequenceNumber, timeline_of
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint
-from unbroken.errors import Damaged, Refused, UnbrokenError, vital
-from unbroken.events import Event, Failed, Stepped
+from unbroken.errors import Damaged, Refused, UnbrokenError, WentBack, vital
+from unbroken.events import Event, Failed, LaidOut, Stepped
 
 _FLUSH_SECONDS = 1.0
 _RETRY_SECONDS = 0.5
@@ -32,15 +32,17 @@ class StorageThread:
         """`post` schedules a call on the coordinator's own thread. `keep` is `--keep-saves`."""
         self.status: Status | None = None
         """Written with the next flush."""
-        self._store, self._coordinator, self._post, self._keep = store, coordinator, post, keep
-        self._log = history_log(store, coordinator.config.generation)
+        self._timeline = timeline_of(coordinator.config.generation)
+        self._store, self._unfenced = timelines.Fenced(store, self._timeline), store
+        self._coordinator, self._post, self._keep = coordinator, post, keep
+        self._log = history_log(self._store, coordinator.config.generation)
         self._changed = threading.Condition()
         self._events: list[Event] = []
         self._requests: list[FindCheckpoint | CommitCheckpoint] = []
         self._logged = self._incomplete = 0
         self._urgent = self._closing = self._in_doubt = self._has_read_recorded = False
-        self._refused = False
-        """Whether the run has been refused, and the checkpoints that --from-save set aside are yet to be reinstated."""
+        self._laid_out = self._refused = False
+        """Whether the resume has failed, and the checkpoints that --from-save set aside are yet to be reinstated."""
         self._clean_up_due = threading.Event()
         self._cleaning = threading.Lock()
         self._attempt = SequenceNumber(0, 0)
@@ -55,7 +57,9 @@ class StorageThread:
     def record(self, event: Event) -> None:
         with self._changed:
             self._events.append(event)
-            self._refused |= isinstance(event, Failed) and event.status == Refused.status
+            self._laid_out |= isinstance(event, LaidOut)
+            if isinstance(event, Failed) and not event.in_doubt:
+                self._refused |= event.status == Refused.status or not self._laid_out
             if not isinstance(event, Stepped):
                 self._urgent = True
                 self._changed.notify()
@@ -75,7 +79,7 @@ class StorageThread:
         with self._cleaning:
             while True:
                 with suppress(StoreError):
-                    return in_doubt.mark(self._store, failure, catalog.saved_steps(self._store))
+                    return in_doubt.mark(self._unfenced, failure, catalog.saved_steps(self._store), self._timeline)
                 time.sleep(_RETRY_SECONDS)
 
     def close(self, seconds: float) -> None:
@@ -98,6 +102,8 @@ class StorageThread:
             except StoreError as error:
                 self._post(partial(self._coordinator.store_failed, error))
                 time.sleep(_RETRY_SECONDS)
+            except WentBack:
+                return self._post(self._coordinator.went_back)
             except UnbrokenError as error:
                 self._requests.clear()
                 self._post(partial(self._coordinator.fail, error))
@@ -107,12 +113,13 @@ class StorageThread:
         # A full store can still be read, so a restore does not wait for the history.
         for request in (request for request in requests if isinstance(request, FindCheckpoint)):
             # A host that was cut off when a spot check failed must not continue the run, or delete its checkpoints.
-            if request.go_back_to is None and (failure := in_doubt.marked(self._store)):
+            if failure := in_doubt.marked(self._store):
                 self._in_doubt = True
                 self._finish(request, partial(self._coordinator.found_doubt, failure))
                 continue
-            checkpoint = self._find(request)
-            self._read_recorded(checkpoint, going_back=request.go_back_to is not None)
+            checkpoint = self._find()
+            self._store.check()  # What it found may belong to a later timeline.
+            self._read_recorded(checkpoint)
             self._finish(request, partial(self._coordinator.found, checkpoint))
         self._flush()
         for commit in (request for request in requests if isinstance(request, CommitCheckpoint)):
@@ -146,12 +153,9 @@ class StorageThread:
             self._requests.remove(request)
         self._post(answer)
 
-    def _find(self, request: FindCheckpoint) -> Manifest | UnbrokenError | None:
+    def _find(self) -> Manifest | UnbrokenError | None:
         try:
-            if request.go_back_to is not None:
-                checkpoint = catalog.go_back(self._store, request.go_back_to, in_doubt.first_step(self._store))
-                in_doubt.unmark(self._store, request.go_back_to)
-                return checkpoint
+            catalog.settle(self._store)
             checkpoint = catalog.newest_checkpoint(self._store)
             # No worker will read the checkpoint of a finished run, so its shards are verified here.
             if checkpoint and checkpoint.step >= self._coordinator.config.profile.steps:
@@ -163,11 +167,13 @@ class StorageThread:
             return error
         return checkpoint
 
-    def _read_recorded(self, checkpoint: Manifest | UnbrokenError | None, going_back: bool) -> None:
+    def _read_recorded(self, checkpoint: Manifest | UnbrokenError | None) -> None:
         """Reads the history once, before the first restore. If it is damaged, that is left for `verify` to report."""
         if not self._has_read_recorded and not isinstance(checkpoint, UnbrokenError):
             with suppress(Damaged):
-                recorded = read_recorded_results(self._store, checkpoint.step if checkpoint else 0, going_back)
+                step = checkpoint.step if checkpoint else 0
+                going_back = any(start.from_step == step for start in timelines.read(self._store)[-1:])
+                recorded = read_recorded_results(self._store, step, going_back)
                 self._post(partial(self._coordinator.must_reproduce, recorded))
             self._has_read_recorded = True
 
@@ -196,5 +202,7 @@ class StorageThread:
                 try:
                     attempts.clean_up(self._store, self._keep, seq)
                     self._post(partial(self._coordinator.cleaned_up, seq, None))
+                except WentBack:
+                    self._post(self._coordinator.went_back)
                 except UnbrokenError as error:
                     self._post(partial(self._coordinator.cleaned_up, seq, error))

@@ -1,24 +1,24 @@
 """Steps that may contain a wrong gradient, because a spot check failed and stopped the run.
 
 A marker file in the store keeps anything from resuming from those steps or exporting them. `--from-save` to an earlier
-step removes the marker and retracts those steps: from then on, their history and evidence are ignored.
+step lifts the doubt and retracts those steps: from then on, their history and evidence are ignored.
 """
 
-import math
 from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 
+from unbroken.checkpoint import timelines
 from unbroken.checkpoint.records.logs import Evidence, decoding
 from unbroken.checkpoint.store import Store
+from unbroken.comm.messages import first_generation, first_term
 from unbroken.errors import Refused
 from unbroken.events import Evaluated, Event, Failed, LaidOut, Saved, Started, Stepped, describe_doubt
 
-_MARKER = "in-doubt.json"
-_TRUSTED = "sound-up-to.json"  # Holds the step that the run last went back to after a failed spot check.
+_TRUSTED = "sound-up-to.json"  # Where versions without timelines kept `_trusted_step`.
 
 
-def mark(store: Store, failure: Failed, checkpoints: Sequence[int]) -> Failed:
+def mark(store: Store, failure: Failed, checkpoints: Sequence[int], timeline: int = 0) -> Failed:
     """Writes the marker, unless one exists. Returns the marked failure, whose message names a safe checkpoint."""
     assert failure.in_doubt
     if earlier := marked(store):
@@ -30,31 +30,33 @@ def mark(store: Store, failure: Failed, checkpoints: Sequence[int]) -> Failed:
     safe = max((step for step in checkpoints if step < first), default=0)
     message = f"{describe_doubt(first, last)}{finding} Then resume with --from-save {safe}."
     failure = msgspec.structs.replace(failure, message=message, in_doubt=(first, last))
-    store.put(_MARKER, msgspec.json.encode(failure))
+    store.put(_marker(timeline), msgspec.json.encode(failure))
     return failure
 
 
 def marked(store: Store) -> Failed | None:
-    """The failure in the marker file, if there is one."""
-    with decoding(_MARKER):
-        return msgspec.json.decode(data, type=Failed) if (data := store.get(_MARKER, 1 << 20)) else None
+    """The failure in a marker file, unless the run has since gone back to before its steps."""
+    known = timelines.read(store)
+    for timeline in range(len(known) + 1):
+        with decoding(path := _marker(timeline)):
+            failure = msgspec.json.decode(data, type=Failed) if (data := store.get(path, 1 << 20)) else None
+        if failure and not (failure.in_doubt and timelines.is_abandoned(known, timeline, failure.in_doubt[0])):
+            return failure
+    return None
 
 
-def first_step(store: Store) -> float:
-    """The first step in doubt, or infinity if there is none."""
-    return failure.in_doubt[0] if (failure := marked(store)) and failure.in_doubt else math.inf
-
-
-def unmark(store: Store, step: int) -> None:
-    """Removes the marker, once the run has gone back to the checkpoint of `step`."""
-    if marked(store) or step < _trusted_step(store):
-        store.put(_TRUSTED, msgspec.json.encode(step))
-    store.delete(_MARKER)
+def _marker(timeline: int) -> str:
+    """Each timeline has its own, so that a host that was left behind cannot replace a later finding."""
+    return f"in-doubt.{timeline}.json" if timeline else "in-doubt.json"
 
 
 def _trusted_step(store: Store) -> int:
+    """The step that the run last went back to after a failed spot check, or any earlier one that it went to since."""
     data = store.get(_TRUSTED, 1 << 10)
-    return int(data) if data and data.isdigit() else 0
+    step = int(data) if data and data.isdigit() else 0
+    for start in timelines.read(store):
+        step = start.from_step if start.retracts_from else min(step, start.from_step)
+    return step
 
 
 def refuse_if_in_doubt(store: Store, from_save: int | None) -> None:
@@ -68,7 +70,7 @@ class Retraction(msgspec.Struct, frozen=True):
 
     first_step: int
     position: int  # The index, among all the run's events, of the `started` event that went back.
-    generation: int | None  # The generation of the first layout after that event, if there is one yet.
+    generation: int | None  # The first generation after that event, if there is one yet.
 
 
 def unresolved_doubt(events: Iterable[Event]) -> Failed | None:
@@ -106,7 +108,11 @@ def _scan(events: Sequence[Event]) -> tuple[list[Retraction], Failed | None]:
         if isinstance(event, Failed) and event.in_doubt:
             failure = failure or event
         first = failure.in_doubt[0] if failure and failure.in_doubt else 0
-        if isinstance(event, Started) and event.from_save and event.from_step < first:
+        if isinstance(event, Started) and event.timeline and (event.retracts_from or event.from_step < first):
+            first = min(filter(None, (first, event.retracts_from)))
+            retractions.append(Retraction(first, position, first_generation(first_term(event.timeline), 0)))
+            failure = None
+        elif isinstance(event, Started) and event.from_save and event.from_step < first:  # By an older version.
             generation = next((e.generation for e in events[position:] if isinstance(e, LaidOut)), None)
             retractions.append(Retraction(first, position, generation))
             failure = None

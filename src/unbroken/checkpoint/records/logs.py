@@ -4,7 +4,7 @@ Each coordinator writes one log of events, and together these are the run's hist
 """
 
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import chain, groupby
 from typing import Any
 
@@ -90,6 +90,13 @@ def highest_term(store: Store) -> int:
 def read_terms(store: Store) -> list[list[Event]]:
     """The history, with a list for each coordinator."""
     return [[event for path in paths for event in _read(store, path, Event)] for paths in _paths_by_term(store)]
+
+
+def read_first_segments(store: Store) -> Iterator[list[Event]]:
+    """How each coordinator's log begins. A damaged log is skipped."""
+    for paths in _paths_by_term(store):
+        with suppress(Damaged):
+            yield _read(store, paths[0], Event)
 
 
 def read_backwards(store: Store) -> Iterator[Event]:

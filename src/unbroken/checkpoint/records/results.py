@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from unbroken.errors import Refused
-from unbroken.events import Evaluated, Event, Failed, Stepped
+from unbroken.events import Evaluated, Event, Failed, Started, Stepped
 from unbroken.numerics.digests import Digests, model_hash
 from unbroken.numerics.step_result import StepResult
 
@@ -50,7 +50,8 @@ def binding_results(history: Iterable[Event]) -> RecordedResults:
                 found.steps[event.step] = event
             case Evaluated():
                 found.evaluations[event.step] = event
-            case Failed(in_doubt=(first, _)):  # These steps may be wrong, so their results may change.
+            # These steps may be wrong, so their results may change.
+            case Failed(in_doubt=(first, _)) | Started(retracts_from=first) if first:
                 found.steps = {step: kept for step, kept in found.steps.items() if step < first}
                 found.evaluations = {step: kept for step, kept in found.evaluations.items() if step < first}
     return found

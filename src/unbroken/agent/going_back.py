@@ -1,0 +1,72 @@
+"""--from-save: whether a starting host obeys the flag, and how it takes the run back.
+
+A scheduler runs the same line again whenever a host comes back, so the flag is obeyed once and is then *spent*.
+"""
+
+from msgspec.structs import replace
+
+from unbroken.checkpoint import catalog, timelines
+from unbroken.checkpoint.records import in_doubt
+from unbroken.checkpoint.store import Store
+from unbroken.comm.messages import LAST_TIMELINE
+from unbroken.errors import JobFailed, Refused
+from unbroken.events import Started
+
+
+def is_due(store: Store, step: int | None, timeline: int | None) -> bool:
+    """Whether `--from-save step`, with `--timeline timeline` if that was given, has yet to be obeyed."""
+    return step is not None and _is_due(store, timelines.read(store), step, timeline)
+
+
+def go_back(store: Store, start: Started, timeline: int | None) -> Started | None:
+    """Begins a timeline at `start.from_step`, and returns its event. None if another host has just obeyed the flag."""
+    step = start.from_step
+    while _is_due(store, known := timelines.read(store), step, timeline):
+        if len(known) == LAST_TIMELINE:
+            raise Refused(f"--from-save {step}: a run can go back only {LAST_TIMELINE} times. Use a new --dir.")
+        in_doubt.refuse_if_in_doubt(store, step)
+        failure = in_doubt.marked(store)
+        retracts_from = failure.in_doubt[0] if failure and failure.in_doubt else 0
+        start = replace(start, from_save=True, timeline=len(known) + 1, retracts_from=retracts_from)
+        if catalog.go_back(store, start):
+            return start
+    return None
+
+
+def describe_spent(store: Store, step: int) -> str:
+    again = f"--from-save {step} --timeline {timelines.current(store) + 1}"
+    return f"--from-save {step} has been obeyed already, so it is ignored. To go back there again, use {again}."
+
+
+def refuse_to_follow_after_a_finding(store: Store, timeline: int) -> None:
+    """For a host that was left behind on `timeline`. It may be the faulty one, so it ends as the other hosts did."""
+    if found := [start for start in timelines.read(store)[timeline:] if start.retracts_from]:
+        raise JobFailed(
+            f"While this host was away, a spot check failed, and the run went back to step {found[-1].from_step}. "
+            "If this host and its copy of the job are sound, start it again."
+        )
+
+
+def _is_due(store: Store, known: timelines.Timelines, step: int, timeline: int | None) -> bool:
+    if timeline is not None and timeline > len(known) + 1:
+        raise Refused(f"--timeline {timeline}: the run is on timeline {len(known)}, so the next is {len(known) + 1}.")
+    if timeline is not None and timeline <= len(known) and (used := known[timeline - 1].from_step) != step:
+        raise Refused(f"--timeline {timeline} began at step {used}, not {step}. Use --timeline {len(known) + 1}.")
+    if timeline is None:
+        spent = any(s.from_step == step for s in known) or step in timelines.steps_gone_back_to_without_one(store)
+    else:
+        spent = timeline <= len(known)
+    return not spent or _is_advised(store, step) or _was_undone(store, known, step)
+
+
+def _is_advised(store: Store, step: int) -> bool:
+    """Whether a failed spot check names this checkpoint. Going back to it loses nothing that can be used."""
+    if not (failure := in_doubt.marked(store)) or not failure.in_doubt:
+        return False
+    sound = [saved for saved in catalog.saved_steps(store) if saved < failure.in_doubt[0]]
+    return step == max(sound, default=0) or failure.message.endswith(f"--from-save {step}.")
+
+
+def _was_undone(store: Store, known: timelines.Timelines, step: int) -> bool:
+    """Whether the last going back was to `step` and failed, so that the run stands at a checkpoint from before it."""
+    return bool(known) and known[-1].from_step == step and catalog.is_reinstated(store)
