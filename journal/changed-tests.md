@@ -641,3 +641,5 @@ An independent audit then compared the second version (`_hit_coordinator`, as of
 | Can a fault that missed the coordinator be relabelled? | Not if it hit another host, or came before the layout, more than 0.1 s after it, or after a newer one. A slowdown or a cut between two hosts excuses nothing. After a true hit, the limit is fae5830's. |
 | A deposed coordinator's layout | **Too loose.** Generation 7 is laid out on host 1 at 8 s, and generation 3 on host 2 at 9 s. Host 2 crashes at 9.04 s. A wait of 2 s that begins at 10 s now passes, though host 1 lived throughout. A layout should count only if no earlier one has a higher generation. fae5830's injector makes the same mistake once such a layout has reached it. |
 | Hosts without names of their own | **Too loose.** Without root, or on S3, there is no virtual network, and every coordinator has the machine's name. On a machine named `host0`, any fault of host 0 just after a layout is relabelled. The name should count only on the virtual network. The storm, which needs root, is not affected. |
+
+Both were then tightened as the audit asked, and its two logs are tests in `tests/chaos/test_chaos.py`.

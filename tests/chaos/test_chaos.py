@@ -104,8 +104,26 @@ def test_a_crash_counts_as_the_coordinator_s_though_the_injector_had_not_seen_it
 ) -> None:
     layout = events.LaidOut(9, 1, events.Process("host2", 2), (events.PlacedWorker("w", "host0", 1, (0,), 0),), "1f1b")
     faults = [InjectedFault(at, "crash", (crashed,), until=30), InjectedFault(10, "cut", (0,), 25, workers=("w",))]
-    (wait,) = waits([layout, events.Evicted(12, "w", "silent")], faults, deadline=1, hosts=4)
+    (wait,) = waits([layout, events.Evicted(12, "w", "silent")], faults, deadline=1, hosts=4, named=True)
     assert wait.late == late
+
+
+def _layout(time: float, generation: int, coordinator: str) -> events.LaidOut:
+    workers = (events.PlacedWorker("w", "host0", 1, (0,), 0),)
+    return events.LaidOut(time, generation, events.Process(coordinator, 2), workers, "1f1b")
+
+
+def test_the_crash_of_a_deposed_coordinator_excuses_no_wait() -> None:
+    log = [_layout(8, 7, "host1"), _layout(9, 3, "host2"), events.Evicted(12, "w", "silent")]
+    faults = [InjectedFault(9.04, "crash", (2,), until=30), InjectedFault(10, "cut", (0,), 25, workers=("w",))]
+    (wait,) = waits(log, faults, deadline=1, hosts=4, named=True)
+    assert wait.late
+
+
+def test_a_machine_that_is_named_like_a_virtual_host_excuses_no_wait() -> None:
+    log = [_layout(9.96, 1, "host0"), events.Evicted(13, "w", "silent")]
+    (wait,) = waits(log, [InjectedFault(10, "freeze", (0,), 25, workers=("w",))], deadline=1, hosts=4)
+    assert wait.late
 
 
 @pytest.mark.parametrize(("hosts", "late"), [(2, False), (3, True)])

@@ -31,11 +31,16 @@ class Wait:
         return self.seconds > self.allowed
 
 
-def waits(log: Sequence[events.Event], faults: Sequence[InjectedFault], deadline: float, hosts: int) -> Iterator[Wait]:
-    """A wait ends with the worker's eviction, a layout without it, a pause, an outage, or the end of the fault."""
+def waits(
+    log: Sequence[events.Event], faults: Sequence[InjectedFault], deadline: float, hosts: int, named: bool = False
+) -> Iterator[Wait]:
+    """A wait ends with the worker's eviction, a layout without it, a pause, an outage, or the end of the fault.
+
+    `named` says that the hosts were on the virtual network, where each has a name of its own.
+    """
     ordered = sorted((e for e in log if not isinstance(e, events.Stepped | events.Saved)), key=lambda e: e.time)
     last = max((event.time for event in log), default=0.0)
-    faults = [replace(f, coordinator=f.coordinator or _hit_coordinator(f, ordered)) for f in faults]
+    faults = [replace(f, coordinator=f.coordinator or (named and _hit_coordinator(f, ordered))) for f in faults]
     timeline = Timeline((), faults, hosts)
     outages = [fault.time for fault in faults if not timeline.capacity(fault.time)]  # No host was left to wait.
     for fault in (f for f in faults if f.disables and f.kind != "leave"):
@@ -54,8 +59,11 @@ def waits(log: Sequence[events.Event], faults: Sequence[InjectedFault], deadline
 
 def _hit_coordinator(fault: InjectedFault, ordered: Sequence[events.Event]) -> bool:
     """The injector goes by the last layout that had reached it, which misses one that was made a moment ago."""
-    layouts = [e for e in ordered if isinstance(e, events.LaidOut) and 0 <= fault.time - e.time <= _GRACE]
-    return bool(layouts) and layouts[-1].coordinator.host in map(VirtualNetwork.name, fault.hosts)
+    layouts = [e for e in ordered if isinstance(e, events.LaidOut) and e.time <= fault.time]
+    if not layouts or fault.time - layouts[-1].time > _GRACE:
+        return False
+    deposed = any(layout.generation > layouts[-1].generation for layout in layouts)
+    return not deposed and layouts[-1].coordinator.host in map(VirtualNetwork.name, fault.hosts)
 
 
 def _no_election(faults: Sequence[InjectedFault], fault: InjectedFault, laid_out: float) -> list[float]:

@@ -113,7 +113,8 @@ def _run_reference(file: JobFile, directory: str) -> str:
 def _report(config: ChaosConfig, observed: Observations, against: str, left_out: str) -> ChaosReport:
     """Combines `verify` with the checks and measurements that need the fault log."""
     result = verify(config.settings.directory, against)
-    waits = list(evictions.waits(observed.run_events, observed.faults, config.settings.deadline, config.hosts))
+    deadline, named = config.settings.deadline, not left_out  # Cuts are left out only without the virtual network.
+    waits = list(evictions.waits(observed.run_events, observed.faults, deadline, config.hosts, named))
     steps = [event for event in observed.run_events if isinstance(event, events.Stepped)]
     broken = {promise: list(found) for promise, found in result.findings.items()}
     broken[Promise.MEMBERSHIP] += [_describe_late(wait) for wait in waits if wait.late]
