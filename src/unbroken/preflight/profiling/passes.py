@@ -86,7 +86,10 @@ class LayerRunner:
     def _clock(self) -> float:
         """Seconds, not counting those in which other programs had the processor, so that they do not move a cut."""
         device = self._model.device
-        return device.seconds_between(self._origin, device.mark()) - device.preempted_seconds()
+        while True:  # A preemption between the two readings would count in only one, and turn the clock back.
+            preempted, now = device.preempted_seconds(), device.mark()
+            if device.preempted_seconds() == preempted:
+                return device.seconds_between(self._origin, now) - preempted
 
     def _run_if_differentiable(self, no_gradient: set[int]) -> PassMeasurement | None:
         try:

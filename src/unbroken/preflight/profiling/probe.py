@@ -134,7 +134,7 @@ def _deferrable(split: PassMeasurement | None, unsplit: list[PassMeasurement]) -
     """The seconds that a split defers. 0 unless it keeps the bits, defers a fair share, and shortens what is left."""
     if split is None or split.digest != unsplit[0].digest:
         return 0.0
-    share, times = split.deferred / split.backward, [measurement.backward for measurement in unsplit]
+    share, times = min(split.deferred / split.backward, 1.0), [measurement.backward for measurement in unsplit]
     # A disturbed measurement must not rule the split out, so it is compared with the slowest unsplit pass.
     return share * min(times) if share > _MIN_DEFERRED_SHARE and split.backward - split.deferred < max(times) else 0.0
 
