@@ -643,3 +643,4 @@ An independent audit then compared the second version (`_hit_coordinator`, as of
 | Hosts without names of their own | **Too loose.** Without root, or on S3, there is no virtual network, and every coordinator has the machine's name. On a machine named `host0`, any fault of host 0 just after a layout is relabelled. The name should count only on the virtual network. The storm, which needs root, is not affected. |
 
 Both were then tightened as the audit asked, and its two logs are tests in `tests/chaos/test_chaos.py`.
+The audit checked that change (ddf710a) too. Both logs now fail, the case of seed 11 still passes, and it found no other log that is wrongly excused.
