@@ -58,6 +58,7 @@ simulate: $(READY)
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 1000 --first 21000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 1000 --first 22000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 2500 --first 23000000000
+	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 40000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 5000 --first 30000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 1000 --first 31000000000
 

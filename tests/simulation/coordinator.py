@@ -129,6 +129,8 @@ class Leader(Process):
         if not self.alive:
             return None
         self.eviction_check.tick()
+        if self._ticks % 4 == 0 and self.home.timeline < self.run.checks.timelines.current:
+            self.storage_thread.write_status()
         self.lease.weak, self.lease.yielding = self.machine.weak, self.machine.membership.losing_touch()
         if self.world.now >= self._renew_at:
             self._renew_at = self.world.now + 0.99 * self.lease.renewal_seconds

@@ -50,6 +50,7 @@ class FaultInjector:
 
     def heal(self) -> None:
         self._run.failpoints.clear()
+        self._run.storage.before_write = None
         while self._undos:
             self._undos.pop()()
 
@@ -379,6 +380,56 @@ class FaultInjector:
             shards = catalog.read_manifest(files, checks.saved).shards
             path = self._draw.choice([catalog.manifest_path(checks.saved), *(shard.path for shard in shards)])
             files.delete(path) if self._world.chance(0.5) else files.put(path, files.data[path][:-1])
+
+    # Going back with --from-save.
+
+    def go_back_past_a_host(self) -> None:
+        for host in self._hosts():
+            self._go_back([host], self._put_to_sleep([host, *host.workers, *host.leaders]))
+
+    def go_back_past_a_coordinator(self) -> None:
+        for leader in self._leaders():
+            self._go_back([leader.home], self._put_to_sleep([leader.home, *leader.home.workers, leader]))
+
+    def go_back_past_a_write(self) -> None:
+        """A coordinator freezes in a commit or a clean-up, just before a write that it still makes when it wakes."""
+
+        def freeze(leader: Leader) -> None:
+            wake = self._put_to_sleep([leader.home, *leader.home.workers, leader])
+            self._world.after(0, None, self._go_back, [leader.home], wake)
+
+        self._run.storage.before_write = self._draw.randint(1, 12), freeze
+
+    def go_back_past_a_partition(self) -> None:
+        """The hosts that are cut off may go on training, with or without the store."""
+        side = [host for host in self._run.hosts if host.alive and self._world.chance(0.6)]
+        one = frozenset(host.name for host in side)
+        others = frozenset({f"h{n}" for n in range(len(self._run.hosts) + 99)} - one)
+        others |= {"etcd", self._draw.choice(("etcd", "store"))}
+        cuts = [Cut(one, others), Cut(others, one)]
+        self._run.network.cuts += cuts
+        self._go_back(side, lambda: [self._run.network.cuts.remove(cut) for cut in cuts])
+
+    def repeat_from_save(self) -> None:
+        self._run.user.repeat()
+
+    def _put_to_sleep(self, processes: Sequence[Process]) -> Callable[[], object]:
+        for process in processes:
+            process.freeze()
+        return lambda: [process.thaw() for process in processes]
+
+    def _go_back(self, missed: Sequence[Host], wake: Callable[[], object]) -> None:
+        """The user ends all hosts but the `missed` ones, which `wake` some time after the run has gone back."""
+        ended = [host for host in self._run.hosts if host.alive and host not in missed]
+        for host in ended:
+            host.kill(quietly=self._world.chance(0.3))
+
+        def start_hosts() -> None:
+            for host in ended:
+                self._run.add_host(host.size)
+            self._world.after(self._random_duration(), None, wake)
+
+        self._run.user.go_back(then=start_hosts)
 
     def _in_repair(self, inject: Callable[[Worker], object]) -> None:
         self.kill_in_pass()

@@ -41,7 +41,8 @@ class Host(Process):
     def __init__(self, run: "Run", name: str, workers: int) -> None:
         super().__init__(run.world, name, name)
         self.run, self.size = run, workers
-        self.term = 0
+        self.timeline = run.checks.timelines.current
+        self.term = m.first_term(self.timeline)
         self.powered = self.may_stand = True
         self._seeking = False
         self.stopping_since: float | None = None
@@ -81,6 +82,11 @@ class Host(Process):
         self._stand_at = self.awake + 2 * _DOUBT
 
     def _tick(self) -> None:
+        # As `FinishWatcher` does, for a host that finds no coordinator.
+        looks = self.awake - self._heard > 3 * DEADLINE and self.timeline < self.run.checks.timelines.current
+        told = self.term >= m.first_term(self.timeline + 1)
+        if told or (looks and self.run.network.connects(self, self.run.storage)):
+            return self._start_again()
         for slot in self._slots:
             self._tend(slot)
         self.listen()
@@ -163,6 +169,9 @@ class Host(Process):
 
     def _consider(self, leadership: Leadership) -> None:
         claim, silence = leadership.claim, self.awake - self._heard
+        if claim is not None and m.timeline_of(claim.generation) != self.timeline:
+            left_behind = m.timeline_of(claim.generation) > self.timeline
+            return self._start_again() if left_behind else self._stand_soon(leadership.revision)
         dead = claim is not None and (
             self._refuses(self.run.leaders[claim.address]) or self._stays_in_doubt(leadership)
         )
@@ -180,6 +189,12 @@ class Host(Process):
             self._stand_soon(leadership.revision)
         return None
 
+    def _start_again(self) -> None:
+        if self.alive:
+            self.world.note(self.name, "a host that was left behind started again")
+            self.kill()
+            self.world.after(self.world.about(1.0), None, self.run.add_host, self.size)
+
     def _stand_soon(self, revision: int) -> None:
         if self.may_stand and self.awake >= self._stand_at:
             self._stand_at = self.awake + 0.5
@@ -193,6 +208,8 @@ class Host(Process):
         term = self.term
         with suppress(StoreError):
             term = max(term, highest_term(Client(self.run.storage, self)))
+        if term >= m.first_term(self.timeline + 1):
+            return self._start_again()
         leader = Leader(self.run, self, m.first_generation(term + 1, self.world.random.getrandbits(32)), vacancy)
         if not leader.lease.win(revision):
             return leader.kill()

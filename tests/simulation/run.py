@@ -21,6 +21,7 @@ from tests.simulation.relayed.host import RelayedHost
 from tests.simulation.relayed.sockets import Router
 from tests.simulation.scenario import ENDLESS, EVALUATING, RELAYED, Scenario, scenario_for
 from tests.simulation.store import Storage
+from tests.simulation.user import User
 from tests.simulation.user_errors import UserErrors
 from tests.simulation.worker import Worker
 from tests.simulation.world import Violation, World
@@ -59,6 +60,7 @@ class Run:
         self.errors = UserErrors(self)
         self.network = Network(world)
         self.storage, self.etcd = Storage(world, self.network), Etcd(world, self.network)
+        self.user = User(self)
         self.hosts: list[Host] = []
         self.workers: dict[str, Worker] = {}
         self.leaders: dict[str, Leader] = {}

@@ -62,6 +62,8 @@ LATE_REPORTS = 23 * 10**9
 """The first seed in which workers freeze while the network delays messages."""
 RAISING, BAD_HOST, BUGGY = 20 * 10**9, 21 * 10**9, 22 * 10**9
 """The first seeds with exceptions in the user's code: transient ones, on one host always, and on every host."""
+GOING_BACK = 40 * 10**9
+"""The first seed in which the user goes back with --from-save, while hosts of the earlier run sleep or are cut off."""
 TARGETED = {
     10**9: ("deafen", "slow_worker", "kill_coordinator"),
     2 * 10**9: ("lose_store", "lose_store", "slow_worker", "hiccup"),
@@ -80,6 +82,10 @@ TARGETED = {
     BAD_HOST: ("lose_mount", "lose_mount", "kill_coordinator", "slow_worker", "raise_once"),
     BUGGY: ("plant_bug", "plant_bug", "raise_once", "kill_coordinator", "kill_worker"),
     LATE_REPORTS: ("bad_network", "freeze_worker"),
+    GOING_BACK: (
+        *("go_back_past_a_host", "go_back_past_a_coordinator", "go_back_past_a_write", "go_back_past_a_write"),
+        *("go_back_past_a_partition", "repeat_from_save", "kill_coordinator", "slow_store", "flaky_store"),
+    ),
 }
 """Fixed mixes of faults for cases that random mixes seldom reach, by the first seed of their range."""
 RELAYED = range(6 * 10**9, 7 * 10**9)

@@ -1,23 +1,26 @@
 """A stand-in for coordinator/storage_thread.py. It runs the real catalog and the real history log."""
 
+from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 from tests.simulation.store import Client
 from tests.simulation.world import DEADLINE, Thread
-from unbroken.checkpoint import attempts, catalog
+from unbroken.checkpoint import attempts, catalog, timelines
 from unbroken.checkpoint.manifest import Manifest, claim_path
 from unbroken.checkpoint.records.logs import history_log
-from unbroken.checkpoint.store import Store, StoreError
-from unbroken.comm.messages import SequenceNumber
+from unbroken.checkpoint.store import StoreError
+from unbroken.comm.messages import SequenceNumber, timeline_of
 from unbroken.comm.settings import KEPT
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint
-from unbroken.errors import UnbrokenError
+from unbroken.errors import UnbrokenError, WentBack
 from unbroken.events import Event, Stepped
 
 if TYPE_CHECKING:
     from tests.simulation.coordinator import Leader
 
+T = TypeVar("T")
 _FLUSH_SECONDS = 1.0
 _RETRY_SECONDS = 0.5
 
@@ -30,7 +33,8 @@ class StorageThread:
         self.floor = 0
         """For the checks: the last step that had been reported as saved when the latest finished search began."""
         self._leader, self._machine, self._storage = leader, leader.machine, leader.run.storage
-        self._log = history_log(Client(self._storage, leader), leader.machine.config.generation)
+        self._fence = partial(timelines.Fenced, timeline=timeline_of(leader.machine.config.generation))
+        self._log = history_log(self._fence(Client(self._storage, leader)), leader.machine.config.generation)
         self._events: list[Event] = []
         self._requests: list[FindCheckpoint | CommitCheckpoint] = []
         self._logged = 0
@@ -53,6 +57,14 @@ class StorageThread:
     def clean_up(self, request: CleanUp) -> None:
         self._current, self._needs_clean_up = request.seq, True
         self._cleaner.wake()
+
+    def write_status(self) -> None:
+        """The status itself is not simulated, only that writing it shows whether the run has gone back."""
+        with suppress(StoreError):
+            try:
+                self._fence(Client(self._storage, self._leader)).check()
+            except WentBack:
+                self._leader.post(self._machine.went_back)
 
     def close(self) -> None:
         self.closing = True
@@ -80,6 +92,8 @@ class StorageThread:
                 self._leader.post(self._machine.store_failed, error)
                 self._urgent = True
                 self._leader.world.sleep(_RETRY_SECONDS)
+            except WentBack:
+                return self._leader.post(self._machine.went_back)
             except UnbrokenError as error:
                 self._requests.clear()
                 self._leader.post(self._machine.fail, error)
@@ -88,7 +102,7 @@ class StorageThread:
         leader, machine, storage = self._leader, self._machine, self._storage
         for request in (request for request in requests if isinstance(request, FindCheckpoint)):
             floor = leader.run.checks.saved
-            checkpoint = storage.run(leader, self._find)
+            checkpoint = self._ask(self._find)
             self.floor = floor
             self._requests.remove(request)
             leader.post(machine.found, checkpoint)
@@ -104,13 +118,16 @@ class StorageThread:
             if storage.holds_a_commit:
                 self._die_during_commit(commit)
                 return
-            newest = storage.run(leader, partial(attempts.commit, manifest=commit.manifest, seq=commit.seq))
+            newest = self._ask(partial(attempts.commit, manifest=commit.manifest, seq=commit.seq))
             self._needs_clean_up = True
             self._cleaner.wake()
             self._requests.remove(commit)
             leader.world.paths["checkpoint commit overtaken by a rival's"] += newest > commit.manifest.step
             leader.world.paths["checkpoint commit forestalled by a successor's claim"] += newest == 0
             leader.post(machine.checkpoint_committed, commit.manifest, newest)
+
+    def _ask(self, work: Callable[[timelines.Fenced], T]) -> T:
+        return self._storage.run(self._leader, lambda store: work(self._fence(store)))
 
     def _die_during_commit(self, commit: CommitCheckpoint) -> None:
         """Kills the coordinator before or after it claims the checkpoint. The rest of its commit lands much later."""
@@ -122,8 +139,9 @@ class StorageThread:
         storage.delayed.append(partial(attempts.commit, storage.files, manifest, commit.seq))
         self._leader.kill()
 
-    def _find(self, store: Store) -> Manifest | UnbrokenError | None:
+    def _find(self, store: timelines.Fenced) -> Manifest | UnbrokenError | None:
         try:
+            catalog.settle(store)
             checkpoint = catalog.newest_checkpoint(store)
             for shard in (
                 checkpoint.shards if checkpoint and checkpoint.step >= self._machine.config.profile.steps else ()
@@ -132,7 +150,9 @@ class StorageThread:
         except StoreError:
             raise
         except UnbrokenError as error:
+            store.check()
             return error
+        store.check()
         return checkpoint
 
     def _clean(self) -> None:
@@ -142,8 +162,10 @@ class StorageThread:
                 self._cleaner.wait()
             self._needs_clean_up, seq, failure = False, self._current, None
             try:
-                self._storage.run(self._leader, partial(attempts.clean_up, keep=KEPT, current=seq))
+                self._ask(partial(attempts.clean_up, keep=KEPT, current=seq))
                 refused.discard(seq)
+            except WentBack:
+                return self._leader.post(self._machine.went_back)
             except UnbrokenError as error:
                 failure = error
                 refused.add(seq)

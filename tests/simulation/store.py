@@ -10,6 +10,7 @@ from unbroken.checkpoint.store import Store, StoreError
 
 T = TypeVar("T")
 _PAUSES = 3
+_SHARED = ("saves/", "receipts/", "claims/", "set-aside/")
 
 
 class Files:
@@ -60,6 +61,8 @@ class Storage(Process):
         """Whether the next checkpoint commit is to outlive its coordinator, and go into `delayed`."""
         self.delayed: list[Callable[[], object]] = []
         """Requests of dead processes. They land at the worst moment, which is just after a delete."""
+        self.before_write: tuple[int, Callable[[Any], None]] | None = None
+        """A fault that hits a coordinator just before the Nth write from now of a commit or a clean-up."""
         self._network = network
 
     def request(self, client: Process, method: str, *arguments: Any) -> Any:
@@ -90,6 +93,14 @@ class Storage(Process):
             if (silence := silence + DEADLINE / 10) > DEADLINE:
                 on_silence(StoreError("The store has not answered."), silence)
 
+    def count_write(self, client: Process) -> None:
+        if self.before_write:
+            left, inject = self.before_write
+            self.before_write = (left - 1, inject) if left > 1 else None
+            if left == 1:
+                inject(client)
+                self.world.sleep(0)
+
     def wait(self, extra: float = 0.0) -> None:
         """Blocks for the latency of one request."""
         self.world.sleep(self.world.about(self.latency) + extra)
@@ -114,6 +125,8 @@ class Client:
             self._pauses -= 1
             self._storage.wait()
         self._has_asked = True
+        if method not in ("get", "list") and arguments[0].startswith(_SHARED) and self._process.name.startswith("c"):
+            self._storage.count_write(self._process)
         return self._storage.request(self._process, method, *arguments)
 
 

@@ -16,6 +16,7 @@ from tests.simulation.run import simulate
 from tests.simulation.scenario import (
     DEEP_TWO_WAY,
     EVALUATING,
+    GOING_BACK,
     KINDS,
     LATE_REPORTS,
     OFFLOADS,
@@ -54,6 +55,11 @@ _PATHS = (
     *(f"failpoint: {point}" for point in ("catching up", "sending state", "sending to a learner")),
     *(f"fault: {kind}" for kind in KINDS),
 )
+_GOING_BACK_PATHS = (
+    *("went back to the same step again", "crashed while going back", "a spent --from-save was given again"),
+    *("a coordinator that was left behind went on", "a host that was left behind started again"),
+    *(f"fault: {kind}" for kind in TARGETED[GOING_BACK]),
+)
 _CHUNK_PATHS = [
     f"offload in {name}, {chunk} chunk" for name in get_args(Schedule) for chunk in ("first", "inner", "last")
 ]
@@ -75,8 +81,9 @@ _OFFLOAD_PATHS = (
         (VARYING_SPEEDS[:300], _OFFLOAD_PATHS),
         (TWO_WAY[:100], _TWO_WAY_PATHS),
         (DEEP_TWO_WAY[70:100], ("layout: two-way", "repair")),
+        (range(GOING_BACK, GOING_BACK + 90), _GOING_BACK_PATHS),
     ],
-    ids=["steady", "varying speeds", "two-way", "deep-two-way"],
+    ids=["steady", "varying speeds", "two-way", "deep-two-way", "going back"],
 )
 def test_the_invariants_hold_in_a_sample_that_reaches_the_required_paths(
     seeds: range, required: tuple[str, ...]
@@ -179,7 +186,7 @@ _TRIED_FIRST = {
 def test_a_planted_bug_is_caught(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
     bug = BUGS[name]
     bug.plant(monkeypatch.setattr)
-    targeted = bug.needs in ("hold_commit", "freeze_before_failover")
+    targeted = bug.needs in ("hold_commit", "freeze_before_failover", "go_back_past_a_write")
     sample = VARYING_SPEEDS[:3000] if bug.needs in OFFLOADS else _targeted_at(bug.needs) if targeted else range(3000)
     seeds = (seed for seed in sorted(sample, key=lambda seed: seed != _TRIED_FIRST.get(name)) if workers_for(seed) < 12)
     seeds = (seed for seed in seeds if not bug.needs or bug.needs in scenario_for(seed, random.Random(seed)).kinds)

@@ -7,10 +7,11 @@ from msgspec.structs import replace
 
 from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.records import in_doubt
+from unbroken.checkpoint.records.logs import read_first_segments
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import LAST_TIMELINE
 from unbroken.errors import JobFailed, Refused
-from unbroken.events import Started
+from unbroken.events import Failed, LaidOut, Started
 
 
 def is_due(store: Store, step: int | None, timeline: int | None) -> bool:
@@ -53,10 +54,21 @@ def _is_due(store: Store, known: timelines.Timelines, step: int, timeline: int |
     if timeline is not None and timeline <= len(known) and (used := known[timeline - 1].from_step) != step:
         raise Refused(f"--timeline {timeline} began at step {used}, not {step}. Use --timeline {len(known) + 1}.")
     if timeline is None:
-        spent = any(s.from_step == step for s in known) or step in timelines.steps_gone_back_to_without_one(store)
+        spent = any(s.from_step == step for s in known) or step in _obeyed_by_older_versions(store)
     else:
         spent = timeline <= len(known)
     return not spent or _is_advised(store, step) or _was_undone(store, known, step)
+
+
+def _obeyed_by_older_versions(store: Store) -> set[int]:
+    """The steps that the run went back to before timelines existed. Only the history shows them."""
+    return {
+        events[0].from_step
+        for events in read_first_segments(store)
+        if events and isinstance(events[0], Started) and events[0].from_save and not events[0].timeline
+        if any(isinstance(event, LaidOut) for event in events)
+        if not any(isinstance(event, Failed) and event.status == Refused.status for event in events)
+    }
 
 
 def _is_advised(store: Store, step: int) -> bool:

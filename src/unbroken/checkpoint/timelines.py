@@ -14,11 +14,10 @@ from itertools import count, takewhile
 
 import msgspec
 
-from unbroken.checkpoint.records.logs import decoding, read_first_segments
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import first_generation, first_term
-from unbroken.errors import Refused, WentBack
-from unbroken.events import Failed, LaidOut, Started
+from unbroken.errors import Damaged, WentBack
+from unbroken.events import Evaluated, Event, Saved, Started, Stepped
 
 Timelines = Sequence[Started]
 """The events that began timelines 1, 2 and so on. So its length is the number of the current timeline."""
@@ -51,15 +50,11 @@ def is_retracted(timelines: Timelines, timeline: int, step: int) -> bool:
     return any(0 < later.retracts_from <= step for later in timelines[timeline:])
 
 
-def steps_gone_back_to_without_one(store: Store) -> set[int]:
-    """The values of --from-save that a version without timelines obeyed. Only the history shows them."""
-    return {
-        events[0].from_step
-        for events in read_first_segments(store)
-        if events and isinstance(events[0], Started) and events[0].from_save and not events[0].timeline
-        if any(isinstance(event, LaidOut) for event in events)
-        if not any(isinstance(event, Failed) and event.status == Refused.status for event in events)
-    }
+def stands(timelines: Timelines, timeline: int, event: Event) -> bool:
+    """False for a retracted result of `timeline`, and for the report of a checkpoint that has been abandoned."""
+    if isinstance(event, Stepped | Evaluated):
+        return not is_retracted(timelines, timeline, event.step)
+    return not (isinstance(event, Saved) and is_abandoned(timelines, timeline, event.step))
 
 
 class Fenced:
@@ -97,8 +92,10 @@ class Fenced:
 
 def _read_start(store: Store, number: int) -> Started | None:
     data = store.get(_path(number), _LARGEST)
-    with decoding(_path(number)):
+    try:
         return None if data is None else msgspec.json.decode(data, type=Started)
+    except (msgspec.DecodeError, ValueError, RecursionError):
+        raise Damaged(f"The run's record is damaged: {_path(number)} cannot be read. Put the file back.") from None
 
 
 def _path(number: int) -> str:

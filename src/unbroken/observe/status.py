@@ -1,6 +1,7 @@
 """`unbroken status`: reads a run's current state. A run counts as live only if it is seen to write to its store."""
 
 import time
+from collections.abc import Iterator
 from datetime import timedelta
 from typing import Literal
 
@@ -45,7 +46,7 @@ def status(directory: str) -> StatusReport:
     if not latest.step:  # A coordinator that has just started writes a status before it has found the checkpoints.
         latest = msgspec.structs.replace(latest, step=saved, saved=saved)
     step, loss = _progress(store, latest, dead)
-    evaluations = (event for event in read_backwards(store) if isinstance(event, Evaluated))
+    evaluations = (event for event in _results_backwards(store) if isinstance(event, Evaluated))
     return StatusReport(
         state="dead" if dead else latest.state,
         live=latest.live and not dead,
@@ -100,9 +101,19 @@ def _progress(store: Store, latest: Status, dead: bool) -> tuple[int, float | No
     """
     if not dead and (latest.loss is not None or not latest.step):
         return latest.step, latest.loss
-    reported = (event for event in read_backwards(store) if isinstance(event, Stepped))
+    reported = (event for event in _results_backwards(store) if isinstance(event, Stepped))
     last = next((e for e in reported if dead or min(latest.saved, latest.step) <= e.step <= latest.step), None)
     return (last.step, last.loss) if last else (0 if latest.loss is None else latest.step, latest.loss)
+
+
+def _results_backwards(store: Store) -> Iterator[Stepped | Evaluated]:
+    """The results that led to the run's present state, so without those that --from-save went back from."""
+    went_back_to = None
+    for event in read_backwards(store):
+        if isinstance(event, Started) and event.from_save and went_back_to is None:
+            went_back_to = event.from_step
+        elif isinstance(event, Stepped | Evaluated) and (went_back_to is None or event.step <= went_back_to):
+            yield event
 
 
 def _latest_status(store: Store) -> Status:

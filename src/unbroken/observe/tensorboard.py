@@ -2,11 +2,14 @@
 
 The files are numbered, created atomically and never changed. Each file's header records how far into the history it
 reaches, so any writer can continue from the last file. If two writers race for a number, only one succeeds.
+
+When the run goes back, some points may no longer be true. Then all are written again, and the old files are deleted.
 """
 
 import io
 import math
 import sys
+import time
 from collections.abc import Iterator
 from typing import Any
 
@@ -16,6 +19,7 @@ from tensorboard.summary.writer.record_writer import RecordWriter
 
 from unbroken import events
 from unbroken.agent.linux import die_with_parent
+from unbroken.checkpoint import timelines
 from unbroken.checkpoint.records.logs import Bookmarks, read_new_events
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.errors import Damaged, UnbrokenError
@@ -32,6 +36,8 @@ class _Cursor(msgspec.Struct, frozen=True):
 
     bookmarks: Bookmarks = {}
     totals: Totals = msgspec.field(default_factory=Totals)
+    timeline: int = 0
+    first_file: int = 0  # The files before this number are of earlier timelines.
 
 
 def update_event_files(store: Store) -> int:
@@ -40,12 +46,18 @@ def update_event_files(store: Store) -> int:
         paths = [path for path in store.list(FOLDER) if path.startswith(_PREFIX)]
         cursor = _read_cursor(store, paths[-1]) if paths else _Cursor()
         number = int(paths[-1].removeprefix(_PREFIX)) + 1 if paths else 0
-        if all(store.create(f"{_PREFIX}{n:08}", data) for n, data in enumerate(_files(store, cursor), number)):
+        if (timeline := timelines.current(store)) != cursor.timeline:
+            cursor = _Cursor(timeline=timeline, first_file=number)
+        files = _files(store, cursor, purge=0 < number == cursor.first_file)
+        if all(store.create(f"{_PREFIX}{n:08}", data) for n, data in enumerate(files, number)):
+            for path in (path for path in paths if path < f"{_PREFIX}{cursor.first_file:08}"):
+                store.delete(path)
             return cursor.totals.step
 
 
-def _files(store: Store, cursor: _Cursor) -> Iterator[bytes]:
-    records: list[Any] = []
+def _files(store: Store, cursor: _Cursor, purge: bool) -> Iterator[bytes]:
+    """With `purge`, a running TensorBoard is told to forget its points. Some of its readers ignore the first START."""
+    records: list[Any] = [Record(wall_time=time.time(), step=0, session_log={"status": "START"})] * (2 * purge)
     for new_events, remaining in read_new_events(store, cursor.bookmarks):
         for event in new_events:
             records += _records(event, cursor.totals)

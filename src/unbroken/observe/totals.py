@@ -17,7 +17,7 @@ class Totals(msgspec.Struct):
     steps: int = 0
     tokens: float = 0.0
     evaluated: int = -1  # The highest step evaluated.
-    saved: int = 0  # The highest step checkpointed.
+    saved: int = 0  # The step of the newest checkpoint.
     saved_at: float = 0.0
     workers: int = 0
     stages: int = 0
@@ -60,6 +60,8 @@ class Totals(msgspec.Struct):
             case events.Started():
                 self._charge("down", event.time)
                 self.steps, self.use, self.coordinator = event.steps, "starting", None
+                if event.from_save and event.from_step != self.saved:
+                    self.saved, self.saved_at = event.from_step, event.time
             case events.Evicted():
                 self.evictions += 1
                 self._set_cause("faults")

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 from tests.simulation.arithmetic import reference
 from tests.simulation.checks.capacity import CapacityCheck
 from tests.simulation.checks.evictions import has_reason
+from tests.simulation.checks.timelines import TimelineCheck
 from tests.simulation.checks.unreported import UnreportedCheck
 from tests.simulation.scenario import CORRUPTING
 from tests.simulation.world import Violation
@@ -54,6 +55,7 @@ class Checks:
         self.placed: dict[int, set[str]] = {}
         """The workers of each generation's layout."""
         self.capacity, self.unreported = CapacityCheck(run), UnreportedCheck(run)
+        self.timelines = TimelineCheck(run)
         self._run, self._paths, self._files = run, run.world.paths, run.storage.files
         self._reference = reference(run.scenario.shape)
         self._furthest = 0
@@ -112,6 +114,7 @@ class Checks:
         elif isinstance(effect, Send) and isinstance(effect.message, m.Assign):
             self._paths["restore with more readers"] += leader.machine.recovery.restore.readers > 1
             self._assigned(effect.message)
+            self.timelines.assigned(effect.message)
 
     def _assigned(self, command: m.Assign) -> None:
         generation, layout, paths = command.seq.generation, command.layout, self._paths
@@ -149,6 +152,8 @@ class Checks:
             self._decided.add(attempt)
 
     def _event(self, leader: "Leader", event: events.Event) -> None:
+        if not self.timelines.counts(leader, event):
+            return
         match event:
             case events.Stepped():
                 self._stepped(event)
@@ -221,6 +226,11 @@ class Checks:
 
     def _stored(self, path: str) -> None:
         self.capacity.stored(path)
+        if start := self.timelines.stored(path):
+            self.saved = self._furthest = start.from_step
+            # A coordinator that is still running may prune the checkpoint between the host's check and its write.
+            self.damaged |= bool(start.from_step) and manifest_path(start.from_step) not in self._files.data
+            self._check_newest_checkpoint()
         if path.startswith("claims/") and self._files.get(path) == b"":
             self._paths["a lost coordinator's checkpoint aborted"] += 1
         if path in self._needed or path.endswith("manifest.json"):
@@ -244,6 +254,7 @@ class Checks:
                 "checkpoints",
                 f"the newest checkpoint, of step {checkpoint.step}, is wrong or older than step {self.saved}",
             )
+        self.timelines.check_newest(checkpoint)
         self._needed = {manifest_path(checkpoint.step), *(shard.path for shard in checkpoint.shards)}
 
     def _check_history(self, step: int) -> None:

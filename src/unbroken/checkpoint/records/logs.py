@@ -11,9 +11,10 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from unbroken.checkpoint import timelines
 from unbroken.checkpoint.records.results import RecordedResults, binding_results
 from unbroken.checkpoint.store import Store
-from unbroken.comm.messages import term_of
+from unbroken.comm.messages import term_of, timeline_of
 from unbroken.errors import Damaged
 from unbroken.events import Event, Stepped
 from unbroken.numerics.digests import Digests
@@ -100,8 +101,8 @@ def read_first_segments(store: Store) -> Iterator[list[Event]]:
 
 
 def read_backwards(store: Store) -> Iterator[Event]:
-    for path in reversed(store.list("history")):
-        yield from reversed(_read(store, path, Event))
+    for events in _segments_backwards(store):
+        yield from reversed(events)
 
 
 def read_recorded_results(store: Store, step: int, going_back: bool) -> RecordedResults:
@@ -122,18 +123,23 @@ def _read_since(store: Store, paths: list[str], step: int) -> Iterator[Event]:
 
 
 def read_new_events(store: Store, bookmarks: Bookmarks) -> Iterator[tuple[list[Event], int]]:
-    """Yields each segment's events past the `bookmarks`, and the number of segments left. Advances the bookmarks."""
-    segments = list(_segments(store))
+    """Yields each segment's events past the `bookmarks`, and the number of segments left. Advances the bookmarks.
+
+    Events that no longer stand are left out. So a reader must start again when a new timeline begins.
+    """
+    segments, known = list(_segments(store)), timelines.read(store)
     # A new coordinator omits events that it knows to be stored, so when its log appears, all older logs are read again.
     # Otherwise only the latest few logs can have grown, or a log that has a new segment.
     unseen = {log for _, log, number in segments if number > bookmarks.get(log, (-1,))[0]}
     growing = unseen.union(bookmarks if unseen - bookmarks.keys() else sorted(bookmarks)[-_LIVE_LOGS:])
     due = [(path, log, n) for path, log, n in segments if log in growing and n >= bookmarks.get(log, (0,))[0]]
+    reached = max(map(_timeline_of_log, bookmarks), default=0)  # Writes of earlier timelines come too late now.
+    due = [(path, log, number) for path, log, number in due if _timeline_of_log(log) >= reached]
     for done, (path, log, number) in enumerate(due, 1):
         events, (last, seen) = _read(store, path, Event), bookmarks.get(log, (0, 0))
         seen = seen if number == last else 0
         bookmarks[log] = number, max(len(events), seen)
-        yield events[seen:], len(due) - done
+        yield _standing(known, path, events[seen:]), len(due) - done
 
 
 def read_evidence(store: Store) -> Iterator[Evidence]:
@@ -150,8 +156,8 @@ def last_evidence_segments(store: Store, workers: Sequence[str]) -> list[bytes |
 def read_steps(store: Store, steps: range) -> list[Stepped]:
     """The events of those `steps` that are in the history, in order. It reads backwards, so suits recent steps."""
     found: dict[int, Stepped] = {}
-    for path in reversed(store.list("history")):
-        found = {e.step: e for e in _read(store, path, Event) if isinstance(e, Stepped) and e.step in steps} | found
+    for events in _segments_backwards(store):
+        found = {e.step: e for e in events if isinstance(e, Stepped) and e.step in steps} | found
         if len(found) == len(steps):
             break
     return [found[step] for step in sorted(found)]
@@ -164,6 +170,22 @@ def decoding(path: str) -> Iterator[None]:
         yield
     except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise Damaged(f"The run's record is damaged: {path} cannot be read ({error}).") from None
+
+
+def _segments_backwards(store: Store) -> Iterator[list[Event]]:
+    paths, known = store.list("history"), timelines.read(store)
+    return (_standing(known, path, _read(store, path, Event)) for path in reversed(paths))
+
+
+def _standing(known: timelines.Timelines, path: str, events: list[Event]) -> list[Event]:
+    """The `events` of the segment at `path`, without those that a later timeline has taken back."""
+    timeline = _timeline_of_log(path)
+    return [event for event in events if timelines.stands(known, timeline, event)]
+
+
+def _timeline_of_log(path: str) -> int:
+    generation = path.removeprefix("history/")[:20]
+    return timeline_of(int(generation)) if generation.isdecimal() else 0
 
 
 def _paths_by_term(store: Store) -> list[list[str]]:

@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Callable
 
+from unbroken.checkpoint import timelines
 from unbroken.checkpoint.records.logs import Bookmarks, read_new_events
 from unbroken.checkpoint.records.run import Status, read_status
 from unbroken.checkpoint.store import open_store
@@ -62,9 +63,13 @@ class StoreReader:
 
     def _read_history(self) -> None:
         bookmarks: Bookmarks = {}
+        timeline = 0
         while self._wanted.wait():
             self._wanted.clear()
             try:
+                if (current := timelines.current(self._store)) != timeline:  # Some of the summary may be taken back.
+                    with self._summary_lock:
+                        timeline, bookmarks, self._summary, self._unread = current, {}, Summary(), 1
                 for new_events, remaining in read_new_events(self._store, bookmarks):
                     with self._summary_lock:
                         # Once caught up, a few new segments are normal and are not reported as a backlog.

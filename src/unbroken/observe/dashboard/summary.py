@@ -65,6 +65,7 @@ class Summary:
         self.stages: dict[str, int] = {}  # Each worker's last stage, including recently lost workers.
         self.last: events.Stepped | None = None
         self.eval_loss: float | None = None
+        self._evaluated = -1  # The step of `eval_loss`.
         self.eval_seconds = 0.0  # Duration of the last step that included an evaluation.
         self.ended: events.Finished | events.Failed | None = None
         self._width, self._elapsed = 1, 0.0  # Steps per point of `overall`, and seconds put in points so far.
@@ -73,7 +74,7 @@ class Summary:
     def add(self, event: events.Event) -> None:
         failovers, workers = self.totals.failovers, self.totals.workers
         if not self.totals.add(event):
-            return
+            return self._follow_repeat(event)
         match event:
             case events.Stepped():
                 self._add_step(event)
@@ -81,7 +82,7 @@ class Summary:
                 for point in self._points_of(event.step):
                     point.mark("saved")
             case events.Evaluated():
-                self.eval_loss = event.loss
+                self.eval_loss, self._evaluated = event.loss, event.step
                 for point in self._points_of(event.step):
                     point.eval_loss = event.loss
             case events.LaidOut():
@@ -98,11 +99,21 @@ class Summary:
                 self._note(event, "restored", f"the checkpoint of step {event.step}")
             case events.Started():
                 self.ended = None
+                if event.from_save:
+                    self.last, self.eval_loss, self._evaluated = None, None, -1
                 self._note(event, "started", f"from step {event.from_step}")
             case events.Warned():
                 self._note(event, "warning", event.message)
             case events.Finished() | events.Failed():
                 self.ended = event
+        return None
+
+    def _follow_repeat(self, event: events.Event) -> None:
+        """After --from-save, the latest results are those of steps that the charts have already."""
+        if isinstance(event, events.Stepped) and (self.last is None or event.step > self.last.step):
+            self.last = event
+        elif isinstance(event, events.Evaluated) and event.step > self._evaluated:
+            self.eval_loss, self._evaluated = event.loss, event.step
 
     def _add_step(self, event: events.Stepped) -> None:
         elapsed, loss = self.totals.elapsed, event.loss

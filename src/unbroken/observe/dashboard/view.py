@@ -70,7 +70,8 @@ def view(name: str, summary: Summary, status: Status | None, status_age: float, 
     if health in ("starting", "recovering", "paused", "stalled", "stale") and idle > 0:
         use: Use = "down" if health == "stale" else "faults" if totals.use == "training" else totals.use
         seconds[use] = seconds.get(use, 0.0) + idle
-    step = (status.step or totals.saved) if status and (unread or health != "stale") else totals.step
+    recorded = last.step if last else totals.saved
+    step = (status.step or totals.saved) if status and (unread or health != "stale") else recorded
     return View(
         name=name,
         time=now,
