@@ -3,6 +3,8 @@
 A scheduler runs the same line again whenever a host comes back, so the flag is obeyed once and is then *spent*.
 """
 
+from contextlib import suppress
+
 from msgspec.structs import replace
 
 from unbroken.checkpoint import catalog, timelines
@@ -10,7 +12,7 @@ from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import read_first_segments
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import LAST_TIMELINE
-from unbroken.errors import JobFailed, Refused
+from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.events import Failed, LaidOut, Started
 
 
@@ -29,8 +31,12 @@ def go_back(store: Store, start: Started, timeline: int | None) -> Started | Non
         failure = in_doubt.marked(store)
         retracts_from = failure.in_doubt[0] if failure and failure.in_doubt else 0
         start = replace(start, from_save=True, timeline=len(known) + 1, retracts_from=retracts_from)
-        if catalog.go_back(store, start):
-            return start
+        try:
+            if catalog.go_back(store, start):
+                return start
+        except (Refused, Damaged):
+            if timelines.current(store) == len(known):  # Otherwise another host was moving the checkpoints.
+                raise
     return None
 
 
@@ -81,4 +87,8 @@ def _is_advised(store: Store, step: int) -> bool:
 
 def _was_undone(store: Store, known: timelines.Timelines, step: int) -> bool:
     """Whether the last going back was to `step` and failed, so that the run stands at a checkpoint from before it."""
-    return bool(known) and known[-1].from_step == step and catalog.is_reinstated(store)
+    if not known or known[-1].from_step != step or (newest := max(catalog.saved_steps(store), default=0)) <= step:
+        return False
+    with suppress(Damaged):
+        return catalog.read_manifest(store, newest).timeline < len(known)
+    return False

@@ -101,12 +101,12 @@ def run_agent(
         network = Network(keys, settings)
         network.listen(zmq.PULL)[0].close()  # Refuses a bad --bind once, rather than in each worker.
         # Only a host that has passed every check may take the run back.
-        if settings.from_save is not None:
-            start = retry(lambda: going_back.go_back(store, started, settings.timeline))
-            settings = replace(settings, from_save=None)
-            resumed = retry(lambda: _started_event(settings, preflight.profile.steps, store, dashboard))
-            started = start or resumed
-        timeline = retry(lambda: _announce(started, flag, store, feed))
+        go_back = partial(going_back.go_back, store, started, settings.timeline)
+        start = None if settings.from_save is None else retry(go_back)
+        settings = replace(settings, from_save=None)
+        timeline = start.timeline if start else retry(lambda: timelines.current(store))
+        started = start or retry(lambda: _started_event(settings, preflight.profile.steps, store, dashboard))
+        retry(lambda: _announce(started, flag, store, feed))
         _warn_of_risks(settings, etcd, feed, local)
         term = retry(lambda: _highest_term(store, timeline))
         candidacy = _candidacy(settings, credentials, preflight.profile, term, started, local)
@@ -143,14 +143,12 @@ def _started_event(settings: Settings, steps: int, store: Store, dashboard: str 
     return events.Started(time.time(), settings.etcd, from_step, dashboard, steps)
 
 
-def _announce(started: events.Started, from_save: int | None, store: Store, feed: EventFeed) -> int:
-    """Shows `started`, and says so if it does not start where --from-save asks. Returns this host's timeline."""
-    timeline = started.timeline or timelines.current(store)
+def _announce(started: events.Started, from_save: int | None, store: Store, feed: EventFeed) -> None:
+    """Shows `started`, and says so if it does not start where --from-save asks."""
     warning = "" if from_save in (None, started.from_step) else going_back.describe_spent(store, from_save or 0)
     feed.put(replace(started, from_save=from_save == started.from_step))
     if warning:
         feed.warn(warning)
-    return timeline
 
 
 def _highest_term(store: Store, timeline: int) -> int:

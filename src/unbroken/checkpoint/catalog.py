@@ -192,14 +192,6 @@ def reinstate(store: Store, up_to: float = math.inf) -> None:
                 commit(store, manifest)
 
 
-def is_reinstated(store: Store) -> bool:
-    """Whether the newest checkpoint is one that the run had gone back from."""
-    with suppress(Damaged):
-        if steps := saved_steps(store):
-            return is_abandoned(timelines.read(store), read_manifest(store, steps[-1]).timeline, steps[-1])
-    return False
-
-
 def _move_aside(store: Store, known: Timelines, step: int) -> bool:
     """Frees the path of the manifest of `step`, unless the checkpoint counts. One that cannot be read is dropped."""
     if not is_abandoned(known, 0, step):

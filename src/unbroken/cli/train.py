@@ -57,6 +57,7 @@ def _run_agent(args: Namespace, token: str) -> int:
     from unbroken.observe.sidecars import sidecars
 
     settings = flags.host_settings(args, memory_share(args.workers))
+    stdout = os.dup(sys.stdout.fileno())  # `display` redirects it.
     with (
         suppress(WentBack),
         display(args.json) as print_event,
@@ -64,6 +65,7 @@ def _run_agent(args: Namespace, token: str) -> int:
     ):
         return run_agent(settings, token, show, dashboard=url)
     # A new process keeps nothing of the timeline that the run has left, and loads and checks the job afresh.
+    os.dup2(stdout, sys.stdout.fileno())
     return os.execv(sys.executable, [sys.executable, "-P", "-m", "unbroken", *sys.argv[1:]])
 
 

@@ -1,9 +1,9 @@
 """Converts a run's history to TensorBoard event files in which every point appears exactly once.
 
-The files are numbered, created atomically and never changed. Each file's header records how far into the history it
+The files are numbered, created atomically and not added to. Each file's header records how far into the history it
 reaches, so any writer can continue from the last file. If two writers race for a number, only one succeeds.
 
-When the run goes back, some points may no longer be true. Then all are written again, and the old files are deleted.
+When the run goes back, some points may no longer be true. Then all are written again, and the old files are emptied.
 """
 
 import io
@@ -37,7 +37,6 @@ class _Cursor(msgspec.Struct, frozen=True):
     bookmarks: Bookmarks = {}
     totals: Totals = msgspec.field(default_factory=Totals)
     timeline: int = 0
-    first_file: int = 0  # The files before this number are of earlier timelines.
 
 
 def update_event_files(store: Store) -> int:
@@ -46,12 +45,13 @@ def update_event_files(store: Store) -> int:
         paths = [path for path in store.list(FOLDER) if path.startswith(_PREFIX)]
         cursor = _read_cursor(store, paths[-1]) if paths else _Cursor()
         number = int(paths[-1].removeprefix(_PREFIX)) + 1 if paths else 0
-        if (timeline := timelines.current(store)) != cursor.timeline:
-            cursor = _Cursor(timeline=timeline, first_file=number)
-        files = _files(store, cursor, purge=0 < number == cursor.first_file)
+        timeline = timelines.current(store)
+        outdated = paths if timeline != cursor.timeline else []
+        cursor = cursor if timeline == cursor.timeline else _Cursor(timeline=timeline)
+        files = _files(store, cursor, purge=bool(outdated))
         if all(store.create(f"{_PREFIX}{n:08}", data) for n, data in enumerate(files, number)):
-            for path in (path for path in paths if path < f"{_PREFIX}{cursor.first_file:08}"):
-                store.delete(path)
+            for path in outdated:
+                store.put(path, b"")  # A running TensorBoard would stop at a file that has been deleted.
             return cursor.totals.step
 
 

@@ -1,0 +1,140 @@
+"""--from-save is obeyed once, and a host that was left behind starts again instead of bringing its state along."""
+
+import re
+import signal
+from pathlib import Path
+
+import pytest
+
+from tests.agent.test_checkers import finding
+from tests.checkpoint.test_timelines import save
+from tests.simulation.store import Files
+from tests.support.checkpoint_runs import assert_exact, last, start
+from tests.support.harness import Command
+from tests.support.servers import EtcdCluster
+from unbroken import events
+from unbroken.agent import going_back
+from unbroken.checkpoint import catalog, timelines
+from unbroken.checkpoint.records import in_doubt, logs
+from unbroken.checkpoint.store import Store
+from unbroken.errors import JobFailed, Refused
+
+
+def obeys(store: Store, step: int, timeline: int | None = None) -> bool:
+    due = going_back.is_due(store, step, timeline)
+    assert due == bool(going_back.go_back(store, events.Started(0, "", step, None, 10**6), timeline))
+    catalog.settle(store)
+    return due
+
+
+def advice(store: Store, first: int, last: int) -> int:
+    """Makes a spot check fail, and returns the --from-save of its message."""
+    failure = in_doubt.mark(store, finding(first, last), catalog.saved_steps(store), timelines.current(store))
+    return int(failure.message.rpartition("--from-save ")[2].rstrip("."))
+
+
+def test_a_flag_stays_spent_when_its_checkpoint_is_gone_and_after_another_flag() -> None:
+    save(files := Files(), 0, 100, 200, 300)
+    assert obeys(files, 100) and not obeys(files, 100)
+    save(files, 1, 400, 500, 600, 700)
+    catalog.clean(files)
+    assert 100 not in catalog.saved_steps(files) and not obeys(files, 100)
+    assert obeys(files, 600) and not obeys(files, 100) and catalog.saved_steps(files)[-1] == 600
+
+
+def test_the_warning_says_how_to_go_back_again_and_that_too_is_obeyed_once() -> None:
+    save(files := Files(), 0, 10, 20)
+    assert obeys(files, 10)
+    assert going_back.describe_spent(files, 10).endswith("--from-save 10 --timeline 2.")
+    assert obeys(files, 10, timeline=2) and not obeys(files, 10, timeline=2) and not obeys(files, 10, timeline=1)
+    for step, timeline in ((0, 2), (10, 4)):
+        with pytest.raises(Refused, match=r" 3\.$"):
+            obeys(files, step, timeline)
+
+
+def test_a_return_to_a_checkpoint_that_was_set_aside_is_obeyed_once() -> None:
+    save(files := Files(), 0, 10, 20)
+    assert obeys(files, 0) and obeys(files, 20) and not obeys(files, 20)
+
+
+def test_a_flag_is_not_spent_by_a_resume_that_was_refused() -> None:
+    save(files := Files(), 0, 10, 20)
+    assert obeys(files, 10)
+    catalog.reinstate(files)
+    assert obeys(files, 10)
+    catalog.reinstate(files)
+    save(files, 2, 30)
+    assert not obeys(files, 10)
+
+
+def test_the_advice_after_a_finding_works_each_time_but_an_old_flag_does_not() -> None:
+    save(files := Files(), 0, 100)
+    assert obeys(files, 0)
+    save(files, 1, 200)
+    for timeline in (1, 2, 3):
+        save(files, timeline, 300)
+        assert advice(files, 250, 350) == 200 and not obeys(files, 0) and in_doubt.marked(files)
+        assert obeys(files, 200) and not obeys(files, 200) and not in_doubt.marked(files)
+        catalog.reinstate(files)
+        assert catalog.saved_steps(files) == [200]
+
+
+def test_the_marker_alone_retracts_the_steps_in_doubt() -> None:
+    """The coordinator died before its `failed` event reached the history."""
+    log = logs.history_log(files := Files(), 1)
+    for step in range(1, 6):
+        log.append(events.Stepped(0, step, 1.0, 1.0, 1, "hash", 1.0))
+    log.flush()
+    assert obeys(files, advice(files, 3, 5))
+    assert sorted(logs.read_recorded_results(files, 0, going_back=True).steps) == [1, 2]
+    assert [event.step for event in logs.read_steps(files, range(6))] == [1, 2]
+    assert [event.step for event in in_doubt.without_retracted(logs.read_terms(files))[0]] == [1, 2]
+
+
+def test_a_flag_that_an_older_version_obeyed_is_spent() -> None:
+    save(files := Files(), 0, 10, 20, 30)
+    for generation, step, ending in ((1, 10, ()), (2, 20, (events.Failed(0, "", Refused.status),))):
+        log = logs.history_log(files, generation)
+        layout = events.LaidOut(0, generation, events.Process("host", 1), (), "1f1b")
+        for event in (events.Started(0, "", step, None, 99, from_save=True), layout, *ending):
+            log.append(event)
+        log.flush()
+    assert not obeys(files, 10) and obeys(files, 20)
+
+
+def test_a_host_that_missed_a_finding_does_not_rejoin_by_itself() -> None:
+    save(files := Files(), 0, 10)
+    assert obeys(files, 10)
+    going_back.refuse_to_follow_after_a_finding(files, 0)
+    assert obeys(files, advice(files, 20, 30))
+    with pytest.raises(JobFailed, match="a spot check failed"):
+        going_back.refuse_to_follow_after_a_finding(files, 0)
+
+
+def test_a_frozen_host_rejoins_without_its_state_and_the_same_line_then_resumes(tmp_path: Path) -> None:
+    directory = tmp_path / "run"
+    with EtcdCluster(tmp_path / "etcd", 1) as etcd:
+
+        def host(*flags: object) -> Command:
+            return start(directory, "--etcd", etcd.endpoints, "--save-every", 10, *flags, command="join")
+
+        with host() as old:
+            old.wait_for("saved", lambda event: event["step"] >= 100)
+            old.signal_all(signal.SIGSTOP)
+            with host("--from-save", 0) as new:
+                assert new.wait_for("step")["step"] == 1 and new.wait_for("started")["timeline"] == 1
+                old.signal_all(signal.SIGCONT)
+                both = new.wait_for("layout", lambda event: len(event["workers"]) == 2)
+                old.wait_for("started", since=1)
+                new.wait_for("saved", since=new.events.index(both))
+                for command in (old, new):
+                    command.process.send_signal(signal.SIGTERM)
+                for command in (old, new):
+                    command.wait(128 + signal.SIGTERM)
+        assert sorted(new.bits()) == list(range(1, last(new, "step") + 1))
+        with host("--from-save", 0) as again:
+            assert again.wait_for("step")["step"] > last(new, "saved") and "from_save" not in again.wait_for("started")
+            again.wait_for("warning", lambda event: bool(re.search("--from-save 0 --timeline 2", event["message"])))
+            again.process.send_signal(signal.SIGTERM)
+            again.wait(128 + signal.SIGTERM)
+    assert_exact(directory, tmp_path, old, new, again)

@@ -1,0 +1,121 @@
+"""Going back is atomic, and no process of an earlier timeline can harm a later one, wherever it had stopped."""
+
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from itertools import product
+
+import pytest
+
+from tests.checkpoint.test_capacity import Client, written
+from tests.simulation.store import Files
+from unbroken.checkpoint import attempts, catalog, timelines
+from unbroken.checkpoint.manifest import manifest_path
+from unbroken.checkpoint.store import Store, StoreError
+from unbroken.comm.messages import LAST_TIMELINE, SequenceNumber, first_generation, first_term, timeline_of
+from unbroken.comm.settings import KEPT
+from unbroken.errors import WentBack
+from unbroken.events import Started
+
+
+def seq(timeline: int, number: int) -> SequenceNumber:
+    return SequenceNumber(first_generation(first_term(timeline) + 1, 0) + 1, number)
+
+
+def start(timeline: int, step: int, retracts_from: int = 0) -> Started:
+    return Started(0, "", step, None, 10**6, True, timeline, retracts_from)
+
+
+def save(store: Store, timeline: int, *steps: int) -> None:
+    for step in steps:
+        attempts.commit(store, written(store, step, seq(timeline, step)), seq(timeline, step))
+
+
+def newest(store: Store) -> tuple[int, int]:
+    """The step and the timeline of the checkpoint that a restore would load. Raises if any of it is missing."""
+    catalog.settle(store)
+    if (checkpoint := catalog.newest_checkpoint(store)) is None:
+        return 0, 0
+    assert store.get(manifest_path(checkpoint.step)) == checkpoint.encode()
+    return checkpoint.step, checkpoint.timeline
+
+
+def test_every_timeline_s_generations_fit_in_63_bits_and_follow_the_earlier_ones() -> None:
+    assert first_generation(first_term(LAST_TIMELINE + 1), 0) < 2**63
+    for timeline in (1, 2, LAST_TIMELINE):
+        first = first_generation(first_term(timeline), 0)
+        assert (timeline_of(first - 1), timeline_of(first)) == (timeline - 1, timeline)
+
+
+@pytest.mark.parametrize(("earlier", "step"), [(None, 20), (10, 30)], ids=["back", "to one that was set aside"])
+def test_a_crash_at_any_point_leaves_the_run_either_gone_back_or_as_it_was(earlier: int | None, step: int) -> None:
+    def go_back(store: Store, event: Started) -> int:
+        catalog.go_back(store, event)
+        catalog.settle(store)
+        return 1
+
+    for requests in range(1000):
+        save(files := Files(), 0, 10, 20, 30, 40)
+        if earlier:
+            go_back(files, start(1, earlier))
+        event, before = start(timelines.current(files) + 1, step), newest(files)
+        (host := Client(files, partial(go_back, event=event))).go(requests)
+        assert newest(files) == ((step, 0) if event in timelines.read(files) else before)
+        catalog.reinstate(files)
+        assert catalog.saved_steps(files) == [10, 20, 30, 40], "nothing is lost"
+        if host.result:
+            return
+    pytest.fail("going back never ended")
+
+
+def _commit(store: Store) -> None:
+    attempts.commit(store, written(Files(), 60, seq(0, 60)), seq(0, 60))
+
+
+@pytest.mark.parametrize("work", [_commit, partial(attempts.clean_up, keep=KEPT, current=seq(0, 60))])
+def test_a_coordinator_that_wakes_at_any_point_harms_nothing(work: Callable[[Store], object]) -> None:
+    """It was committing step 60, or pruning steps 10 and 20. Meanwhile the run goes back, and may save those anew."""
+
+    def fenced(store: Store) -> int:
+        with suppress(WentBack):
+            work(timelines.Fenced(store, 0))
+        return 1
+
+    for requests, choice, saved in product(range(60), (0, 1, 2), ((), (20,), (60,))):
+        save(files := Files(), 0, 10, 20, 30, 40, 50)
+        written(files, 60, seq(0, 60))
+        (sleeper := Client(files, fenced)).go(requests)
+        step = [0, *catalog.saved_steps(files)][choice]
+        assert catalog.go_back(files, start(1, step))
+        save(files, 1, *(later := [later for later in saved if later > step]))
+        catalog.settle(files)
+        sleeper.go()
+        attempts.clean_up(files, KEPT, seq(1, 99))
+        assert newest(files) == ((later[0], 1) if later else (step, 0))
+        save(files, 1, 60)
+        assert newest(files) == (60, 1)
+
+
+def test_only_one_of_two_hosts_begins_a_timeline() -> None:
+    for requests in range(30):
+        save(files := Files(), 0, 10, 20, 30)
+        (first := Client(files, partial(catalog.go_back, start=start(1, 10)))).go(requests)
+        second = catalog.go_back(files, start(1, 20))
+        first.go()
+        assert first.result != second and newest(files) == (20 if second else 10, 0)
+
+
+def test_a_manifest_that_cannot_be_read_does_not_prevent_going_back() -> None:
+    class BadSector(Files):
+        bad = b""
+
+        def get(self, path: str, limit: int | None = None) -> bytes | None:
+            if (data := super().get(path)) is self.bad:
+                raise StoreError("Input/output error")
+            return data
+
+    save(files := BadSector(), 0, 10, 20, 30)
+    files.bad = files.data[manifest_path(30)]
+    assert catalog.go_back(files, start(1, 20)) and newest(files) == (20, 0)
+    save(files, 1, 30)
+    assert newest(files) == (30, 1)

@@ -1,0 +1,72 @@
+"""After --from-save, the dashboard, the metrics and TensorBoard show only what still stands."""
+
+from pathlib import Path
+
+import pytest
+from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
+
+from tests.observe.test_tensorboard import read_back
+from unbroken import events
+from unbroken.checkpoint import timelines
+from unbroken.checkpoint.records.logs import history_log
+from unbroken.checkpoint.store import Store, open_store
+from unbroken.comm.messages import first_generation, first_term
+from unbroken.observe.dashboard import reader
+from unbroken.observe.dashboard.view import View
+from unbroken.observe.tensorboard import FOLDER, update_event_files
+
+
+def train(store: Store, timeline: int, steps: range, value: float, term: int = 1) -> None:
+    """Records steps whose loss is `value` and whose gradient norm is their number, and saves the even ones."""
+    log, now = history_log(store, first_generation(first_term(timeline) + term, 0)), 100.0 * (timeline + 1)
+    for step in steps:
+        log.append(events.Stepped(now + step, step, value, step, 1, "hash", 1.0))
+        log.append(events.Evaluated(now + step, step, value * step, 1))
+        if step % 2 == 0:
+            log.append(events.Saved(now + step, step, "manifest"))
+    log.flush()
+
+
+def go_back(store: Store, step: int, retracts_from: int = 0) -> None:
+    timelines.begin(store, events.Started(200, "", step, None, 99, True, 1, retracts_from))
+
+
+def shown(dashboard: reader.StoreReader) -> View:
+    views: list[View] = []
+    dashboard.respond(lambda view: views.append(view) or b"")
+    return views[0]
+
+
+@pytest.fixture(autouse=True)
+def always_fresh(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(reader, "_FRESH_SECONDS", -1)
+    monkeypatch.setattr(reader, "_WAIT_SECONDS", None)
+
+
+def test_retracted_steps_give_way_to_the_recomputed_ones(tmp_path: Path) -> None:
+    train(store := open_store(str(tmp_path)), 0, range(1, 9), 1.0)
+    update_event_files(store)
+    dashboard, running = reader.StoreReader(str(tmp_path)), EventAccumulator(str(tmp_path / FOLDER)).Reload()
+    assert shown(dashboard).step == 8
+    go_back(store, 2, retracts_from=4)
+    train(store, 1, range(3, 4), 1.0)
+    train(store, 1, range(4, 7), 2.0, term=2)
+    update_event_files(store)
+    losses = [(step, 1.0 if step < 4 else 2.0) for step in range(1, 7)]
+    points = read_back(str(tmp_path), tmp_path / "copy")
+    assert points["train/loss"] == losses and [step for step, _ in points["checkpoint/step"]] == [2, 4, 6]
+    assert [(point.step, point.value) for point in running.Reload().Scalars("train/loss")] == losses
+    assert [(point.step, point.loss) for point in shown(dashboard).recent] == losses
+
+
+def test_the_latest_figures_are_those_of_the_new_timeline(tmp_path: Path) -> None:
+    train(store := open_store(str(tmp_path)), 0, range(1, 9), 1.0)
+    dashboard = reader.StoreReader(str(tmp_path))
+    assert shown(dashboard).saved == 8
+    go_back(store, 0)
+    view = shown(dashboard)
+    assert (view.step, view.saved, view.loss, view.grad_norm, view.eval_loss) == (0, 0, None, None, None)
+    train(store, 0, range(9, 11), 1.0, term=2)  # The one write that a coordinator may make when it wakes.
+    train(store, 1, range(1, 4), 1.0)
+    view = shown(dashboard)
+    assert (view.step, view.saved, view.totals.saved_at, view.grad_norm, view.eval_loss) == (3, 2, 202, 3, 3)
