@@ -644,3 +644,9 @@ An independent audit then compared the second version (`_hit_coordinator`, as of
 
 Both were then tightened as the audit asked, and its two logs are tests in `tests/chaos/test_chaos.py`.
 The audit checked that change (ddf710a) too. Both logs now fail, the case of seed 11 still passes, and it found no other log that is wrongly excused.
+
+## Going back takes a timeline
+
+`catalog.go_back` now takes the event that begins a timeline, and `in_doubt.unmark` is gone, since that event lifts the doubt. Four tests call them in the new way, with their assertions
+unchanged: the two about `--from-save` in `tests/checkpoint/test_capacity.py` (the successor now has a generation of timeline 1), `test_a_checkpoint_in_doubt_is_never_reinstated`, and
+`test_a_second_finding_soon_after_going_back_names_the_same_checkpoint`. The simulation's stand-ins fence the store and follow timelines as the real code does. Existing seeds keep their scenarios.

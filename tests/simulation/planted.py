@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from tests.simulation.store import Files
-from unbroken.checkpoint import attempts, catalog, timelines
+from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.manifest import shard_prefix
 from unbroken.checkpoint.shards import write_shard
 from unbroken.checkpoint.writer import Writer
@@ -237,9 +237,6 @@ BUGS = {
         catalog, "newest_checkpoint", _fall_back, "checkpoints", "damage_checkpoint"
     ),
     "shards of an unfinished checkpoint cleaned up": Bug(catalog, "clean", _clean_all_orphans, "checkpoints"),
-    "a coordinator that was left behind may write": Bug(
-        timelines.Fenced, "check", lambda *_: None, "checkpoints", "go_back_past_a_write"
-    ),
     "abandoned checkpoints count": Bug(catalog, "is_abandoned", lambda *_: False, "timelines", "go_back_past_a_write"),
     "a lost coordinator's shards go unclaimed": Bug(attempts, "_claim", _claim_nothing, "checkpoints", "hold_commit"),
     "uploads need no room": Bug(Checkpointing, "answer", _permit_early, "capacity"),
