@@ -52,6 +52,8 @@ moved with them to other stages. We reproduced it by adding 30 ms to that layer 
 
 For the same reason, on one machine a whole group that is less than 1.35 times slower than predicted is not treated as slow.
 
+Two steps, once, proved too few: see [the bug](bugs/wrong-layer-time-is-blamed-on-workers.md). Layers are now timed in every step.
+
 ## A wider search lost
 
 Simulated annealing over cuts and groups (commit `74936ae`) found layouts that the formula rated up to 17% better on uneven models. On

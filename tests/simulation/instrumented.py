@@ -186,7 +186,7 @@ class _Stage(StageRuntime):
             self._paths["quotas changed with no quiesce"] += 1
             self._simulated.reach("new quotas", max(self.peers(), default=self.worker))
 
-    def run_passes(self, seq: m.SequenceNumber, attempt: Attempt, timed: bool) -> StepTimes:
+    def run_passes(self, seq: m.SequenceNumber, attempt: Attempt) -> StepTimes:
         worker, repair = self._simulated, self._repair
         self._repairing, self._takers = repair is not None, {}
         if worker.run.scenario.varying_speeds and worker.world.chance(0.3):
@@ -195,7 +195,7 @@ class _Stage(StageRuntime):
         self._paths["second half carried into a repair"] += len(attempt.deferred)
         self._paths["kept tensor sent again"] += sum(not (repair and repair.is_done(one)) for one in attempt.sent)
         try:
-            times = super().run_passes(seq, attempt, timed)
+            times = super().run_passes(seq, attempt)
         except Abandoned:
             self._check_in_flight_limits(attempt)
             raise

@@ -222,8 +222,6 @@ class Work(_Message, frozen=True):
     """If set, these replace the layout's numbers of micro-batches per worker, from this step on."""
     evaluate: bool = False
     """Evaluate the state on the held-out set. Without `compute`, the vote has only that result."""
-    timed: bool = False
-    """Include the layers' times and the network's times in the vote."""
     suspects: Suspects = Suspects()
 
 

@@ -132,7 +132,6 @@ class CommitProtocol:
             compute=compute,
             quotas=self.balancer.rebalance_quotas() if decision and compute else (),
             evaluate=final_evaluation or (compute and held_out is not None and held_out.is_due(step, steps)),
-            timed=self.balancer.calibrating,
             suspects=self.membership.suspects(),
         )
         self.round.start(command)
@@ -208,7 +207,7 @@ class CommitProtocol:
         """A gradient did not fit the accumulator's scale. Computes the step once more, with scales made for it."""
         if command.rescale:
             raise nondeterminism_error(step)
-        same = m.Work(self.round.next_seq(), self.log.history(), evaluate=command.evaluate, timed=command.timed)
+        same = m.Work(self.round.next_seq(), self.log.history(), evaluate=command.evaluate)
         self.round.start(replace(same, compute=True, rescale=True, suspects=self.membership.suspects()))
 
     def _evaluation(self) -> events.Evaluated:

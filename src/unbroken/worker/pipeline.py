@@ -114,7 +114,7 @@ class StageRuntime:
             replica.attempt = Attempt(step, self.layout, seq.generation, self._allowance.repairs and not rescale)
         return replica.attempt
 
-    def run_passes(self, seq: SequenceNumber, attempt: Attempt, timed: bool) -> StepTimes:
+    def run_passes(self, seq: SequenceNumber, attempt: Attempt) -> StepTimes:
         """Runs all passes that are not done yet. On return, every bucket has been all-reduced.
 
         In a repair, the coordinator's routes spread the lost worker's micro-batches over its data-parallel group.
@@ -128,7 +128,7 @@ class StageRuntime:
         router = Router(
             self._transport, self._backend, seq, routes, repair, self._load_reports, offloads, device.torch_device
         )
-        preempted = device.preempted_seconds() if timed else 0.0
+        preempted = device.preempted_seconds()
         for pass_, inputs in attempt.sent.items():  # Empty, unless this is a repair.
             if repair and not repair.is_done(pass_):  # The worker that received these inputs was lost.
                 router.send(pass_, inputs)
@@ -139,8 +139,6 @@ class StageRuntime:
             if unfinished := router.unfinished_offload(attempt.done):
                 attempt.run(*unfinished, None)
             raise
-        if not timed:
-            return StepTimes(offloads.finish(), {})
         preempted, waited = device.preempted_seconds() - preempted, self._trace.since_last("compute")
         return StepTimes(offloads.finish(), attempt.step.layer_seconds(), preempted, waited)
 

@@ -55,7 +55,6 @@ class Compute(Task):
     quotas: Quotas = ()
     evaluate: bool = False
     train: bool = True
-    timed: bool = False
 
 
 @dataclass(frozen=True, eq=False)
@@ -220,7 +219,7 @@ class WorkerProtocol:
                 if command.learners:
                     tasks.append(SendToLearners(seq, command.learners))
                 if (train := command.compute) or command.evaluate:
-                    tasks.append(Compute(seq, command.rescale, command.quotas, command.evaluate, train, command.timed))
+                    tasks.append(Compute(seq, command.rescale, command.quotas, command.evaluate, train))
                 return tasks
             case m.Learn():
                 self._prepared = None

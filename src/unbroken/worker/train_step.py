@@ -27,7 +27,7 @@ def train_step(
     step = attempt.step
 
     # Load the micro-batches, run the forward and backward passes, and all-reduce the gradients as integers.
-    times = stage.run_passes(task.seq, attempt, task.timed)
+    times = stage.run_passes(task.seq, attempt)
     held_out_losses = stage.evaluate(task.seq) if task.evaluate else {}
 
     # Prepare: collect the losses and gradient norms, and confirm by hash that no bit of the state has flipped.

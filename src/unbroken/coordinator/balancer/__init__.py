@@ -1,13 +1,13 @@
 """Load balancing. From the times in the workers' votes, `Balancer` adjusts three things.
 
-- The layers' profiled times, once, after the first steps (calibration.py).
+- The layers' profiled times: all after the first steps (calibration.py), and any that proves wrong (layer_drift.py).
 - Each worker's quota of micro-batches, after any step, by its estimated speed (speeds.py). This needs no quiesce.
 - The layout, when a new one is predicted to gain more than its quiesce costs. The search is in plan/planner.py.
 """
 
 import math
 import statistics
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterable, Mapping, Sequence, Set
 from functools import partial
 
@@ -16,7 +16,8 @@ import msgspec
 from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.coordinator.balancer.calibration import Calibration, measured_link
-from unbroken.coordinator.balancer.speeds import Speeds
+from unbroken.coordinator.balancer.layer_drift import LayerDrift
+from unbroken.coordinator.balancer.speeds import SAMPLE_SECONDS, Speeds
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.membership import Membership
 from unbroken.plan.candidate import WorkerSpec
@@ -24,6 +25,7 @@ from unbroken.plan.cost_model import REMOTE_BYTES_PER_SECOND
 from unbroken.plan.costs import Costs, quiesce_seconds
 from unbroken.plan.layout import Layout, Quotas, balance_quotas
 from unbroken.plan.planner import VERY_SLOW, Planner
+from unbroken.preflight.profile import JobProfile
 
 _MIN_GAIN, _MIN_GAIN_SECONDS = 0.04, 0.01
 """What a new layout must be predicted to take off a step to be worth a quiesce: a fraction, and seconds."""
@@ -37,6 +39,8 @@ _URGENT_CHANGE = 0.3
 """If a speed changes by this fraction, a new layout is planned at once, and not while the next step runs."""
 _SLOWEST, _FASTEST = 0.5, 2.0
 """Bounds on a remembered speed. A slower host may have been about to fail, and must get work to be measured again."""
+_PAUSE = 10
+"""A step whose passes took this many times as long as in any recent step had a pause, and says nothing about speeds."""
 
 
 class Balancer:
@@ -52,6 +56,8 @@ class Balancer:
         """The workers that were available for the last plan."""
         self._config, self._membership = config, membership
         self._costs, self._calibration = Costs(config.profile), Calibration(config.profile)
+        self._drift, self._link = LayerDrift(), REMOTE_BYTES_PER_SECOND
+        self._recent_seconds: deque[float] = deque(maxlen=_RECENT_STEPS)
         self._plan_is_stale, self._after_eviction, self._repairing = True, False, False
         self._proposal_is_faster = False
         """Whether the proposal is worth a quiesce even apart from what its newcomers add."""
@@ -65,10 +71,6 @@ class Balancer:
         """The steps of recent layouts that had the same workers as the layout before."""
         self._timed_hosts: dict[str, str] = {}
         """The host of each worker of the last step."""
-
-    @property
-    def calibrating(self) -> bool:
-        return not self._calibration.done
 
     @property
     def wants_new_layout(self) -> bool:
@@ -114,20 +116,36 @@ class Balancer:
         if self._repairing:  # The work of a repaired step was not shared out by the quotas.
             self._repairing = False
             return False
-        busy, times = {w: vote.busy for w, vote in votes.items()}, {w: vote.layer_seconds for w, vote in votes.items()}
+        busy = {worker: vote.busy for worker, vote in votes.items()}
+        self.step_seconds, longest = max(busy.values()), max(self._recent_seconds, default=math.inf)
+        self._recent_seconds.append(self.step_seconds)
+        if self.step_seconds > max(_PAUSE * longest, SAMPLE_SECONDS):
+            return False
         self._timed_hosts = {worker: self._membership.live[worker].peer.host for worker in votes}
         local = len({_machine(self._membership.live[worker].peer) for worker in votes}) == 1
-        if self.calibrating and not local:  # The network's processor time is priced by the byte, not by the layer.
-            times = {w: {i: s * _running_share(votes[w]) for i, s in own.items()} for w, own in times.items()}
-        if profile := self._calibration.observe(times, max(busy.values()), local):
-            link = REMOTE_BYTES_PER_SECOND if local else measured_link(profile, self.layout, votes)
-            self.profile, self.planner = profile, Planner(profile, self._config.layout_config, link)
-            self.speeds = Speeds(profile, self._config.deadline, self._remembered_speed)
-            self._plan_is_stale, self._searched_at = True, ()
+        self._time_layers(self.layout, votes, local)
         change = self.speeds.observe(self.layout, busy, self._membership.now, local)
         shifted = change > 0 and self._has_shifted(self.layout)
-        self._plan_is_stale, self.step_seconds = self._plan_is_stale or shifted, max(busy.values())
+        self._plan_is_stale |= shifted
         return shifted and (change > _URGENT_CHANGE or change * self.step_seconds > 2 * quiesce_seconds(len(busy)))
+
+    def _time_layers(self, layout: Layout, votes: Mapping[str, m.Vote], local: bool) -> None:
+        times = {worker: vote.layer_seconds for worker, vote in votes.items()}
+        if not local:  # The network's processor time is priced by the byte, not by the layer.
+            times = {w: {i: s * _running_share(votes[w]) for i, s in own.items()} for w, own in times.items()}
+        if not self._calibration.done:
+            if profile := self._calibration.observe(times, self.step_seconds, local):
+                self._link = REMOTE_BYTES_PER_SECOND if local else measured_link(profile, layout, votes)
+                self._plan_with(profile)
+        elif factors := self._drift.observe(self.profile, times, self.step_seconds):
+            layers = tuple(layer.scaled(factors.get(index, 1.0)) for index, layer in enumerate(self.profile.layers))
+            self._plan_with(msgspec.structs.replace(self.profile, layers=layers))
+
+    def _plan_with(self, profile: JobProfile) -> None:
+        """Takes corrected layer times. The speeds were judged by the wrong ones, so they are measured anew."""
+        self.profile, self.planner = profile, Planner(profile, self._config.layout_config, self._link)
+        self.speeds = Speeds(profile, self._config.deadline, self._remembered_speed)
+        self._plan_is_stale, self._searched_at = True, ()
 
     def rebalance_quotas(self) -> Quotas:
         """The quotas for the next step. Empty if they stay as they are."""

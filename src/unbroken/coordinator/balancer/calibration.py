@@ -44,7 +44,8 @@ class Calibration:
         self._profile = profile
         self._errors: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
         """By worker and layer, the logarithms of measured over profiled times."""
-        self._steps, self._seconds, self.done = 0, 0.0, False
+        self._seconds: list[float] = []
+        self.done = False
 
     def observe(self, times: Mapping[str, Mapping[int, float]], seconds: float, local: bool) -> JobProfile | None:
         """Takes each worker's seconds per micro-batch in each of its layers. Returns a corrected profile, once."""
@@ -54,8 +55,9 @@ class Calibration:
             for index, taken in own.items():
                 if taken > 0 and (profiled := self._profile.layers[index].seconds) > 0:
                     self._errors[worker][index].append(math.log(taken / profiled))
-        self._steps, self._seconds = self._steps + 1, self._seconds + seconds
-        self.done = self._steps >= _STEPS and self._seconds >= _SECONDS
+        # A stall only ever adds time. So here and below, the median of two steps is the shorter one and not their mean.
+        self._seconds.append(seconds)
+        self.done = (steps := len(self._seconds)) >= _STEPS and steps * statistics.median_low(self._seconds) >= _SECONDS
         if not (self.done and self._errors):
             return None
         factors = self._factors(1.0 if local else _BLAME_ON_LAYERS)
@@ -69,7 +71,7 @@ class Calibration:
         Layers with equal profiles stay equal. If several groups hold such a layer, it shows how fast their hosts are.
         """
         seen = {
-            worker: [(self._profile.layers[index], statistics.median(errors)) for index, errors in own.items()]
+            worker: [(self._profile.layers[index], statistics.median_low(errors)) for index, errors in own.items()]
             for worker, own in self._errors.items()
         }
         holders = defaultdict(set)

@@ -14,9 +14,9 @@ from dataclasses import dataclass, field
 from unbroken.plan.layout import Layout
 from unbroken.preflight.profile import JobProfile
 
-_SAMPLE_SECONDS = 0.3
+SAMPLE_SECONDS = 0.3
 """Shorter steps are added up into one sample, since the operating system's time slices would drown them."""
-_JUMP = math.log(1.35)
+JUMP = math.log(1.35)
 """Two samples in a row that are this far from the estimate change it at once."""
 _DRIFT, _STANDARD_ERRORS, _SAMPLES = math.log(1.04), 4, range(4, 11)
 """A smaller change is accepted when the mean of a few samples is this many standard errors from the estimate."""
@@ -104,7 +104,13 @@ class Speeds:
         for worker in self._records.keys() - speeds.keys():
             if now - self._records[worker].sampled_at > _FORGET * self._deadline:
                 changes.append(abs(self._records.pop(worker).estimate))
-        return max(*changes, _revise_together(self._records.values()))
+        return max(*changes, _revise_together(self._records.values()), self._rescale())
+
+    def _rescale(self) -> float:
+        """If half of the workers recover at once, the others seem to have slowed down. But not all can be slow."""
+        if (fastest := max(record.estimate for record in self._records.values())) > -JUMP:
+            return 0.0
+        return max(r.revise(-fastest, [sample - fastest for sample in r.samples]) for r in self._records.values())
 
     def _measure(self, layout: Layout, busy: Mapping[str, float], local: bool) -> dict[str, float]:
         """A sample for each worker, or none if the steps since the last sample were too short."""
@@ -112,7 +118,7 @@ class Speeds:
             if load and busy[worker] > 0:
                 self._work[worker] = self._work.get(worker, 0) + load
                 self._busy[worker] = self._busy.get(worker, 0) + busy[worker]
-        if max(self._busy.values(), default=0) < _SAMPLE_SECONDS:
+        if max(self._busy.values(), default=0) < SAMPLE_SECONDS:
             return {}
         speeds = {worker: math.log(work / self._busy[worker]) for worker, work in self._work.items()}
         self._work, self._busy = {}, {}
@@ -123,17 +129,17 @@ class Speeds:
             # On one machine, a whole group that is a little off shows an error in its layers' times. Exchanging its
             # workers for others would not help.
             in_group = {worker: speeds[worker] for worker in dp_group if worker in speeds}
-            if in_group and abs(common := statistics.median_high(in_group.values())) < _JUMP:
+            if in_group and abs(common := statistics.median_high(in_group.values())) < JUMP:
                 speeds |= {worker: speed - common for worker, speed in in_group.items()}
         return speeds
 
 
 def _jump(errors: Sequence[float]) -> list[float]:
     """Of two consecutive errors, those that show a jump in speed."""
-    if len(errors) < 2 or not (min(errors) > _JUMP or max(errors) < -_JUMP):
+    if len(errors) < 2 or not (min(errors) > JUMP or max(errors) < -JUMP):
         return []
     smaller, larger = sorted(errors, key=abs)
-    return [smaller, larger] if abs(larger - smaller) < _JUMP else [smaller]  # The larger may be a single stall.
+    return [smaller, larger] if abs(larger - smaller) < JUMP else [smaller]  # The larger may be a single stall.
 
 
 def _drift(errors: Sequence[float]) -> float:

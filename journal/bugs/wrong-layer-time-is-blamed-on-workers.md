@@ -1,0 +1,17 @@
+# A wrong layer time was never corrected, so healthy workers were left out as slow, or the layout never settled
+
+Severity: broken promise. Status: fixed.
+
+**How it showed.** `test_a_run_that_is_entirely_frozen_blames_nobody_when_it_wakes` failed about once in 50 loaded runs, with two healthy
+workers out of the layout. A layer that became six times costlier at step 20 caused a new layout in every second step, for ever.
+
+**Cause.** Layers were timed once, from the median of two steps, which is their mean. One stall in them made a layer's time up to 290 times too
+long, and its seconds also ended the calibration early. Every later error was put down to the workers' speeds.
+
+**Fix.** A step that takes ten times as long as any of the last ten is ignored. The calibration takes the shorter of two steps. Layers are timed in every step,
+and `coordinator/balancer/layer_drift.py` corrects one whose error shows on all its workers and not in their other layers. Speeds are rescaled if all workers
+seem slow. A worker that has only ever run one layer, alone, still cannot be told from that layer. The layout is then stable, but `status` may call the worker slow.
+
+**Test.** `tests/coordinator/test_layer_drift.py::test_one_stall_changes_nothing` and `test_a_layer_whose_cost_changes_is_timed_again`.
+
+**Cost.** About 10 bytes for each layer in every vote. A worker that becomes over ten times slower is noticed one step later. After a correction, speeds are measured anew.

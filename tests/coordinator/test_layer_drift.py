@@ -1,0 +1,86 @@
+"""The balancer in a closed loop with made-up times: a stall or a layer's cost is never taken for a worker's speed."""
+
+from collections.abc import Callable
+
+import pytest
+from msgspec.structs import replace
+
+from tests.simulation.arithmetic import Shape
+from unbroken.comm import messages as m
+from unbroken.comm.settings import Cadence
+from unbroken.coordinator.balancer import Balancer
+from unbroken.coordinator.config import CoordinatorConfig
+from unbroken.coordinator.membership import Membership
+from unbroken.events import Process
+from unbroken.numerics.step_result import StepStats
+from unbroken.plan.layout import Layout, LayoutConfig
+
+Factor = Callable[[int, str, int], float]
+"""By step, worker and layer: how many times its usual time a micro-batch takes."""
+
+
+def train(workers: int, stages: int, layers: int, factor: Factor, seconds: float = 0.05) -> tuple[Balancer, list[int]]:
+    """Runs 100 steps of equal layers on equal workers. Also returns the steps after which the layout changed."""
+    profile = Shape(layers, False, 8).profile(100)
+    profile = replace(profile, layers=(replace(profile.layers[0], forward=seconds / 2, backward=seconds / 2),) * layers)
+    membership, names, changes = Membership(5), [f"w{number}" for number in range(workers)], []
+    for name in names:
+        peer, seq = m.Peer(name, "host", 0, "", 1 << 40), m.SequenceNumber(0, 0)
+        membership.hear(m.Report(peer, 1, seq, None, m.StateHashes(), None, None, (), (), "", False), False)
+    config = CoordinatorConfig(
+        profile, LayoutConfig(stages, stages, "1f1b"), Cadence(50), 5, 1 << 40, 0, Process("", 1)
+    )
+    balancer = Balancer(config, membership)
+    balancer.layout = balancer.plan(dict.fromkeys(names, frozenset()))
+
+    def vote(layout: Layout, step: int, worker: str) -> m.Vote:
+        stage = layout.stage_of(worker)
+        quota = layout.quotas[stage][layout.dp_groups[stage].index(worker)]
+        times = {index: seconds * factor(step, worker, index) for index in layout.layers_of(stage) if quota}
+        return m.Vote(StepStats({}, {}, {}, True, True, None), quota * sum(times.values()), layer_seconds=times)
+
+    for step in range(1, 101):
+        layout = balancer.layout
+        balancer.observe({worker: vote(layout, step, worker) for worker in layout.workers})
+        balancer.rebalance_quotas()
+        held = dict.fromkeys(names, frozenset[str]())
+        held |= {w: frozenset(map(str, layout.layers_of(layout.stage_of(w)))) for w in layout.workers}
+        if not balancer.has_planned_for(held.keys()):
+            balancer.propose(held, set(layout.workers), step, has_learners=False)
+        if balancer.proposal and (proposal := balancer.take_proposal(names, step, repairing=False)):
+            balancer.layout = proposal
+            changes.append(step)
+    return balancer, changes
+
+
+def blames_nobody(balancer: Balancer, workers: int) -> bool:
+    return balancer.layout is not None and len(balancer.layout.workers) == workers and not balancer.speeds.slow()
+
+
+@pytest.mark.parametrize("seconds", [0.002, 0.05])
+@pytest.mark.parametrize("stalled", [1, 2, 3, 20])
+def test_one_stall_changes_nothing(stalled: int, seconds: float) -> None:
+    def factor(step: int, _: str, layer: int) -> float:
+        return 2 / seconds if (step, layer) == (stalled, 0) else 1
+
+    balancer, changes = train(4, 2, 2, factor, seconds)
+    assert blames_nobody(balancer, 4) and not changes
+    assert [layer.seconds for layer in balancer.profile.layers] == pytest.approx([seconds] * 2)
+
+
+@pytest.mark.parametrize(("workers", "stages", "layers"), [(4, 2, 2), (4, 2, 4), (6, 3, 6), (8, 4, 4), (2, 2, 6)])
+@pytest.mark.parametrize(("before", "after"), [(1, 6), (50, 1)])
+def test_a_layer_whose_cost_changes_is_timed_again(
+    workers: int, stages: int, layers: int, before: float, after: float
+) -> None:
+    balancer, changes = train(workers, stages, layers, lambda n, _, i: 1 if i != 1 else before if n < 20 else after)
+    assert blames_nobody(balancer, workers) and max(changes, default=0) < 40
+    first, second, *_ = (layer.seconds for layer in balancer.profile.layers)
+    assert second / first == pytest.approx(after, rel=0.35)
+
+
+@pytest.mark.parametrize(("workers", "stages", "layers"), [(4, 2, 2), (4, 2, 4), (3, 3, 3), (2, 2, 6)])
+def test_a_worker_that_slows_down_is_not_taken_for_costlier_layers(workers: int, stages: int, layers: int) -> None:
+    balancer, _ = train(workers, stages, layers, lambda step, worker, _: 2 if step >= 20 and worker == "w1" else 1)
+    assert balancer.speeds.slow() == {"w1": 0.5}
+    assert [layer.seconds for layer in balancer.profile.layers] == pytest.approx([0.05] * layers)
