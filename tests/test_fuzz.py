@@ -151,7 +151,9 @@ def test_a_worker_can_report_after_any_commands(commands: list[m.Command]) -> No
 def test_transport_works_after_any_nonsense_from_a_member() -> None:
     """Waits on the file descriptors, as the training thread does. Polling the socket itself would reset them."""
     heads = any_of(_Ping | _Piece).map(encode)
-    in_seq = any_of(_Piece).map(lambda piece: encode(msgspec.structs.replace(piece, generation=1, sent=1, key=("x",))))
+    in_seq = any_of(_Piece).map(
+        lambda piece: encode(msgspec.structs.replace(piece, receiver="a", generation=1, sent=1, key=("x",)))
+    )
     messages = st.tuples(heads | in_seq | in_seq.flatmap(corrupted), st.lists(st.binary(max_size=8), max_size=2))
     with network_of(KEYS) as network:
         transport = Transport(network, "a", 2.0)
@@ -163,7 +165,7 @@ def test_transport_works_after_any_nonsense_from_a_member() -> None:
             transport.begin(1)
             for head, data in nonsense:
                 peer.send_multipart([head, *data])
-            peer.send(encode(_Ping("last", 0, 0, "")))
+            peer.send(encode(_Ping("last", "a", 0, 0, "")))
             transport.probe({"last": "127.0.0.1:1"})
             while not transport.reached():
                 assert transport._epoll.poll(PATIENCE)
@@ -174,7 +176,7 @@ def test_transport_works_after_any_nonsense_from_a_member() -> None:
             transport.probe(probed)
             transport.ping()
             transport.begin(2)
-            peer.send(encode(_Piece("b", 2, 1, ("sound",), (), b"note")))
+            peer.send(encode(_Piece("b", "a", 2, 1, ("sound",), (), b"note")))
             while ("sound",) not in transport:
                 assert transport._epoll.poll(PATIENCE)
                 transport.receive(0.0)

@@ -50,3 +50,12 @@ def test_history_hides_the_same_events_and_the_store_keeps_them_all(tmp_path: Pa
         log.flush()
     assert list(history(str(tmp_path), examples=False))[-2:] == [newest, back]
     assert read_terms(store)[-3:] == terms
+
+
+def test_an_event_that_cannot_be_shown_hides_no_later_one(tmp_path: Path) -> None:
+    shown: list[Event] = []
+    feed = EventFeed(open_store(str(tmp_path)), lambda event: shown.append(event) if event.time else 1 // 0)
+    feed.put(Saved(0, 10, "manifest"))
+    feed.put(later := Saved(1, 20, "manifest"))
+    feed.close()
+    assert shown == [later]

@@ -120,9 +120,26 @@ def test_a_peer_may_die_just_after_a_message_of_many_tensors_outlasted_the_linge
 def test_a_ping_that_a_message_has_overtaken_is_no_sign_of_a_loss(network: Network) -> None:
     transport = Transport(network, "me", 2.0)
     peer = network.dial(zmq.DEALER, transport.address)
-    for head in (_Piece("b", 0, 1, ("first",), (), b""), _Ping("b", 0, 0, ""), _Piece("b", 0, 2, ("next",), (), b"")):
+    for head in (
+        _Piece("b", "me", 0, 1, ("first",), (), b""),
+        _Ping("b", "me", 0, 0, ""),
+        _Piece("b", "me", 0, 2, ("next",), (), b""),
+    ):
         peer.send(encode(head))
     eventually(lambda: transport.receive(0) or transport.lost_from or ("next",) in transport, "the messages")
     assert not transport.lost_from
-    peer.send(encode(_Ping("b", 0, 3, "")))
+    peer.send(encode(_Ping("b", "me", 0, 3, "")))
     assert eventually(lambda: transport.receive(0) or transport.lost_from, "the loss") == "b"
+
+
+def test_messages_for_another_worker_are_dropped(network: Network) -> None:
+    """As when a port is forwarded wrongly, or a new worker has the port of a dead one."""
+    a, b = Transport(network, "a", 2.0), Transport(network, "b", 2.0)
+    b.probe({"a": a.address})
+    a.connect(0, {"c": b.address}, ["c"])
+    a.ping()
+    a.send(0, "c", ("slice",), (torch.ones(3),))
+    # A message that follows on the same connection shows that the first two have been read.
+    a._connections.send("c", [encode(_Piece("other", "b", 0, 1, ("last",), (), b""))])
+    eventually(lambda: b.receive(0) or ("last",) in b, "the messages")
+    assert ("slice",) not in b and not b.reached() and not b.lost_from

@@ -127,6 +127,30 @@ def test_junk_is_not_an_answer(pieces: Iterable[bytes]) -> None:
             Etcd(f"127.0.0.1:{listener.getsockname()[1]}", timeout=30).get("key")
 
 
+@pytest.mark.parametrize("members", [1, 2])
+@pytest.mark.parametrize(
+    "answer",
+    [
+        OK + b'{"header": {"cluster_id": "1"}, "kvs": [{"key": "AA==", "mod_revision": "%s"}]}' % (b"9" * 30),
+        OK + b'{"header": {"cluster_id": "1"}, "kvs": [{"key": "AA==", "mod_revision": %s}]}' % (b"9" * 30),
+        b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n-" + b"f" * 30 + b"\r\n",
+    ],
+)
+def test_a_number_out_of_range_is_not_an_answer(answer: bytes, members: int) -> None:
+    with ExitStack() as stack, ThreadPoolExecutor(members) as threads:
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(members)]
+        for listener in listeners:
+            threads.submit(answer_once, listener, [answer])
+        with pytest.raises(EtcdAway):
+            Etcd(",".join(f"127.0.0.1:{one.getsockname()[1]}" for one in listeners), timeout=30).get("key")
+
+
+def test_an_error_in_the_thread_that_keeps_the_lease_ends_the_coordinator() -> None:
+    script = "from unbroken.coordinator.lease import *; Lease(None, None, 5).keep(print)\n"
+    script += "import threading; [t.join() for t in threading.enumerate() if t.name == 'lease']"
+    assert subprocess.run([sys.executable, "-c", script], capture_output=True).returncode == os.EX_SOFTWARE
+
+
 def test_a_silent_member_is_asked_once(server: EtcdServer, etcd: Etcd) -> None:
     assert etcd.swap("key", 0, b"x")
     with socket.create_server(("127.0.0.1", 0)) as silent:

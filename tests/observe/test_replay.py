@@ -4,11 +4,15 @@ import json
 import signal
 from pathlib import Path
 
+import pytest
+
 from tests.support.checkpoint_runs import JOB, start
 from tests.support.harness import ROOT, sets, unbroken
 from tests.support.servers import eventually
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.store import open_store
+from unbroken.errors import Refused
+from unbroken.observe.history import trusted_job_file
 
 FLAWED = """
 import os, torch, unbroken
@@ -49,6 +53,14 @@ def test_steps_are_replayed_from_the_checkpoints_that_were_kept(tmp_path: Path) 
     )
     (tmp_path / "run.json").chmod(0o666)
     assert "nobody else can write" in unbroken("replay", tmp_path, "--step", checkpoints[-1], status=2).errors
+
+
+def test_a_job_path_is_not_trusted_if_others_can_rename_files_to_run_json(tmp_path: Path) -> None:
+    unbroken("reference", JOB, "--dir", tmp_path, *sets(steps=1))
+    assert trusted_job_file(str(tmp_path)).path == str(JOB)
+    tmp_path.chmod(0o775)
+    with pytest.raises(Refused, match="or its folder"):
+        trusted_job_file(str(tmp_path))
 
 
 def test_it_shows_the_examples_behind_a_spike_and_finds_a_silent_miscalculation(tmp_path: Path) -> None:

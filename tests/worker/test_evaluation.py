@@ -112,3 +112,14 @@ def test_a_cache_that_outlives_an_evaluation_is_refused_unless_training_drops_it
     refusal = unbroken("reference", *job, *sets(drops=False), status=2).errors
     assert "layer 1 (Cached)" in refusal and "earlier evaluations" in refusal
     unbroken("reference", *job, *sets(drops=True))
+
+
+@pytest.mark.parametrize("exchange", ["torch", "zeromq"])
+def test_a_tensor_that_changes_after_it_was_sent_changes_no_loss(tmp_path: Path, exchange: str) -> None:
+    """Gloo reads a layer's buffer late. Over ZeroMQ, the job garbles a message of the first and the last evaluation."""
+    (marks := tmp_path / "marks").mkdir()
+    job, flags = JOBS / "reused_buffer.py", ("--workers", 2, "--stages", 2, "--deadline", 60, "--exchange", exchange)
+    single = unbroken("reference", job, "--dir", tmp_path / "single", "--json")
+    run = unbroken("run", job, "--dir", tmp_path / "run", "--json", *flags, env={"GARBLED": str(marks)})
+    assert run.bits() == single.bits() and scores(run.events) == scores(single.events)
+    assert sorted(os.listdir(marks)) == (["0", "2"] if exchange == "zeromq" else [])

@@ -21,7 +21,7 @@ from unbroken.agent.startup_checks import refuses_connections
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.etcd import EtcdAway
-from unbroken.comm.system import Inbox
+from unbroken.comm.system import REAL_SYSTEM, Inbox
 from unbroken.coordinator.election import Candidacy, Claim, Election, Leadership
 from unbroken.errors import Refused, WentBack
 from unbroken.events import Event
@@ -145,7 +145,7 @@ class CoordinatorClient:
     def _start_etcd_poller(self) -> Inbox:
         inbox = Inbox()
         self.connections.poller.register(inbox.bell, zmq.POLLIN)
-        threading.Thread(target=self._poll_etcd_while_lost, args=(inbox,), name="etcd-poller", daemon=True).start()
+        REAL_SYSTEM.start("etcd-poller", partial(self._poll_etcd_while_lost, inbox), is_vital=True)
         return inbox
 
     def _poll_etcd_while_lost(self, inbox: Inbox) -> None:

@@ -3,6 +3,7 @@
 import queue
 import threading
 import time
+import traceback
 from collections.abc import Callable
 from contextlib import closing, suppress
 
@@ -14,6 +15,7 @@ from unbroken.checkpoint.store import Store
 from unbroken.checkpoint.store.timeouts import CancellableStore, ReadThreads
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.settings import Settings
+from unbroken.comm.system import REAL_SYSTEM
 from unbroken.errors import UnbrokenError
 from unbroken.events import Evaluated, Event, Finished, Restored, Saved, Stepped, Warned, is_overtaken
 
@@ -31,7 +33,7 @@ class EventFeed:
         self._step: int | None = None
         self._saved: Saved | None = None
         self._evaluated = -1
-        self._thread = threading.Thread(target=self._run, name="feed", daemon=True)
+        self._thread = threading.Thread(target=self._keep_running, name="feed", daemon=True)
         self._thread.start()
 
     def put(self, event: Event) -> None:
@@ -43,6 +45,15 @@ class EventFeed:
     def close(self) -> None:
         self._events.put(None)
         self._thread.join()
+
+    def _keep_running(self) -> None:
+        """An event that cannot be shown must neither end the host nor hide all later events."""
+        while True:
+            try:
+                return self._run()
+            except Exception:
+                with suppress(OSError, ValueError):
+                    traceback.print_exc()
 
     def _run(self) -> None:
         while event := self._events.get():
@@ -120,7 +131,7 @@ class FinishWatcher:
                         self.went_back = timelines.current(self._store) > timeline
                         self._check_store()
 
-        threading.Thread(target=check_while_silent, name="finish-watcher", daemon=True).start()
+        REAL_SYSTEM.start("finish-watcher", check_while_silent, is_vital=True)
 
     def _check_store(self) -> None:
         with suppress(UnbrokenError):

@@ -4,12 +4,11 @@ A request goes to the member that last answered. If that is slow, it goes to all
 counts. Only a compare-and-swap, which must not happen twice, goes to one member after the other.
 """
 
-import http.client
 import queue
 import socket
 import threading
 from dataclasses import dataclass
-from typing import Any, TypeVar
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 
@@ -18,8 +17,8 @@ from unbroken.comm.etcd_member import Denied, Member
 _NOT_FOUND = 5  # gRPC's code
 _HEDGE_SECONDS = 0.1
 """The delay before the other members are asked, and between two requests to a member that fails."""
-_ERRORS = (OSError, http.client.HTTPException, ValueError, RuntimeError)
-"""RuntimeError is for a thread that cannot be started."""
+_Count = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+"""Anyone on the path can forge an answer, and its numbers travel on in messages that hold 64 bits."""
 
 
 class EtcdAway(Exception):
@@ -44,7 +43,7 @@ class _ResponseHeader(msgspec.Struct):
 
 class _Pair(msgspec.Struct):
     key: bytes
-    mod_revision: int
+    mod_revision: _Count
     value: bytes = b""
 
 
@@ -60,7 +59,7 @@ class _Transaction(msgspec.Struct):
 
 class _Lease(msgspec.Struct):
     header: _ResponseHeader
-    id: int = msgspec.field(name="ID")
+    id: _Count = msgspec.field(name="ID")
     seconds: int = msgspec.field(name="TTL", default=0)
 
 
@@ -159,7 +158,7 @@ class Etcd:
             while not over.wait(pause):
                 try:
                     return outcomes.put((index, self._ask_one(index, path, body, kind)))
-                except _ERRORS as error:
+                except Exception as error:
                     outcomes.put((index, error))
                 pause = _HEDGE_SECONDS
             return None
@@ -188,7 +187,7 @@ class Etcd:
             index = (first + offset) % len(self._members)
             try:
                 answer = self._ask_one(index, path, body, kind)
-            except _ERRORS as error:
+            except Exception as error:  # Junk can make `http.client` raise nearly anything.
                 repeated |= not isinstance(error, ConnectionRefusedError | socket.gaierror)
                 problems[index] = error
             else:

@@ -108,13 +108,17 @@ class _TimedSocket(socket.socket):
     """One deadline for all reads, so that an answer that trickles in cannot hold a call for long."""
 
     deadline: float
+    received = 0
 
     def recv_into(self, *arguments: Any, **named: Any) -> int:
         left = self.deadline - time.monotonic()
         if left <= 0:
             raise TimeoutError("timed out")
         self.settimeout(left)
-        return super().recv_into(*arguments, **named)
+        self.received += (count := super().recv_into(*arguments, **named))
+        if self.received > 2 * _ANSWER_LIMIT:  # `http.client` reads a chunk of negative length without any limit.
+            raise ValueError("the answer is too long")
+        return count
 
 
 class _TimedTlsSocket(_TimedSocket, ssl.SSLSocket):

@@ -6,6 +6,9 @@ messages are dropped and every wait raises `Abandoned`. That is how a worker sto
 The training thread sends, and receives between its passes, so that no message makes it give up the GIL. The network
 thread pings, and receives at each of its ticks. A broken connection can lose messages silently, so they are numbered,
 and a ping says how many were sent. Any message shows that its sender is alive, so only idle connections are pinged.
+
+All workers have the same keys, so a connection does not show who is at its other end: a port may have been forwarded
+wrongly, or taken over from a dead worker. Each ping and piece therefore names its receiver.
 """
 
 import math
@@ -57,6 +60,7 @@ class _Ping(msgspec.Struct, tag=True, array_like=True):
     """`sent` counts the sender's pieces to this peer. `answer_to` is its address, or empty if this is an answer."""
 
     sender: str
+    receiver: str
     generation: int
     sent: int
     answer_to: str
@@ -66,6 +70,7 @@ class _Piece(msgspec.Struct, tag=True, array_like=True):
     """The header of one frame of a message."""
 
     sender: str
+    receiver: str
     generation: int
     sent: int
     key: Key
@@ -177,7 +182,7 @@ class Transport:
             time.sleep(0.001)
 
     def send(self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
-        """Never blocks. The tensors must not change until the peer has them."""
+        """Never blocks. The tensors are borrowed until the peer has them, so never pass a layer's own memory."""
         if peer == self.me:
             return self._deliver(generation, key, lambda _: Message(tensors, note))
         # Only a step's messages, whose keys start with a number, are bit-packed. A copy of a snapshot may not fit.
@@ -189,7 +194,7 @@ class Transport:
             for piece in pieces:
                 self._sent[peer] += 1
                 ending = (forms, note) if piece is pieces[-1] else (None, b"")
-                head = _Piece(self.me, generation, self._sent[peer], key, *ending)
+                head = _Piece(self.me, peer, generation, self._sent[peer], key, *ending)
                 self._send_frames(peer, self.addresses[peer], [encode(head), *piece], shared=True)
         return None
 
@@ -293,15 +298,20 @@ class Transport:
                 messages.append([frame.buffer for frame in inbox.recv_multipart(copy=False)])
         # Shared memory is read second, so that it has everything that was sent before those messages.
         for header, data in self._shared.receive() if self._shared else ():
-            if isinstance(head := self._codec.decode(header), _Piece):
+            if isinstance(head := self._decode(header), _Piece):
                 self._heard[head.sender] = self._now
                 if head.generation == self.generation:
                     self._early[head.sender, head.sent] = head, data
                     self._handle_early(head.sender)
         for first, *data in messages:
-            if head := self._codec.decode(first):
+            if head := self._decode(first):
                 self._handle(head, data)
                 self._handle_early(head.sender)
+
+    def _decode(self, header: Any) -> _Ping | _Piece | None:
+        """None for junk, and for another worker's message. Its receiver then reports the sender as unreachable."""
+        head = self._codec.decode(header)
+        return head if head and head.receiver == self.me else None
 
     def _handle_early(self, sender: str) -> None:
         while self._early and (piece := self._early.pop((sender, self._received[sender] + 1), None)):
@@ -341,7 +351,7 @@ class Transport:
                 self._wake()
 
     def _ping(self, peer: str, address: str, answer_to: str) -> None:
-        self._send_frames(peer, address, [encode(_Ping(self.me, self.generation, self._sent[peer], answer_to))])
+        self._send_frames(peer, address, [encode(_Ping(self.me, peer, self.generation, self._sent[peer], answer_to))])
 
     def _send_frames(self, peer: str, address: str, message: list[Any], shared: bool = False) -> None:
         """Pings never use shared memory. Only a ping that follows a piece's own path can show that it was lost."""

@@ -43,6 +43,8 @@ from unbroken.coordinator.step_log import StepLog
 from unbroken.errors import JobFailed, UnbrokenError
 from unbroken.numerics.step_result import StepResult, combine_step_stats, evaluation_loss, nondeterminism_error
 
+_CHANGED_ON_THE_WAY = "tensors between stages were not what their sender computed"
+
 
 @dataclass
 class CommitProtocol:
@@ -98,6 +100,8 @@ class CommitProtocol:
                         self.round.request_confirmation(self._workers_in_pairs())
                     if not self.round.unanswered:
                         self._after_votes(command)
+                case m.Work(evaluate=True) if not self._checksums_balance():
+                    self._recompute(_CHANGED_ON_THE_WAY)
                 case m.Work(evaluate=True):
                     self.out.emit(self._evaluation())
                     self._evaluated_at_end = True
@@ -149,8 +153,8 @@ class CommitProtocol:
         """Checks that the votes are consistent, and decides the step."""
         votes = {w: report.answer for w, report in self.round.reports().items() if isinstance(report.answer, m.Vote)}
         assert votes.keys() == self.round.members
-        if sum(vote.checksum for vote in votes.values()) % 2**64:
-            return self._recompute("tensors between stages were not what their sender computed")
+        if not self._checksums_balance():
+            return self._recompute(_CHANGED_ON_THE_WAY)
         if self.balancer.observe(votes):
             self.admission.plan_ahead(self.round.members, self.state.step, command.seq.generation)
         step, all_stats = self.state.step + 1, [vote.stats for vote in votes.values()]
@@ -162,6 +166,11 @@ class CommitProtocol:
             self._warned_of_range = True
             self.out.warn("range", warning)
         return self._decide(command, result)
+
+    def _checksums_balance(self) -> bool:
+        """Whether the tensors that the voters received, in a step or an evaluation, are those that were sent."""
+        answers = (report.answer for report in self.round.reports().values())
+        return sum(answer.checksum for answer in answers if isinstance(answer, m.Vote)) % 2**64 == 0
 
     def _decide(self, command: m.Work, result: StepResult) -> None:
         """Commits the step, in memory only. The decision travels in the next command, which saves a round trip."""

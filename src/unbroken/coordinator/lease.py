@@ -1,6 +1,5 @@
 """A coordinator's side of the election: wins the leadership, renews its etcd lease, and watches for rivals."""
 
-import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -9,6 +8,7 @@ import msgspec
 
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.messages import term_of
+from unbroken.comm.system import REAL_SYSTEM
 from unbroken.comm.timings import doubt_seconds, timeout_scale
 from unbroken.coordinator.election import Claim, Election, lease_seconds
 
@@ -46,7 +46,7 @@ class Lease:
                 time.sleep(self.renewal_seconds)
             lost(rival)
 
-        threading.Thread(target=watch, name="lease", daemon=True).start()
+        REAL_SYSTEM.start("lease", watch, is_vital=True)
 
     def rival(self) -> int:
         """Renews the claim. Returns the term of a later claim if there is one, and otherwise 0."""

@@ -3,7 +3,7 @@
 import os
 import stat
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from itertools import chain
 
 import msgspec
@@ -31,15 +31,24 @@ def open_run(directory: str) -> tuple[Store, RunRecord]:
 def trusted_job_file(directory: str) -> JobFile:
     """The job file that run.json names. Refused if others can write run.json, since they could choose what code runs.
 
-    The permissions of the open file are checked, not those of its path, which could be replaced in between.
+    Its folder counts too: whoever can write there can give that name to any of this user's files. The permissions are
+    those of what was opened, not of the paths, which could be replaced in between.
     """
     mode = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK  # Follows no symbolic link, and does not block on a pipe.
-    with suppress(OSError, msgspec.DecodeError), open(os.open(f"{directory}/run.json", mode), "rb") as file:
-        info = os.fstat(file.fileno())
-        private = info.st_uid == os.getuid() and not info.st_mode & (stat.S_IWGRP | stat.S_IWOTH)
+    with suppress(OSError, msgspec.DecodeError), ExitStack() as stack:
+        stack.callback(os.close, folder := os.open(directory, os.O_RDONLY | os.O_DIRECTORY))
+        file = stack.enter_context(open(os.open("run.json", mode, dir_fd=folder), "rb"))
+        private = _is_private(folder) and _is_private(file.fileno())
         if private and (job_file := msgspec.json.decode(file.read(), type=RunRecord).file):
             return job_file
-    raise Refused("Give the run's --job and --set. They are read from run.json only if nobody else can write it.")
+    raise Refused(
+        "Give the run's --job and --set. They are read from run.json only if nobody else can write it, or its folder."
+    )
+
+
+def _is_private(descriptor: int) -> bool:
+    info = os.fstat(descriptor)
+    return info.st_uid == os.getuid() and not info.st_mode & (stat.S_IWGRP | stat.S_IWOTH)
 
 
 def history(directory: str, examples: bool) -> Iterator[Event]:

@@ -57,7 +57,7 @@ class Attempt:
             self.deferred += [pass_._replace(kind=PassKind.WEIGHTS)] if split is not None else []
         self.done.add(pass_)
         if next_pass := successor(pass_, len(self._layout.chunks)):
-            outputs = self._packed(outputs)
+            outputs = copies_to_send(outputs)
             checksum += self._hash(next_pass, outputs)
             if self._repairable:
                 self.sent[next_pass] = outputs
@@ -81,8 +81,15 @@ class Attempt:
             return None
         return Progress(self.step.number, self.generation, self._layout.cuts, tuple(sorted(self.done)))
 
-    def _packed(self, tensors: Tensors) -> Tensors:
-        return tuple(None if t is None else dense(t).requires_grad_(t.requires_grad) for t in tensors)
-
     def _hash(self, pass_: Pass, tensors: Tensors) -> int:
-        return keyed(*map(int, pass_), *["" if t is None else digest(memory_of(t)) for t in tensors])
+        return message_hash(tuple(map(int, pass_)), tensors)
+
+
+def copies_to_send(tensors: Tensors) -> Tensors:
+    """A layer may refill the memory that it has returned, while a message is on its way or is kept for a repair."""
+    return tuple(None if t is None else dense(t).clone().requires_grad_(t.requires_grad) for t in tensors)
+
+
+def message_hash(key: tuple[int | str, ...], tensors: Tensors) -> int:
+    """What a message adds to its sender's checksum, and takes from its receiver's."""
+    return keyed(*key, *["" if t is None else digest(memory_of(t)) for t in tensors])

@@ -14,6 +14,7 @@ from unbroken.comm.transport import Key, Transport
 from unbroken.numerics.step_result import Losses
 from unbroken.numerics.tensors import Tensors
 from unbroken.plan.layout import Layout
+from unbroken.worker.attempt import copies_to_send, message_hash
 from unbroken.worker.replica import Replica
 
 _IN_FLIGHT_LIMIT = 2
@@ -38,9 +39,10 @@ class PipelineEvaluation:
         self._evaluation = replica.numerics.evaluation(replica.model, replica.state_hashes.step)
         self._chunks, self._routes, self._device = layout.chunks, layout.routes(), replica.model.device.torch_device
         self._transport, self._backend, self._seq = transport, backend, seq
+        self._checksum = 0
 
-    def run(self) -> Losses:
-        """Returns the losses of the micro-batches whose last chunk ran on this worker."""
+    def run(self) -> tuple[Losses, int]:
+        """Returns the losses of the micro-batches whose last chunk ran here, and a checksum like an `Attempt`'s."""
         me, generation = self._transport.me, self._seq.generation
         queues = [
             _ChunkQueue(chunk, deque(m for m in range(self._micro_batches) if self._owner(chunk, m) == me))
@@ -54,7 +56,7 @@ class PipelineEvaluation:
             else:
                 self._transport.take(generation, self._key("ack", queue.chunk, acknowledged), self._device)
                 queue.unacknowledged.remove(acknowledged)
-        return self._evaluation.losses
+        return self._evaluation.losses, self._checksum % 2**64
 
     def _ready(self, queues: list[_ChunkQueue]) -> tuple[_ChunkQueue, int | None] | None:
         """A queue with a micro-batch that has been acknowledged, or with None if its next pass can run."""
@@ -73,11 +75,15 @@ class PipelineEvaluation:
         generation, chunk, send = self._seq.generation, queue.chunk, self._backend.send
         inputs: Tensors = ()
         if chunk:
-            inputs = self._transport.take(generation, self._key("inputs", chunk, micro_batch), self._device).tensors
+            key = self._key("inputs", chunk, micro_batch)
+            inputs = self._transport.take(generation, key, self._device).tensors
+            self._checksum -= message_hash(key, inputs)
             send(generation, self._owner(chunk - 1, micro_batch), self._key("ack", chunk - 1, micro_batch))
         outputs = self._evaluation.forward(self._chunks[chunk].layers, micro_batch, inputs)
         if chunk + 1 < len(self._chunks):
-            send(generation, self._owner(chunk + 1, micro_batch), self._key("inputs", chunk + 1, micro_batch), outputs)
+            key, outputs = self._key("inputs", chunk + 1, micro_batch), copies_to_send(outputs)
+            self._checksum += message_hash(key, outputs)
+            send(generation, self._owner(chunk + 1, micro_batch), key, outputs)
             queue.unacknowledged.append(micro_batch)
 
     def _owner(self, chunk: int, micro_batch: int) -> str:

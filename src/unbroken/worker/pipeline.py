@@ -142,8 +142,8 @@ class StageRuntime:
         preempted, waited = device.preempted_seconds() - preempted, self._trace.since_last("compute")
         return StepTimes(offloads.finish(), attempt.step.layer_seconds(), preempted, waited)
 
-    def evaluate(self, seq: SequenceNumber) -> Losses:
-        """Runs this worker's share of the held-out set through the current state."""
+    def evaluate(self, seq: SequenceNumber) -> tuple[Losses, int]:
+        """Runs this worker's share of the held-out set through the current state. See `PipelineEvaluation.run`."""
         with self._trace("compute", "evaluation"):
             return PipelineEvaluation(self._replica, self.layout, self._transport, self._backend, seq).run()
 

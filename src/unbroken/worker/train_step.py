@@ -28,7 +28,7 @@ def train_step(
 
     # Load the micro-batches, run the forward and backward passes, and all-reduce the gradients as integers.
     times = stage.run_passes(task.seq, attempt)
-    held_out_losses = stage.evaluate(task.seq) if task.evaluate else {}
+    held_out_losses, checksum = stage.evaluate(task.seq) if task.evaluate else ({}, 0)
 
     # Prepare: collect the losses and gradient norms, and confirm by hash that no bit of the state has flipped.
     with trace("commit", "check"):
@@ -38,8 +38,9 @@ def train_step(
         spot_checks.submit(step, replica, task.seq.generation, stage.peers)
 
     # Vote. When every worker has voted, the coordinator computes the global loss and norm, and commits the step.
+    checksum = (checksum + attempt.checksum) % 2**64
     with trace("commit", "wait"):
-        decision = yield Vote(stats, checksum=attempt.checksum, held_out=held_out_losses, **times._asdict())
+        decision = yield Vote(stats, checksum=checksum, held_out=held_out_losses, **times._asdict())
 
     # Apply: clip the gradients, step the optimizers, and hash the new state. The coordinator compares replicas' hashes.
     assert decision.voted_seq == task.seq

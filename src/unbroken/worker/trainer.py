@@ -141,9 +141,10 @@ class Trainer:
 
     def _evaluate_only(self, stage: StageRuntime, task: Compute) -> m.Vote:
         """The evaluation after the last step. Earlier ones are part of the following step."""
-        losses = stage.evaluate(task.seq)
+        losses, checksum = stage.evaluate(task.seq)
         self.replica.verify()
-        return m.Vote(StepStats({}, {}, {}, fits=True, finite=True, non_finite=None), busy=0.0, held_out=losses)
+        stats = StepStats({}, {}, {}, fits=True, finite=True, non_finite=None)
+        return m.Vote(stats, busy=0.0, checksum=checksum, held_out=losses)
 
     def _snapshot(self, stage: StageRuntime, task: Snapshot) -> None:
         """Hands this worker's shards of a checkpoint to the writer, which copies them and uploads them later."""
