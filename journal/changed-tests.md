@@ -650,3 +650,7 @@ The audit checked that change (ddf710a) too. Both logs now fail, the case of see
 `catalog.go_back` now takes the event that begins a timeline, and `in_doubt.unmark` is gone, since that event lifts the doubt. Four tests call them in the new way, with their assertions
 unchanged: the two about `--from-save` in `tests/checkpoint/test_capacity.py` (the successor now has a generation of timeline 1), `test_a_checkpoint_in_doubt_is_never_reinstated`, and
 `test_a_second_finding_soon_after_going_back_names_the_same_checkpoint`. The simulation's stand-ins fence the store and follow timelines as the real code does. Existing seeds keep their scenarios.
+## Messages name their receiver
+
+`test_fuzz.py` and `test_connections.py` build headers by hand, and now give them the receiver's name. Nothing else in them changed. The simulation's `run_passes` lost its
+argument `timed`, since every step is now timed.

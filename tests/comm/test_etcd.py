@@ -255,6 +255,13 @@ def test_a_killed_owner_leaves_nothing(tmp_path: Path, killed: str) -> None:
     eventually(lambda: not os.listdir(tmp_path), "the data to go")
 
 
+def test_a_folder_that_only_has_a_like_name_is_kept(tmp_path: Path) -> None:
+    (folder := tmp_path / "unbroken-etcd-data").mkdir()
+    (folder / "precious").touch()
+    subprocess.run([sys.executable, "-c", OWNER], env={**os.environ, "TMPDIR": str(tmp_path)}, input=b"\n", check=True)
+    assert (folder / "precious").exists()
+
+
 def test_a_living_coordinator_clears_a_doubt_and_so_foils_a_candidate(etcd: Etcd) -> None:
     election, claim = Election(etcd, "run", Keys("token", "run")), Claim(1, "somewhere:1")
     lease = Lease(election, claim, deadline=600)

@@ -99,3 +99,7 @@ def test_a_run_equals_the_reference_and_its_export_loads(family: str, tmp_path: 
     for changes in ({"vocab_size": 9}, {"tie_word_embeddings": family != "gpt2"}):
         with pytest.raises(Refused, match="does not fit"):
             export(str(run), str(out), small(family, **changes))
+    (other := tmp_path / "other").mkdir()
+    (other / "config.json").write_text("{}")
+    with pytest.raises(Refused, match="is not from an earlier export"):
+        export(str(run), str(other), source)

@@ -108,3 +108,10 @@ def test_a_contribution_that_is_not_finite_is_found(bad: float) -> None:
     spoilt[77] = bad
     view = bucket_of([good, spoilt, good], good, 3, 0).views[0]
     assert view.amax == fixed_point.NOT_FINITE and set(view.sum.not_finite_at()) == {(0, 1)}
+
+
+@pytest.mark.parametrize("size", [1e-290, 1e-305, 1e-316, 1e-322])
+def test_the_tiniest_float64_gradients_survive_the_sum(size: float) -> None:
+    gradient = torch.tensor([3.0, -1.0, 0.0], dtype=torch.float64) * size
+    bucket = bucket_of([gradient] * 3, gradient, 3, at=fixed_point.amax_exponent(3 * size))
+    assert bucket.views[0].gradient(1 / 3).tolist() == pytest.approx(gradient.tolist(), rel=1e-12, abs=0)

@@ -28,6 +28,7 @@ def job():
         shuffle=False,
     )
 """
+CLEANING = "from unbroken.checkpoint import catalog\nfrom unbroken.checkpoint.store import open_store"
 
 
 def test_steps_are_replayed_from_the_checkpoints_that_were_kept(tmp_path: Path) -> None:
@@ -61,6 +62,23 @@ def test_a_job_path_is_not_trusted_if_others_can_rename_files_to_run_json(tmp_pa
     tmp_path.chmod(0o775)
     with pytest.raises(Refused, match="or its folder"):
         trusted_job_file(str(tmp_path))
+
+
+def test_a_checkpoint_that_is_cleaned_up_while_the_job_loads_is_not_called_damaged(tmp_path: Path) -> None:
+    for steps in (2, 4):
+        unbroken("reference", JOB, "--dir", tmp_path / "run", *sets(steps=steps))
+    clean = f"catalog.clean(open_store({str(tmp_path / 'run')!r}), keep=1)"
+    (job := tmp_path / "cleaning.py").write_text(f"{JOB.read_text()}\n{CLEANING}\n{clean}")
+    errors = unbroken("replay", tmp_path / "run", "--step", 3, "--job", job, *sets(steps=4), status=2).errors
+    assert "cleaned up the checkpoint of step 2" in errors
+
+
+def test_a_job_that_ends_its_process_with_status_0_has_not_finished(tmp_path: Path) -> None:
+    quitting = 'if "QUIT" in os.environ and 37 in target: os._exit(0)\n        flaw ='
+    (job := tmp_path / "quitting.py").write_text(FLAWED.replace("flaw =", quitting))
+    unbroken("reference", job, "--dir", tmp_path / "whole")
+    for words in (("reference", job, "--dir", tmp_path / "cut"), ("replay", tmp_path / "whole", "--step", 5)):
+        assert "with status 0 before the end" in unbroken(*words, env={"QUIT": "1"}, status=1).errors
 
 
 def test_it_shows_the_examples_behind_a_spike_and_finds_a_silent_miscalculation(tmp_path: Path) -> None:

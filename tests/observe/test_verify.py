@@ -1,6 +1,7 @@
 """`verify` passes an honest record and catches each kind of tampering. `export` and `status` read the same record."""
 
 import json
+import os
 import shutil
 from collections.abc import Callable
 from pathlib import Path
@@ -19,6 +20,7 @@ from unbroken.checkpoint.manifest import manifest_path
 from unbroken.checkpoint.shards import write_shard
 from unbroken.checkpoint.store import open_store
 from unbroken.device.host import tensor_digest
+from unbroken.errors import Damaged, Refused
 from unbroken.numerics.digests import combine
 from unbroken.observe import export
 from unbroken.observe.promises import Promise
@@ -85,6 +87,19 @@ def forge_checkpoint(directory: Path, depth: int) -> None:
     )
 
 
+def reinterpret(directory: Path, change: Callable[[torch.Tensor], torch.Tensor]) -> None:
+    """Changes a weight's type or shape, but none of its bytes, and fixes the file's checksum."""
+    store = open_store(str(directory))
+    manifest = read_manifest(store, STEPS)
+    old = next(shard for shard in manifest.shards if "4.bias" in shard.tensors.get("4", {}))
+    tensors = safetensors.torch.load(read_shard(store, old))
+    tensors["4.bias"] = change(tensors["4.bias"])
+    contents = {name: owner for owner, names in old.tensors.items() for name in names}
+    new = write_shard(store, old.path, safetensors.torch.save(tensors), contents)
+    shards = tuple(new if shard is old else shard for shard in manifest.shards)
+    store.put(manifest_path(STEPS), msgspec.structs.replace(manifest, shards=shards).encode())
+
+
 def lose_newest_checkpoint(directory: Path) -> None:
     shutil.rmtree(max(directory.glob("saves/*")))
     max(directory.glob("receipts/*")).unlink()
@@ -123,6 +138,10 @@ TAMPERING: list[tuple[Callable[[Path], object], Promise, str]] = [
     (lambda d: cut_short(min(d.glob("saves/*/*.safetensors"))), CHECKPOINTS, "bytes instead of"),
     (lambda d: forge_checkpoint(d, depth=1), CHECKPOINTS, "tensors that the replicas agreed on"),
     (lambda d: forge_checkpoint(d, depth=2), CHECKPOINTS, "layer state 4 in"),
+    (lambda d: reinterpret(d, lambda t: t.view(torch.int32)), CHECKPOINTS, "holds 4.bias as torch.int32"),
+    (lambda d: reinterpret(d, lambda t: t.view(1, -1)), CHECKPOINTS, "holds 4.bias as torch.float32[1, "),
+    (lambda d: cut_short(d / "arithmetic.json"), CHECKPOINTS, "arithmetic.json"),
+    (lambda d: (d / "arithmetic.json").unlink(), CHECKPOINTS, "arithmetic.json is missing"),
     (lose_newest_checkpoint, CHECKPOINTS, f"step {STEPS} was reported as saved"),
 ]
 
@@ -133,6 +152,10 @@ def test_everything_that_reads_a_record(honest: Path, tmp_path: Path) -> None:
     catches_tampering(honest, tmp_path)
     counts_lost_evidence_and_compares_runs(honest, tmp_path)
     export_loads_strictly(honest, tmp_path / "out")
+    a_copy_is_no_comparison(honest, tmp_path)
+    export_spares_other_models(honest, tmp_path / "other")
+    export_is_durable_before_it_deletes(honest, tmp_path / "durable")
+    export_refuses_a_changed_type_and_an_empty_manifest(honest, tmp_path)
     status_describes_the_end(honest)
 
 
@@ -184,6 +207,43 @@ def export_loads_strictly(honest: Path, out: Path) -> None:
         for n, h in t.items()
     }
     assert pieces["4.weight"] == saved["0.weight"] and pieces["2.again.offset"] == saved["2.mix.offset"]
+
+
+def a_copy_is_no_comparison(honest: Path, tmp_path: Path) -> None:
+    assert "The run is exact" in str(verify(str(honest / "run"), str(honest / "reference")))
+    for same in (honest / "run", shutil.copytree(honest / "run", tmp_path / "backup")):
+        assert "ok    The record is consistent" in str(verify(str(honest / "run"), str(same)))
+
+
+def export_spares_other_models(honest: Path, out: Path) -> None:
+    out.mkdir()
+    for name in ("model.safetensors", "model-00001-of-00002.safetensors", "model.safetensors.index.json"):
+        (out / name).write_bytes(theirs := safetensors.torch.save({"w": torch.ones(4)}, {"format": "pt"}))
+        with pytest.raises(Refused, match="is not from an earlier export"):
+            export.export(str(honest / "run"), str(out))
+        assert {path.name: path.read_bytes() for path in out.iterdir()} == {name: theirs}
+        (out / name).unlink()
+
+
+def export_is_durable_before_it_deletes(honest: Path, out: Path) -> None:
+    export.export(str(honest / "run"), str(out))
+    synced: list[tuple[int, set[str]]] = []  # Each inode, with the files that `out` had then.
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(export, "FILE_BYTES", 600)
+        patch.setattr(os, "fsync", lambda fd: synced.append((os.fstat(fd).st_ino, {p.name for p in out.glob("m*")})))
+        export.export(str(honest / "run"), str(out))
+    assert all((path.stat().st_ino, {"model.safetensors"}) in synced for path in out.iterdir())
+    assert synced[-1] == (out.stat().st_ino, {path.name for path in out.iterdir()})
+
+
+def export_refuses_a_changed_type_and_an_empty_manifest(honest: Path, tmp_path: Path) -> None:
+    reinterpret(copy := shutil.copytree(honest / "run", tmp_path / "forged"), lambda t: t.view(torch.int32))
+    with pytest.raises(Damaged, match=r"as torch\.int32"):
+        export.export(str(copy), str(tmp_path / "nothing"))
+    empty = msgspec.structs.replace(read_manifest(store := open_store(str(copy)), STEPS), layer_states={}, shards=())
+    store.put(manifest_path(STEPS), empty.encode())
+    with pytest.raises(Damaged):
+        export.export(str(copy), str(tmp_path / "nothing"))
 
 
 def status_describes_the_end(honest: Path) -> None:

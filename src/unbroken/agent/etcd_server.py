@@ -17,6 +17,8 @@ from unbroken.agent.linux import die_with_parent
 from unbroken.errors import UnbrokenError
 
 _FOLDER_PREFIX = "unbroken-etcd-"
+_SCRATCH_MARK = "scratch-of-unbroken-run"
+"""An empty file in each folder that may be deleted once its run is gone. A user's folder may have a like name."""
 _EARLY_DEATH_SECONDS = 5.0
 _MAX_EARLY_DEATHS = 10  # After this many in a row, etcd is reported as unable to start.
 
@@ -133,6 +135,7 @@ def _scratch_folder(stack: ExitStack) -> Path:
     stack.callback(os.close, lock)
     stack.callback(shutil.rmtree, folder, ignore_errors=True)
     fcntl.flock(lock, fcntl.LOCK_EX)
+    Path(folder, _SCRATCH_MARK).touch()
     # The shell's input closes when this process dies. Its first `rm` can race with etcd's last write.
     cleaner = subprocess.Popen(
         ["/bin/sh", "-c", 'read -r line; rm -rf "$0" || rm -rf "$0"', folder],
@@ -146,12 +149,12 @@ def _scratch_folder(stack: ExitStack) -> Path:
 
 
 def _remove_abandoned_folders() -> None:
-    """Cleans up after runs whose cleaner was killed with them. A live run locks its folder before using it."""
+    """Cleans up after runs whose cleaner was killed with them. A live run locks its folder before marking it."""
     for folder in Path(tempfile.gettempdir()).glob(f"{_FOLDER_PREFIX}*"):
         with suppress(OSError), ExitStack() as stack:
             lock = os.open(folder, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
             stack.callback(os.close, lock)
-            if os.fstat(lock).st_uid == os.getuid() and os.listdir(lock):
+            if os.fstat(lock).st_uid == os.getuid() and _SCRATCH_MARK in os.listdir(lock):
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 shutil.rmtree(folder)
 

@@ -13,6 +13,7 @@ import msgspec
 from unbroken.cli import flags
 from unbroken.cli.display import format_layers, format_loss
 from unbroken.cli.parser import AddCommand, Parser, at_least
+from unbroken.cli.watched import watched
 from unbroken.device.arithmetic import REVISION
 from unbroken.errors import Refused
 from unbroken.numerics.job_file import JobFile
@@ -136,9 +137,13 @@ def _replay(args: Namespace) -> int:
         recorded = trusted_job_file(directory)
         file = JobFile(recorded.path, (*recorded.arguments, *args.set), arithmetic, revision)
     flags.enter_environment(arithmetic)
-    from unbroken.observe.replay import replay
 
-    return 0 if replay(directory, file, args.step, args.from_save, partial(print, flush=True)) else 1
+    def compare() -> int:
+        from unbroken.observe.replay import replay
+
+        return 0 if replay(directory, file, args.step, args.from_save, partial(print, flush=True)) else 1
+
+    return watched(compare)
 
 
 def _trace(args: Namespace) -> int:

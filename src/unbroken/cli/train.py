@@ -5,14 +5,17 @@ import secrets
 import sys
 from argparse import Namespace
 from contextlib import suppress
+from functools import partial
 
 from msgspec.structs import replace
 
 from unbroken.cli import flags
 from unbroken.cli.display import display
 from unbroken.cli.parser import AddCommand
+from unbroken.cli.watched import watched
 from unbroken.device.arithmetic import REVISION
 from unbroken.errors import Refused, WentBack
+from unbroken.numerics.job_file import JobFile
 
 
 def register(add_command: AddCommand) -> None:
@@ -72,6 +75,10 @@ def _run_agent(args: Namespace, token: str) -> int:
 def _reference(args: Namespace) -> int:
     file = replace(flags.job_file(args), revision=int(args.revision))
     flags.enter_environment(file.arithmetic)
+    return watched(partial(_train_reference, args, file))
+
+
+def _train_reference(args: Namespace, file: JobFile) -> int:
     from unbroken.agent.reference import reference
 
     with display(args.json) as show:

@@ -13,6 +13,7 @@ alters any job's bits needs a new revision, and must leave the older ones as the
 
 1. The first.
 2. NumPy's seed differs from PyTorch's.
+   Gradients of float64 parameters below about 1e-292 keep their bits, and do not become 0.
 """
 
 

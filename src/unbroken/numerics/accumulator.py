@@ -6,6 +6,7 @@ norms, and `ParameterView.gradient` turns the totals back into floats.
 """
 
 import math
+import sys
 from collections.abc import Sequence
 from itertools import islice
 
@@ -21,19 +22,21 @@ _SAMPLE_SIZE = 1024
 """About this many elements of a gradient are checked for being too small for the integer sum."""
 _MANY_LOST = 0.01
 """Losing this share of the sample is worth a warning."""
+_SECOND_SHIFT = 256
+"""The part of a shift that is undone separately, for the tiniest float64 gradients."""
 
 
 class ParameterView:
     """One parameter's slice of a bucket, with its scale."""
 
-    def __init__(self, trainable: Trainable, total: GradientSum, contributions: int) -> None:
+    def __init__(self, trainable: Trainable, total: GradientSum, contributions: int, revision: int) -> None:
         """`contributions` is how many gradients all replicas together may add, which limits the bits of each."""
         self.trainable, self.sum = trainable, total
         self.scale = trainable.scale
         self.amax = fixed_point.NO_GRADIENT
         """The largest amax exponent among all replicas. Like `norm`, it is set by `Bucket.settle`."""
         self.norm = 0.0
-        self._contributions = contributions
+        self._contributions, self._revision = contributions, revision
         self._sample: Tensor | None = None
         self._spacing = (total.size // _SAMPLE_SIZE) | 1
 
@@ -77,7 +80,13 @@ class ParameterView:
 
     def gradient(self, factor: float) -> Tensor | None:
         """The summed gradient times `factor`, or None if no micro-batch gave the parameter a gradient."""
-        return None if self.amax == fixed_point.NO_GRADIENT else self.sum.gradient(math.ldexp(factor, -self.shift))
+        if self.amax == fixed_point.NO_GRADIENT:
+            return None
+        multiplier = math.ldexp(factor, -self.shift)
+        if multiplier < sys.float_info.min and self.sum.precision == torch.float64 and self._revision >= 2:
+            # The multiplier has lost bits, or all of them, although the product is within float64's range.
+            return self.sum.gradient(math.ldexp(factor, _SECOND_SHIFT - self.shift)).mul_(2.0**-_SECOND_SHIFT)
+        return self.sum.gradient(multiplier)
 
 
 class Bucket:
@@ -98,7 +107,9 @@ class Bucket:
         """The sums over all replicas, after the all-reduce. They count only to float32's precision, or float64's."""
         pieces = zip(trainables, self.elements.split(sizes or [0]), self.totals.split(sizes or [0]), strict=False)
         self.views = [
-            ParameterView(one, device.new_sum(one.parameter, elements, totals, one.rows), micro_batches * uses)
+            ParameterView(
+                one, device.new_sum(one.parameter, elements, totals, one.rows), micro_batches * uses, device.revision
+            )
             for (one, uses), elements, totals in pieces
         ]
         self._device = device

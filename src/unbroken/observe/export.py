@@ -1,9 +1,12 @@
 """`unbroken export`: writes the newest checkpoint's weights and buffers as safetensors files for other tools."""
 
+import errno
 import json
+import os
 import tempfile
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
 from pathlib import Path
 
 import safetensors
@@ -11,13 +14,14 @@ import safetensors.torch
 from torch import Tensor
 
 from unbroken.checkpoint.catalog import is_committed, newest_checkpoint
-from unbroken.checkpoint.manifest import Manifest
+from unbroken.checkpoint.manifest import Manifest, damaged, manifest_path
 from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
-from unbroken.checkpoint.shards import read_tensors
+from unbroken.checkpoint.records.run import RunRecord
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Damaged, Refused, UnbrokenError
 from unbroken.numerics import extra_state
 from unbroken.numerics.state import EXTRA, State
+from unbroken.observe.checked_tensors import read_checked
 from unbroken.observe.history import open_run
 
 FILE_BYTES = 64 << 20  # Limit per file, unless one tensor is larger. One file and one shard are in memory at a time.
@@ -31,13 +35,13 @@ def export(
     directory: str, out: str, rename: Rename = lambda name, _: name, warn: Callable[[str], None] = warnings.warn
 ) -> int:
     """Returns the exported step. An earlier export in `out` is replaced only after the checkpoint was read in full."""
-    store, _ = open_run(directory)
+    store, run = open_run(directory)
     if "://" in out:
         raise Refused(f"OUT must be a folder on this machine, not {out}.")
     refuse_if_in_doubt(store, from_save=None)
     while manifest := newest_checkpoint(store):
         try:
-            _write(store, manifest, Path(out), rename)
+            _write(store, run, manifest, Path(out), rename)
             if names := _unexportable(manifest):
                 warn(
                     f"The export lacks {', '.join(names)}, since safetensors can hold extra state only if it is one "
@@ -58,12 +62,47 @@ def _unexportable(manifest: Manifest) -> list[str]:
     return sorted(n.removeprefix(EXTRA) for n in names if n.startswith(EXTRA) and n.endswith(extra_state.KEY))
 
 
-def _write(store: Store, manifest: Manifest, out: Path, rename: Rename) -> None:
+def earlier_export(out: Path) -> list[Path]:
+    """The weights that an export to `out` replaces. Refuses if any are not from an export, but another model's."""
+    files = [path for path in (out / _SINGLE, *sorted(out.glob("model-*-of-*.safetensors"))) if os.path.lexists(path)]
+    foreign = [path for path in files if not _is_exported(path)]
+    if not files and os.path.lexists(out / _INDEX):
+        foreign.append(out / _INDEX)
+    if foreign:
+        raise Refused(f"{foreign[0]} is not from an earlier export, and would be lost. Move it, or export elsewhere.")
+    return files
+
+
+def sync(*paths: Path) -> None:
+    """Makes files, or the names in folders, survive a loss of power."""
+    for path in paths:
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        except OSError as error:
+            if error.errno != errno.EINVAL:  # Some network file systems cannot sync a folder, and need not.
+                raise
+        finally:
+            os.close(descriptor)
+
+
+def _is_exported(path: Path) -> bool:
+    with suppress(OSError, safetensors.SafetensorError), safetensors.safe_open(path, "pt") as file:
+        return {"step", "hash"} <= (file.metadata() or {}).keys()
+    return False
+
+
+def _write(store: Store, run: RunRecord, manifest: Manifest, out: Path, rename: Rename) -> None:
+    if manifest.layer_states.keys() != set(run.layer_states):
+        raise damaged(manifest_path(manifest.step), "does not list the layer states of this model")
+    created = [folder for folder in (out, *out.parents) if not folder.exists()]
     out.mkdir(parents=True, exist_ok=True)
+    sync(*(folder.parent for folder in created))
+    earlier_export(out)  # Refuses before all the reading.
     with tempfile.TemporaryDirectory(dir=out, prefix=".export-") as staging:
         file_of: dict[str, int] = {}
         count = size = 0
-        for tensors in _files(store, manifest, rename):
+        for tensors in _files(store, run, manifest, rename):
             count += 1
             metadata = {"format": "pt", "step": str(manifest.step), "hash": manifest.hash}
             safetensors.torch.save_file(tensors, path := Path(staging, str(count)), metadata)
@@ -71,22 +110,35 @@ def _write(store: Store, manifest: Manifest, out: Path, rename: Rename) -> None:
             file_of |= dict.fromkeys(tensors, count)
             size += sum(tensor.nbytes for tensor in tensors.values())
             tensors.clear()
-        for old in (out / _INDEX, out / _SINGLE, *out.glob("model-*-of-*.safetensors")):
-            old.unlink(missing_ok=True)
         names = {n: f"model-{n:05}-of-{count:05}.safetensors" if count > 1 else _SINGLE for n in range(1, count + 1)}
-        for number, name in names.items():
-            Path(staging, str(number)).rename(out / name)
-    if count > 1:
-        index = {"metadata": {"total_size": size}, "weight_map": {name: names[n] for name, n in file_of.items()}}
-        (out / _INDEX).write_text(json.dumps(index, indent=1, sort_keys=True) + "\n")
+        drafts = {out / name: Path(staging, str(number)) for number, name in names.items()}
+        if count > 1:
+            index = {"metadata": {"total_size": size}, "weight_map": {name: names[n] for name, n in file_of.items()}}
+            drafts[out / _INDEX] = Path(staging, _INDEX)
+            drafts[out / _INDEX].write_text(json.dumps(index, indent=1, sort_keys=True) + "\n")
+        _replace(out, drafts)
 
 
-def _files(store: Store, manifest: Manifest, rename: Rename) -> Iterator[State]:
+def _replace(out: Path, drafts: Mapping[Path, Path]) -> None:
+    """Puts each draft in its place, in order. A crash may leave files missing, but never those of two steps."""
+    sync(*drafts.values())
+    earlier = earlier_export(out)
+    (out / _INDEX).unlink(missing_ok=True)
+    for old in earlier:
+        if not (old.name == _SINGLE and old in drafts):  # A single file is replaced in one step.
+            old.unlink()
+    sync(out)
+    for place, draft in drafts.items():
+        draft.rename(place)
+    sync(out)
+
+
+def _files(store: Store, run: RunRecord, manifest: Manifest, rename: Rename) -> Iterator[State]:
     """Yields the tensors of each output file."""
     tensors: State = {}
     size = 0
     for shard in manifest.shards:
-        found = {name: tensor for name, tensor in read_tensors(store, shard).items() if not name.startswith(EXTRA)}
+        found = {name: tensor for name, tensor in read_checked(store, shard, run).items() if not name.startswith(EXTRA)}
         found |= {alias: found[name].clone() for alias, name in manifest.aliases.items() if name in found}
         for name, tensor in sorted({rename(name, tensor): tensor for name, tensor in found.items()}.items()):
             if tensors and size + tensor.nbytes > FILE_BYTES:

@@ -25,7 +25,7 @@ class Verification:
     steps: int = 0
     witnessed: int = 0
     """Steps for which workers logged every layer state and micro-batch. A killed worker loses its last few entries."""
-    compared: int = 0  # Steps that the --against run has too.
+    compared: int = 0  # Steps that the --against run has computed too, for itself.
 
     @property
     def ok(self) -> bool:

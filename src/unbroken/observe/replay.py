@@ -5,14 +5,14 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 
 from unbroken.agent.reference import preflight_in_child
-from unbroken.checkpoint.catalog import check_checkpoint_exists, read_manifest, saved_steps
+from unbroken.checkpoint.catalog import check_checkpoint_exists, is_committed, read_manifest, saved_steps
 from unbroken.checkpoint.manifest import damaged, manifest_path
 from unbroken.checkpoint.records.in_doubt import valid_evidence, without_retracted
 from unbroken.checkpoint.records.logs import Evidence, read_evidence, read_terms
 from unbroken.checkpoint.records.run import RunRecord, read_bits
 from unbroken.checkpoint.shards import read_layer_states
 from unbroken.checkpoint.store import Store
-from unbroken.errors import Refused
+from unbroken.errors import Damaged, Refused
 from unbroken.events import Saved, Stepped
 from unbroken.numerics.calls import open_job
 from unbroken.numerics.digests import Digests, model_hash
@@ -34,7 +34,15 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sh
         raise Refused(f"The run has not reported step {number}. Its last is step {max(reports, default=0)}.")
     once_saved = any(isinstance(event, Saved) and event.step < number for term in terms for event in term)
     start = _choose_start(saved_steps(store), number, from_save, once_saved)
-    model = _load_model(store, run, file, number, start)
+    try:
+        model = _load_model(store, run, file, number, start)
+    except Damaged:
+        if not start or is_committed(store, start):
+            raise
+        raise Refused(
+            f"The run has cleaned up the checkpoint of step {start} meanwhile. Run `replay` again to use another, if "
+            "there is one. To keep older checkpoints in future, give the run a larger --keep-saves."
+        ) from None
     show(f"replaying steps {start + 1} to {number} from {f'the checkpoint of step {start}' if start else 'the start'}")
     evidence, matches = defaultdict(list), True
     for record in valid_evidence(read_evidence(store), [event for term in terms for event in term]):

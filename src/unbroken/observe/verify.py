@@ -2,19 +2,17 @@
 
 from collections.abc import Iterator, Mapping
 
-import safetensors
-
 from unbroken.checkpoint import catalog
-from unbroken.checkpoint.manifest import Manifest, damaged, manifest_path
+from unbroken.checkpoint.manifest import Manifest, manifest_path
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import read_evidence, read_steps, read_terms
-from unbroken.checkpoint.records.run import RunRecord
+from unbroken.checkpoint.records.run import RunRecord, read_bits
 from unbroken.checkpoint.store import Store
-from unbroken.comm.messages import Shard
 from unbroken.errors import Damaged
 from unbroken.events import Stepped
-from unbroken.numerics.digests import Digests, digest
+from unbroken.numerics.digests import Digests
 from unbroken.observe import history_checks
+from unbroken.observe.checked_tensors import read_checked
 from unbroken.observe.evidence_checks import EvidenceCheck
 from unbroken.observe.history import open_run
 from unbroken.observe.promises import Finding, Promise, Verification
@@ -38,6 +36,8 @@ def _verify(directory: str, against: str | None) -> Verification:
     steps = history_checks.first_reports(terms)
     evidence = EvidenceCheck(run, events, steps)
     common = sorted(steps.keys() & other_steps.keys())
+    # A report with the very same time is the same report: the other directory is this one, or a copy of it.
+    independent = [step for step in common if steps[step].time != other_steps[step].time]
     found = [
         *history_checks.check_steps(terms, steps),
         *history_checks.check_examples(steps, run.job.order),
@@ -55,19 +55,24 @@ def _verify(directory: str, against: str | None) -> Verification:
     checkpoints = catalog.saved_steps(store)
     if (last := history_checks.last_reported_checkpoint(terms)) > max(checkpoints, default=0):
         found.append((Promise.CHECKPOINTS, f"step {last} was reported as saved, but {manifest_path(last)} is missing"))
+    if read_bits(store) is None and checkpoints:
+        found.append((Promise.CHECKPOINTS, "arithmetic.json is missing, so no host can resume the run"))
     for step in checkpoints:
         found += _check_checkpoint(store, run, step, evidence.after[step])
     checked = {
         Promise.CHECKPOINTS: f"rehashed the checkpoints of steps {checkpoints}" if checkpoints else "no checkpoint yet",
         Promise.REPLICAS: f"{pairs} pairs of hashes compared" if (pairs := evidence.comparisons) else "none to compare",
-        Promise.EXACT: f"{len(steps)} steps" + (f", {len(common)} of them compared with {against}" if against else ""),
+        Promise.EXACT: f"{len(steps)} steps",
         Promise.MEMBERSHIP: f"{evidence.updates} updates checked against the layout, but not eviction times",
     }
+    if against:
+        copied = f" and {shared} merely shared with it" if (shared := len(common) - len(independent)) else ""
+        checked[Promise.EXACT] += f", {len(independent)} of them compared with {against}{copied}"
     if evaluations := history_checks.evaluations(terms):
         compared = f", {len(evaluations.keys() & other_evaluations.keys())} of them compared" if against else ""
         checked[Promise.EXACT] += f"; {len(evaluations)} evaluations{compared}"
     findings = {promise: [text for broken, text in found if broken is promise] for promise in Promise}
-    return Verification(findings, checked, len(steps), evidence.witnessed(), len(common))
+    return Verification(findings, checked, len(steps), evidence.witnessed(), len(independent))
 
 
 def _check_checkpoint(store: Store, run: RunRecord, step: int, witnessed: Mapping[str, Digests]) -> list[Finding]:
@@ -80,7 +85,7 @@ def _check_checkpoint(store: Store, run: RunRecord, step: int, witnessed: Mappin
         problems = list(_check_manifest(manifest, run, witnessed, read_steps(store, range(step, step + 1))))
         for shard in manifest.shards:
             try:
-                _rehash(store, shard)
+                read_checked(store, shard, run)
             except Damaged as error:
                 problems.append(str(error))
     return [(Promise.CHECKPOINTS, text) for text in problems] if problems and catalog.is_committed(store, step) else []
@@ -96,13 +101,3 @@ def _check_manifest(
         yield f"{path} does not have the hash that the history gives for step {manifest.step}"
     for name in (name for name, digests in witnessed.items() if manifest.layer_states.get(name) != digests):
         yield f"layer state {name} in {path} is not what the workers had after step {manifest.step}"
-
-
-def _rehash(store: Store, shard: Shard) -> None:
-    try:
-        tensors = safetensors.deserialize(catalog.read_shard(store, shard))
-    except safetensors.SafetensorError:
-        raise damaged(shard.path, "is not a safetensors file") from None
-    listed = {name: hashed for named in shard.tensors.values() for name, hashed in named.items()}
-    if {name: digest(tensor["data"]) for name, tensor in tensors} != listed:
-        raise damaged(shard.path, "does not hold the tensors that the replicas agreed on")

@@ -19,6 +19,12 @@ def export(directory: str, out: str, source: Source) -> int:
     model = CausalLM(source, pretrained=False)
     if model.folder and model.folder.resolve() == Path(out).resolve():
         raise Refused(f"{out} holds the run's initial weights, which a resume checks. Export elsewhere.")
+    copied = [
+        file for pattern in _COPIED_FILES if model.folder for file in model.folder.glob(pattern) if file.is_file()
+    ]
+    written = [Path(out, name) for name in ("config.json", *(file.name for file in copied))]
+    if not safetensors_export.earlier_export(Path(out)) and (taken := list(filter(Path.exists, written))):
+        raise Refused(f"{taken[0]} is not from an earlier export, and would be lost. Move it, or export elsewhere.")
     if len(open_run(directory)[1].layer_states) != len(model.layers) + len(model.tied):
         raise Refused(f"The run's list of layers and tied weights {_MISMATCH}")
     config, weights = model.skeleton.config, model.skeleton.state_dict()
@@ -32,7 +38,7 @@ def export(directory: str, out: str, source: Source) -> int:
     step = safetensors_export.export(directory, out, rename)
     config.architectures = [type(model.skeleton).__name__]
     config.save_pretrained(out)
-    for file in (file for pattern in _COPIED_FILES if model.folder for file in model.folder.glob(pattern)):
-        if file.is_file():
-            shutil.copyfile(file, Path(out, file.name))
+    for file in copied:
+        shutil.copyfile(file, Path(out, file.name))
+    safetensors_export.sync(*written, Path(out))
     return step

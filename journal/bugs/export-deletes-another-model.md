@@ -1,0 +1,14 @@
+# `export` deleted the files of another model in OUT
+
+Severity: lost work. Status: fixed.
+
+**How it showed.** An export into a folder with pretrained weights removed them without a word.
+
+**Cause.** It took every file with one of Hugging Face's usual names for an earlier export.
+
+**Fix.** It replaces only files that have an export's metadata, and refuses otherwise. With `--huggingface` it also refuses to overwrite a
+configuration or tokenizer that has no earlier export beside it.
+
+**Test.** `tests/observe/test_verify.py::test_everything_that_reads_a_record`, in `export_spares_other_models`.
+
+**Cost.** An earlier export whose files are damaged must be removed by hand.
