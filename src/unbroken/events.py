@@ -60,10 +60,11 @@ class Stepped(_Event, frozen=True, tag="step"):
     examples: tuple[int, ...] | None = None  # The data set indices that the workers loaded.
     evaluated: Evaluated | None = None  # Of the previous step. Carried here so that it survives failovers as steps do.
     data: int = 0  # Hash of the step's batch, which a resume checks. 0 if none was recorded.
+    rates: int = 0  # Running hash of the learning rates up to this step, likewise.
 
     def brief(self) -> "Stepped":
         """The event as users see it, without the fields that only the stored history needs."""
-        return msgspec.structs.replace(self, examples=None, evaluated=None, data=0)
+        return msgspec.structs.replace(self, examples=None, evaluated=None, data=0, rates=0)
 
 
 class Saved(_Event, frozen=True, tag="saved"):

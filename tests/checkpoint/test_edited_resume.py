@@ -122,7 +122,7 @@ def test_results_are_found_in_any_segment_of_any_coordinator_s_log(tmp_path: Pat
         for step in steps:
             log.append(events.Stepped(0, step, 1.0, 1.0, 1, "hash", 1.0, tuple(range(10_000))))
             log.flush()
-    found = logs.read_recorded_results(store, 14, going_back=False).steps
+    found = logs.read_recorded_results(store, 14, pytest.fail).steps
     assert found.keys() >= set(range(14, 41)) and 1 not in found
 
 

@@ -205,6 +205,9 @@ class Step:
         if layers[0] == 0:
             del self.examples[micro_batch]
 
+    def witness(self, micro_batches: Collection[int]) -> None:
+        """All hosts have the same data."""
+
     def summing_seconds(self) -> float:
         return 0.0
 

@@ -11,7 +11,7 @@ import subprocess
 import sys
 from contextlib import suppress
 from functools import partial
-from typing import Generic, TypeVar, cast
+from typing import Generic, Literal, TypeVar, cast
 
 import msgspec
 import psutil
@@ -21,6 +21,7 @@ from unbroken.comm.settings import Credentials, Settings
 from unbroken.coordinator.election import Candidacy
 from unbroken.device.arithmetic import Arithmetic, environment
 from unbroken.errors import Refused, UnbrokenError, error_for
+from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.fingerprint import PreflightResult
 
 T = TypeVar("T")
@@ -37,9 +38,19 @@ class PreflightRole(msgspec.Struct, frozen=True, tag="ub-preflight"):
 
 
 class DataCheckRole(msgspec.Struct, frozen=True, tag="ub-data-check"):
-    """Checks the data set before a resume. See preflight_runner/data_check.py."""
+    """Compares the data and the rates with the run's, and answers with a line of JSON for each `DataFinding`."""
 
     settings: Settings
+    rates: RateHashes
+    live: bool  # Whether other hosts may be in the run.
+    is_new: bool = False  # Whether this host has just begun the run.
+
+
+class DataFinding(msgspec.Struct, frozen=True):
+    """Warnings come first, and then one of the other kinds, unless the job's code hung or crashed the process."""
+
+    kind: Literal["warning", "passed", "differs", "store error", "damaged"]
+    text: str = ""
 
 
 class WorkerRole(msgspec.Struct, frozen=True, tag="ub-worker"):

@@ -17,7 +17,7 @@ import torch
 from unbroken.agent import fork_client
 from unbroken.agent.fork_client import Answer, DataNotReproducible, Role
 from unbroken.agent.linux import fork_for, read_whole
-from unbroken.agent.preflight_runner.data_check import changed_data
+from unbroken.agent.preflight_runner.data_check import check_inputs
 from unbroken.agent.preflight_runner.runner import open_profiled, preflight
 from unbroken.agent.relay import relay_for_others
 from unbroken.agent.spot_checks.checker import check_samples
@@ -102,7 +102,7 @@ def run_role(role: Role, agent: socket.socket, descriptors: list[int]) -> None:
             with open(descriptors[0], "wb") as answer:
                 answer.write(msgspec.msgpack.encode(result))
         case fork_client.DataCheckRole(settings):
-            os.write(descriptors[0], changed_data(settings, _call_timeout(settings)).encode())
+            check_inputs(role, _call_timeout(settings), descriptors[0])
         case fork_client.WorkerRole():
             settings = role.settings
             job = open_profiled(settings.job, role.preflight, _call_timeout(settings), settings.memory, role.restarted)

@@ -17,7 +17,7 @@ from unbroken.agent.connections import AgentConnections
 from unbroken.agent.coordinator_client import CoordinatorClient
 from unbroken.agent.etcd_server import EtcdServer
 from unbroken.agent.event_feed import EventFeed, FinishWatcher
-from unbroken.agent.fork_client import CheckerRole, ForkClient, RelayRole, WorkerRole
+from unbroken.agent.fork_client import CheckerRole, DataCheckRole, ForkClient, RelayRole, WorkerRole
 from unbroken.agent.linux import adopt_orphans, allow_many_descriptors
 from unbroken.agent.relay import RelayProcess
 from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
@@ -25,6 +25,7 @@ from unbroken.agent.spot_checks.source_snapshot import read_sources
 from unbroken.agent.supervisor import StopSignals, Supervisor
 from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.checkpoint import catalog, timelines
+from unbroken.checkpoint.records.fingerprints import read_hashing
 from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
 from unbroken.checkpoint.records.logs import highest_term
 from unbroken.checkpoint.records.run import register_run, with_run_revision
@@ -82,8 +83,11 @@ def run_agent(
         if not retry(lambda: going_back.is_due(store, flag, settings.timeline)):
             settings = replace(settings, from_save=None)
         retry(lambda: refuse_if_in_doubt(store, settings.from_save))
-        changed_data = partial(checks.changed_data, fork_client, store, settings, alone=local)
-        run = retry(lambda: register_run(store, preflight, settings.workers > 0, changed_data))
+        data_check = DataCheckRole(settings, preflight.rates, live=not local)
+        changed_inputs = partial(checks.changed_inputs, fork_client, store, data_check, feed.warn)
+        run = retry(lambda: register_run(store, preflight, settings.workers > 0, changed_inputs))
+        if hashing := retry(lambda: read_hashing(store)):
+            preflight = replace(preflight, hashed=hashing.hashed)
         started = retry(lambda: _started_event(settings, preflight.profile.steps, store, dashboard))
         # Check the token and the network.
         credentials, keys = Credentials(run.id, token), Keys(token, run.id)

@@ -14,7 +14,9 @@ from unbroken.agent.preflight_runner.subprocesses import NoAnswer, in_child
 from unbroken.agent.startup_checks import claim_directory, memory_share
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.manifest import Manifest, folder, manifest_path
+from unbroken.checkpoint.records.fingerprints import read_hashing
 from unbroken.checkpoint.records.logs import Evidence, evidence_log, highest_term, history_log, read_recorded_results
+from unbroken.checkpoint.records.results import unbound
 from unbroken.checkpoint.records.run import register_run, with_run_revision
 from unbroken.checkpoint.shards import serialise, write_shard
 from unbroken.checkpoint.store import Store, StoreError, open_store
@@ -41,7 +43,7 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
         register_run(store, preflight, computes=True)
         if max(catalog.saved_steps(store), default=0) > job.steps:
             raise Refused(f"{directory} holds a checkpoint beyond the job's {job.steps} steps. Use another --dir.")
-        recorded = read_recorded_results(store, 0, going_back=True)
+        recorded = read_recorded_results(store, 0, lambda message: show(events.Warned(time.time(), unbound(message))))
         generation = first_generation(highest_term(store) + 1, 0)
         history, evidence = history_log(store, generation), evidence_log(store, f"reference-{generation}")
         stack.callback(history.flush)
@@ -61,7 +63,9 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
         began = flushed = time.time()
         warned = False
         model = empty_model(job)
-        model.allowed_uses = preflight.profile.allowed_uses
+        model.allowed_uses, model.rates = preflight.profile.allowed_uses, preflight.rates
+        if hashing := read_hashing(store):
+            model.hasher.hashed = hashing.hashed
         build_whole(model)
         evaluate_if_due(0)
         for step, before, after, result in train(model):
@@ -73,7 +77,7 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
                 warned = True
             evidence.append(Evidence("reference", result.step, generation, before, after, step.examples, step.losses))
             figures = result.loss, result.grad_norm, result.count, model_hash(after), now - began
-            report(events.Stepped(now, result.step, *figures, result.examples, data=result.data))
+            report(events.Stepped(now, result.step, *figures, result.examples, data=result.data, rates=result.rates))
             if now - flushed > _FLUSH_SECONDS or result.step == job.steps:
                 evidence.flush()
                 history.flush()

@@ -15,13 +15,13 @@ from typing import TypeVar
 import msgspec
 import psutil
 
-from unbroken.agent.fork_client import Answer, DataCheckRole, ForkClient, PreflightRole
+from unbroken.agent.fork_client import Answer, DataCheckRole, DataFinding, ForkClient, PreflightRole
 from unbroken.checkpoint.records.run import Status, read_run, read_status
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.etcd import Etcd, EtcdAway, EtcdDenies
 from unbroken.comm.settings import Settings
 from unbroken.coordinator.election import Election, is_coordinated, lease_seconds
-from unbroken.errors import Refused, UnbrokenError
+from unbroken.errors import Damaged, Refused, UnbrokenError
 from unbroken.numerics.digests import digest
 from unbroken.preflight.fingerprint import PreflightResult
 
@@ -49,11 +49,24 @@ def preflight_job(fork_client: ForkClient, settings: Settings) -> PreflightResul
     return msgspec.msgpack.decode(data, type=Answer[PreflightResult]).result()
 
 
-def changed_data(fork_client: ForkClient, store: Store, settings: Settings, alone: bool) -> str:
-    """How the data set differs from what the run trained on, or "". A host that joins a live run skips the check."""
-    if not alone and settings.from_save is None and _is_recent(read_status(store)):
-        return ""
-    return fork_client.run(DataCheckRole(settings)).decode()
+def changed_inputs(
+    fork_client: ForkClient, store: Store, role: DataCheckRole, warn: Callable[[str], None], is_new: bool
+) -> str:
+    """How this host's data or learning rates differ from the run's, or ""."""
+    role = msgspec.structs.replace(role, is_new=is_new, live=role.live and _is_recent(read_status(store)))
+    findings = msgspec.json.Decoder(DataFinding).decode_lines(fork_client.run(role))
+    for text in dict.fromkeys(finding.text for finding in findings if finding.kind == "warning"):
+        warn(text)
+    match findings[-1] if findings else DataFinding("warning"):
+        case DataFinding("warning"):
+            warn("Not all of this host's data could be compared with the run's, since loading it hung or crashed.")
+        case DataFinding("store error", text):
+            raise StoreError(text)
+        case DataFinding("damaged", text):
+            raise Damaged(text)
+        case DataFinding("differs", text):
+            return text
+    return ""
 
 
 def _is_recent(status: Status | None) -> bool:

@@ -34,13 +34,14 @@ from unbroken.coordinator.catch_up import CatchUpTracker
 from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.effects import EffectQueue
+from unbroken.coordinator.inputs import describe_unhashed_rates, input_difference
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.recovery import Recovery, agree
 from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
-from unbroken.errors import JobFailed, UnbrokenError
+from unbroken.errors import JobFailed, Refused, UnbrokenError
 from unbroken.numerics.step_result import StepResult, combine_step_stats, evaluation_loss, nondeterminism_error
 
 _CHANGED_ON_THE_WAY = "tensors between stages were not what their sender computed"
@@ -73,6 +74,8 @@ class CommitProtocol:
     _finished_at: float = 0.0
     _evaluated_at_end: bool = False
     _warned_of_range: bool = False
+    _warned_of_rates: bool = False
+    _inputs_differed_after: int | None = None
 
     def advance(self) -> None:
         """Starts the next round, if every member has answered this one."""
@@ -153,6 +156,9 @@ class CommitProtocol:
         """Checks that the votes are consistent, and decides the step."""
         votes = {w: report.answer for w, report in self.round.reports().items() if isinstance(report.answer, m.Vote)}
         assert votes.keys() == self.round.members
+        used = {worker: vote.stats for worker, vote in votes.items()}
+        if difference := input_difference(self.state.step + 1, used, self.config.profile.order):
+            return self._inputs_differ(difference)
         if not self._checksums_balance():
             return self._recompute(_CHANGED_ON_THE_WAY)
         if self.balancer.observe(votes):
@@ -165,12 +171,23 @@ class CommitProtocol:
         if not self._warned_of_range and (warning := max(stats.beyond_range for stats in all_stats)):
             self._warned_of_range = True
             self.out.warn("range", warning)
+        if not (result.rates or self._warned_of_rates) and any(stats.batches for stats in all_stats):
+            self._warned_of_rates = True
+            self.out.emit(events.Warned(self.out.wall, describe_unhashed_rates(step)))
         return self._decide(command, result)
 
     def _checksums_balance(self) -> bool:
         """Whether the tensors that the voters received, in a step or an evaluation, are those that were sent."""
         answers = (report.answer for report in self.round.reports().values())
         return sum(answer.checksum for answer in answers if isinstance(answer, m.Vote)) % 2**64 == 0
+
+    def _inputs_differ(self, difference: str) -> None:
+        """One bad read gets a second attempt. If hosts really differ, only the user knows which of them is right."""
+        if self._inputs_differed_after == self.state.step:
+            raise Refused(f"{difference} The step was not applied.")
+        self._inputs_differed_after = self.state.step
+        self.out.emit(events.Warned(self.out.wall, f"{difference} The step is tried once more."))
+        self._recompute("workers used different data or rates")
 
     def _decide(self, command: m.Work, result: StepResult) -> None:
         """Commits the step, in memory only. The decision travels in the next command, which saves a round trip."""

@@ -11,7 +11,17 @@ from unbroken.comm.messages import SequenceNumber, ToWorker
 from unbroken.events import Event, Failed, Finished, Warned
 
 Topic = Literal[
-    "store fails", "store silent", "store slow", "clean-up", "spared", "no writer", "shards", "groups", "step", "range"
+    "history",
+    "store fails",
+    "store silent",
+    "store slow",
+    "clean-up",
+    "spared",
+    "no writer",
+    "shards",
+    "groups",
+    "step",
+    "range",
 ]
 """What a warning is about. Each topic has its own rate limit, so that one cause does not hide another."""
 _WARNING_INTERVAL = 6

@@ -60,7 +60,9 @@ class StepLog:
         if decision := self._unagreed.pop(state.step, None):
             result = decision.result
             figures = result.loss, result.grad_norm, result.count, model_hash(state.digests), decision.seconds
-            events[result.step] = Stepped(time, result.step, *figures, evaluated=decision.evaluated, data=result.data)
+            events[result.step] = Stepped(
+                time, result.step, *figures, None, decision.evaluated, result.data, result.rates
+            )
         due = [events[step] for step in sorted(events)]
         self._unrecorded |= {event.step: event for event in due if event.step > self._recorded}
         self._unsent += due

@@ -10,6 +10,7 @@ from unbroken.checkpoint import attempts, catalog, timelines
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import history_log, read_recorded_results
+from unbroken.checkpoint.records.results import unbound
 from unbroken.checkpoint.records.run import Status, write_status
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.timeouts import StoreWatchdog
@@ -168,13 +169,14 @@ class StorageThread:
         return checkpoint
 
     def _read_recorded(self, checkpoint: Manifest | UnbrokenError | None) -> None:
-        """Reads the history once, before the first restore. If it is damaged, that is left for `verify` to report."""
+        """Reads the history once, before the first restore."""
+
+        def warn(damage: str) -> None:
+            self._post(partial(self._coordinator.out.warn, "history", unbound(damage)))
+
         if not self._has_read_recorded and not isinstance(checkpoint, UnbrokenError):
-            with suppress(Damaged):
-                step = checkpoint.step if checkpoint else 0
-                going_back = any(start.from_step == step for start in timelines.read(self._store)[-1:])
-                recorded = read_recorded_results(self._store, step, going_back)
-                self._post(partial(self._coordinator.must_reproduce, recorded))
+            recorded = read_recorded_results(self._store, checkpoint.step if checkpoint else 0, warn)
+            self._post(partial(self._coordinator.must_reproduce, recorded))
             self._has_read_recorded = True
 
     def _flush(self) -> None:

@@ -1,21 +1,16 @@
 """Loads a micro-batch. The data set's random draws are seeded by position, so every process loads the same batch."""
 
 import time
-from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
-import numpy
-import torch
 from torch import Tensor
 from torch.utils.data import default_collate
 
-from unbroken.device.host import tensor_digest
 from unbroken.errors import CallRaised, Refused
 from unbroken.job import Job
 from unbroken.numerics.data_order import DataOrder, HeldOut
-from unbroken.numerics.digests import combine, digest, keyed
 from unbroken.numerics.model import Model
 from unbroken.numerics.relations import UNRELATED, Relations, batch_relations
 from unbroken.torch_private import tree_map_only
@@ -34,7 +29,7 @@ class Batch:
     examples: tuple[int, ...]
     """The examples' indices in the data set."""
     hash: int = 0
-    """The hash of the inputs and the target, so that a resume can tell whether the data set has been edited."""
+    """The hash of the inputs and the target, by which hosts and resumes compare their data."""
     relations: Relations = UNRELATED
     """Which inputs shared memory with each other or with the target, before they were copied."""
 
@@ -99,27 +94,4 @@ def _collate(
     # A list with no tensor in it, such as one of strings, is a single argument.
     several = isinstance(inputs, tuple | list) and any(isinstance(item, Tensor) for item in inputs)
     arguments = tuple(inputs) if several else (inputs,)
-    return Batch(arguments, target, tuple(indices), _batch_hash(collated, *key), relations)
-
-
-def _batch_hash(collated: object, *key: int | str) -> int:
-    try:
-        return keyed(*key, example_digest(collated))
-    except (RuntimeError, TypeError, ValueError):  # A tensor without plain bytes, such as a nested one.
-        return 0
-
-
-def example_digest(value: object) -> str:
-    """The hash of an example or a batch. Of an object of an unknown type, only the type's name counts."""
-    match value:
-        case torch.Tensor() if value.layout == torch.strided:
-            return tensor_digest(value)
-        case numpy.ndarray() | numpy.generic() if not value.dtype.hasobject:
-            return digest(value.tobytes())
-        case Mapping():
-            return combine({str(key): example_digest(item) for key, item in value.items()})
-        case tuple() | list():
-            return digest("".join(map(example_digest, value)).encode())
-        case str() | bytes() | int() | float():
-            return digest(repr(value).encode())
-    return digest(type(value).__name__.encode())
+    return Batch(arguments, target, tuple(indices), model.hasher(examples, collated, *key), relations)

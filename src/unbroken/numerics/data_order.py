@@ -1,10 +1,21 @@
 """Which examples each step takes: a function of the seed and the step, so there is no loader state."""
 
+from enum import Enum
+
 import msgspec
 
 from unbroken.numerics.digests import keyed
 
 _ROUNDS = 6
+
+
+class Hashed(Enum):
+    """What the hash of a micro-batch covers. Less than the `BATCH`, if some of its bytes vary from load to load."""
+
+    BATCH = "batch"
+    EXAMPLES = "examples"
+    BATCH_WITHOUT_OBJECTS = "batch without objects"
+    NOTHING = "nothing"
 
 
 class DataOrder(msgspec.Struct, frozen=True):

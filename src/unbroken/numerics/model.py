@@ -10,12 +10,14 @@ from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 from unbroken.device.interface import Device, default_device
 from unbroken.errors import JobFailed, Refused
 from unbroken.job import Job
+from unbroken.numerics.batch_hashes import BatchHasher
 from unbroken.numerics.calls import Calls
 from unbroken.numerics.digests import Digests
 from unbroken.numerics.extra_state import ExtraState
 from unbroken.numerics.input_use import InputUses
 from unbroken.numerics.layer_state import LayerState, Trainable, hash_states
 from unbroken.numerics.names import BUILDING, layer_name
+from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.numerics.scheduler_state import SchedulerState
 from unbroken.numerics.state import State
 from unbroken.torch_private import is_persistent
@@ -37,6 +39,9 @@ class Model:
         self.layer_states: dict[str, LayerState] = {}
         self.allowed_uses: Mapping[int, InputUses] | None = None
         """By layer, from the preflight. Setting it turns on the checks of related_inputs.py in every forward pass."""
+        self.hasher = BatchHasher()
+        self.rates = RateHashes()
+        """From the preflight, for the steps' records."""
         self._ties = tie_names(job)
 
     def name(self, index: int) -> str:

@@ -8,7 +8,8 @@ which of their tensors would share memory or an autograd graph in a plain loop: 
 """
 
 import math
-from collections.abc import Container, Sequence
+from collections.abc import Container, Sequence, Set
+from functools import cached_property
 from statistics import median
 from typing import Any
 
@@ -24,7 +25,7 @@ from unbroken.numerics.outputs import checked_loss, checked_outputs, sum_unless_
 from unbroken.numerics.related_inputs import Watch, guard_of
 from unbroken.numerics.relations import UNRELATED, RelatedInputs, split_relations
 from unbroken.numerics.samples import Recording, Sampler
-from unbroken.numerics.step_result import Losses, NonFinite, StepResult, StepStats, data_hash
+from unbroken.numerics.step_result import Losses, NonFinite, StepResult, StepStats
 from unbroken.numerics.tensors import Tensors, dense
 from unbroken.torch_private import hooks_registered
 
@@ -85,7 +86,8 @@ class Step:
         """The indices in the data set that this process has loaded, by micro-batch."""
         self.batch_relations = UNRELATED
         """The relations of the first layer's latest inputs."""
-        self._batch_hashes: dict[int, int] = {}
+        self._batch_hashes: set[tuple[int, int]] = set()
+        """The micro-batch and the hash of each load."""
         self._output_sums: dict[tuple[int, int], Tensor] = {}
         """By layer and micro-batch. They serve only to name the first layer whose output was not finite."""
         for bucket in buckets:
@@ -105,7 +107,7 @@ class Step:
         for index in layers:
             layer, start = self._layers[index], mark()
             if batch is None and index in (0, self._last):
-                batch = load_batch(self._model, self._order, self.number, micro_batch)
+                batch = self._load(micro_batch)
             inputs = self._forward(layer, micro_batch, inputs, batch)
             layer.forward_times.append((start, mark()))
         return () if layers[-1] == self._last else inputs
@@ -140,7 +142,12 @@ class Step:
             if self.sampler:
                 self.sampler.forget(index, micro_batch)
         if layers[0] == 0:
-            del self.examples[micro_batch], self._batch_hashes[micro_batch]
+            del self.examples[micro_batch]
+
+    def witness(self, micro_batches: Set[int]) -> None:
+        """Loads these micro-batches if it has not yet, only so that `stats` has their hashes."""
+        for micro_batch in sorted(micro_batches - {loaded for loaded, _ in self._batch_hashes}):
+            self._load(micro_batch)
 
     def inputs_read(self, index: int, micro_batch: int) -> set[int]:
         """Between a layer's two passes: the positions of the inputs from which autograd computed an output."""
@@ -171,8 +178,9 @@ class Step:
         finite &= all(math.isfinite(loss) for loss, _ in losses.values())
         fits = all(fixed_point.fits(view.scale, view.amax) for view in views)
         norms = {name: math.hypot(*(view.norm for view in self.views_of(name))) for name in self._model.layer_states}
-        cause, data = self._first_non_finite(losses, finite), data_hash(self._batch_hashes.values())
-        return StepStats(losses, self.examples, norms, fits, finite, cause, data, self.beyond_range())
+        cause = self._first_non_finite(losses, finite)
+        inputs = tuple(self._batch_hashes), self._rate, self._model.rates.after(self.number)
+        return StepStats(losses, self.examples, norms, fits, finite, cause, self.beyond_range(), *inputs)
 
     def beyond_range(self) -> str:
         """A warning if the sums have lost many elements of a gradient. Call it after the all-reduce."""
@@ -188,11 +196,7 @@ class Step:
 
     def apply(self, result: StepResult, only: Container[str] | None = None) -> None:
         """Turns the sums into gradients, and steps the optimizer of each layer state, or `only` those named."""
-        model, where = self._model, f"at step {self.number}"
-        rate = None
-        if model.job.learning_rate is not None:
-            with model.calls("learning_rate", where, "rate", self.number):
-                rate = float(model.job.learning_rate(self.number - 1))
+        model, where, rate = self._model, f"at step {self.number}", self._rate
         for name, layer_state in model.layer_states.items():
             if only is not None and name not in only:
                 continue
@@ -209,6 +213,19 @@ class Step:
             for trainable in layer_state.trainables:
                 trainable.parameter.grad = None
 
+    @cached_property
+    def _rate(self) -> float | None:
+        """Asked for only once, so that the update uses the rate that the workers have compared."""
+        if (learning_rate := self._model.job.learning_rate) is None:
+            return None
+        with self._model.calls("learning_rate", f"at step {self.number}", "rate", self.number):
+            return float(learning_rate(self.number - 1))
+
+    def _load(self, micro_batch: int) -> Batch:
+        batch = load_batch(self._model, self._order, self.number, micro_batch)
+        self._batch_hashes.add((micro_batch, batch.hash))
+        return batch
+
     def _forward(self, layer: _Layer, micro_batch: int, inputs: Tensors, batch: Batch | None) -> Tensors:
         index, guard, relations, watch = layer.index, layer.guard, UNRELATED, None
         if guard and len(inputs) > 1:
@@ -218,8 +235,7 @@ class Step:
         arguments: Sequence[Any] = [None if leaf is None else leaf.clone() for leaf in leaves]
         if index == 0 and batch is not None:
             arguments, self.examples[micro_batch] = batch.inputs, batch.examples
-            self._batch_hashes[micro_batch], relations = batch.hash, batch.relations
-            self.batch_relations = relations
+            self.batch_relations = relations = batch.relations
         if guard and relations:
             watch = Watch(RelatedInputs(arguments, relations), leaves)
         hooks = hooks_registered()  # The watch removes its hooks again, unless the layer registers one.

@@ -30,10 +30,14 @@ class StepStats(msgspec.Struct, frozen=True):
     """Whether every gradient fitted its scale. If not, the step has to be computed again with new scales."""
     finite: bool
     non_finite: NonFinite | None
-    data: int = 0
-    """The `data_hash` of the micro-batches that were loaded."""
     beyond_range: str = ""
     """A warning, if a gradient had elements too small for the integer sum."""
+    batches: tuple[tuple[int, int], ...] = ()
+    """The number and the hash of each micro-batch that was loaded, to train on it or only to compare it."""
+    rate: float | None = None
+    """What `learning_rate` gave for this step."""
+    rates: int = 0
+    """The running hash of the rates up to this step. 0 if it is not known."""
 
 
 class StepResult(msgspec.Struct, frozen=True):
@@ -48,6 +52,8 @@ class StepResult(msgspec.Struct, frozen=True):
     examples: tuple[int, ...]
     data: int = 0
     """The `data_hash` of all the step's micro-batches."""
+    rates: int = 0
+    """The running hash of the rates up to this step. 0 if no worker knew it."""
 
 
 def data_hash(hashes: Iterable[int]) -> int:
@@ -77,7 +83,8 @@ def combine_step_stats(step: int, all_stats: Sequence[StepStats], clip_norm: flo
         grad_norm=norm,
         factor=clip / divisor,
         examples=tuple(index for _, indices in loaded for index in indices),
-        data=data_hash(stats.data for stats in all_stats),
+        data=data_hash({batch: hashed for stats in all_stats for batch, hashed in stats.batches}.values()),
+        rates=max(stats.rates for stats in all_stats),
     )
 
 

@@ -9,8 +9,9 @@ from typing import TypeVar
 import msgspec
 
 from unbroken.device.arithmetic import Arithmetic
-from unbroken.numerics.data_order import DataOrder, HeldOut
+from unbroken.numerics.data_order import DataOrder, Hashed, HeldOut
 from unbroken.numerics.job_file import JobFile
+from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.profile import CallTimes, JobProfile
 
 K = TypeVar("K")
@@ -56,6 +57,9 @@ class PreflightResult(msgspec.Struct, frozen=True):
     file: JobFile | None = None
     call_times: dict[str, CallTimes] = {}
     """By the calls' names. Workers derive their call timeouts from these."""
+    rates: RateHashes = RateHashes()
+    hashed: Hashed = Hashed.BATCH
+    """What the run hashes of a batch. The agent takes it from the run's directory."""
 
 
 def job_differences(run: JobIdentity, here: JobIdentity) -> Iterator[str]:

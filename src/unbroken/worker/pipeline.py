@@ -24,6 +24,7 @@ from unbroken.worker.evaluation import PipelineEvaluation
 from unbroken.worker.replica import Replica
 from unbroken.worker.router import LoadReports, Router
 from unbroken.worker.trace import Trace
+from unbroken.worker.witnesses import witnesses
 
 
 @dataclass(frozen=True)
@@ -103,6 +104,11 @@ class StageRuntime:
         if self._repair:
             peers |= self.layout.neighbours(self.worker, self._repair.routes(self.layout), beside=0)
         return peers | self.layout.neighbours(self.worker, self._routes)
+
+    def witnessed(self, step: int) -> set[int]:
+        """The micro-batches whose hashes this worker must vote, whoever computed them."""
+        pairs = witnesses(self.layout.workers, self._routes[0], self._routes[-1], step)
+        return {micro_batch for micro_batch, pair in enumerate(pairs) if self.worker in pair}
 
     def begin_step(self, seq: SequenceNumber, number: int, rescale: bool, sampler: Sampler) -> Attempt:
         """Returns the interrupted attempt if this step repairs it, and otherwise a new one with zeroed gradients."""

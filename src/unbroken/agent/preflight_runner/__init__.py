@@ -2,7 +2,7 @@
 
 runner             `preflight` profiles a job; `open_profiled` loads it in a worker and checks that it is unchanged
 plain_loop_check   compares the layers run in isolation with a plain PyTorch loop
-data_check         before a resume, checks that the data set still yields the batches that the run trained on
+data_check         compares this host's data and learning rates with the run's, reading with batch_reader
 code_pages         records which library code the layers run, so that workers can map it in advance
 subprocesses       runs a generator in a forked process, with a timeout
 """

@@ -1,76 +1,222 @@
-"""Before a resume, reloads batches that the run has trained on, and compares them with the hashes in its history.
+"""Before a host starts its workers, compares its learning rates and its data with the run's, batch by batch.
 
-The preflight samples the data set at fixed indices, whereas this checks the examples that the run really used.
+The history has hashes of what each step used. checkpoint/records/fingerprints.py has those of the steps to come, if the
+data loads quickly enough. Whatever cannot be compared gets a warning.
 """
 
-import math
-import signal
+import os
 import time
-from collections.abc import Iterator
-from contextlib import suppress
-from itertools import chain
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from functools import partial
 
+import msgspec
+
+from unbroken.agent.fork_client import DataCheckRole, DataFinding
+from unbroken.agent.preflight_runner.batch_reader import BatchReader, Unreadable
 from unbroken.checkpoint.catalog import saved_steps
+from unbroken.checkpoint.records import fingerprints
+from unbroken.checkpoint.records.fingerprints import Hashing, HashList
 from unbroken.checkpoint.records.logs import read_backwards, read_recorded_results
-from unbroken.checkpoint.store import Store, open_store
-from unbroken.comm.settings import Settings
-from unbroken.errors import UnbrokenError
-from unbroken.events import Stepped
-from unbroken.numerics.batches import data_order, load_batch
+from unbroken.checkpoint.store import Store, StoreError, open_store
+from unbroken.errors import Damaged, Refused
+from unbroken.events import Failed, Stepped
 from unbroken.numerics.calls import open_job
-from unbroken.numerics.model import Model, empty_model
-from unbroken.numerics.step_result import data_hash
+from unbroken.numerics.data_order import Hashed
+from unbroken.numerics.rate_hashes import RateHashes
 
 _RESUME_SECONDS, _GOING_BACK_SECONDS = 1.0, 60.0
-"""The time budget for loading batches. --from-save gets more, since it sets checkpoints aside."""
+"""The time for loading recorded steps again. --from-save gets more, since it sets checkpoints aside."""
+_AHEAD_SECONDS = 5.0
+"""Batches that no host has hashed yet are hashed only if all of them load within this time."""
+_TRIAL_SECONDS = 0.25
+"""How long batches are loaded before their pace counts."""
+_SAMPLED_STEPS = 256
+"""The job's fingerprint has the rate of each step up to this one."""
+_LESS_THAN_THE_BATCH = {
+    Hashed.EXAMPLES: "Only the examples are compared between hosts and at a resume, and not what collate makes of them",
+    Hashed.BATCH_WITHOUT_OBJECTS: "Data within objects of other types than tensors, arrays, lists and dictionaries is "
+    "not compared between hosts or at a resume",
+    Hashed.NOTHING: "The data is not compared between hosts or at a resume",
+}
 
 
-def changed_data(settings: Settings, timeout: float) -> str:
-    """Describes the difference, or returns "". Run it in its own process: a hang of `timeout` seconds kills it."""
-    with suppress(UnbrokenError):  # If an example raises, the step that uses it will report that.
-        steps = _used_steps(open_store(settings.directory), settings.from_save)
-        if first := next(steps, None):
-            model = empty_model(open_job(settings.job))
-            seconds = _RESUME_SECONDS if settings.from_save is None else _GOING_BACK_SECONDS
-            signal.alarm(math.ceil(seconds + timeout))
-            return _first_difference(model, chain([first], steps), time.monotonic() + seconds)
-    return ""
+def check_inputs(role: DataCheckRole, timeout: float, answer: int) -> None:
+    """Writes its findings to the descriptor `answer`. A call of the job that takes `timeout` s kills the process."""
+
+    def report(finding: DataFinding) -> None:
+        os.write(answer, msgspec.json.encode(finding) + b"\n")
+
+    settings = role.settings
+    try:
+        store = open_store(settings.directory)
+        check = InputCheck(store, settings.from_save, lambda text: report(DataFinding("warning", text)))
+        check.check_rates(role.rates, role.live)
+        check.check_data(BatchReader(open_job(settings.job), timeout), role.is_new)
+        check.record_rates(role.rates, role.live)
+    except StoreError as error:
+        report(DataFinding("store error", str(error)))
+    except Damaged as error:
+        report(DataFinding("damaged", str(error)))
+    except Refused as error:
+        report(DataFinding("differs", str(error)))
+    else:
+        report(DataFinding("passed"))
 
 
-def _used_steps(store: Store, from_save: int | None) -> Iterator[Stepped]:
-    """The recorded steps to check: first those that will be recomputed, then the earlier ones, newest first.
+@dataclass
+class InputCheck:
+    """Its checks raise `Refused`, with a clause that says what differs."""
 
-    It stops at a step that an older version of Unbroken recorded without a data hash.
-    """
-    start = max(saved_steps(store), default=0) if from_save is None else from_save
-    recorded = read_recorded_results(store, start, going_back=from_save is not None).steps
-    yield from (recorded[step] for step in sorted(recorded) if step > start and recorded[step].data)
-    for event in read_backwards(store):
-        if isinstance(event, Stepped) and event.step <= start:
-            if not event.data:
-                return
-            yield event
-            start = event.step - 1
-        if start == 0:
+    store: Store
+    from_save: int | None
+    warn: Callable[[str], None]
+
+    def __post_init__(self) -> None:
+        self._start = max(saved_steps(self.store), default=0) if self.from_save is None else self.from_save
+        recorded = read_recorded_results(self.store, self._start, self._damaged).steps
+        self._recomputed = [recorded[step] for step in sorted(recorded) if step > self._start]
+        self._trained = max(self._start, *recorded, 0)
+
+    def check_rates(self, rates: RateHashes, live: bool) -> None:
+        """The rates of recorded steps must not change. Later ones may, unless the run is `live`."""
+        last = next(self._earlier_steps(), None)
+        for event in ([last] if last else []) + self._recomputed:
+            if event.rates and rates.after(event.step) not in (event.rates, 0):
+                raise Refused(f"the learning rates up to step {event.step} are not those that the run trained with")
+        if live and (theirs := fingerprints.read_rates(self.store)) and (step := rates.first_difference(theirs)):
+            raise Refused(f"the learning rate of step {step} is not the one that the run's other hosts have")
+        compared = last.step if last and last.rates and rates.after(last.step) else 0
+        if self._start > max(compared, _SAMPLED_STEPS) and rates.constant is None:
+            self.warn(f"Only samples of the learning rates up to step {self._start} could be compared with the run's.")
+
+    def record_rates(self, rates: RateHashes, live: bool) -> None:
+        theirs = fingerprints.read_rates(self.store)
+        if theirs is None or (rates != theirs and (not live or len(rates.table) > len(theirs.table))):
+            fingerprints.write_rates(self.store, rates)
+
+    def check_data(self, reader: BatchReader, is_new: bool) -> None:
+        """`is_new` says that this host has just begun the run, so that it has no other's data to match."""
+        hashing = fingerprints.read_hashing(self.store)
+        hashing = hashing or fingerprints.agree_on_hashing(self.store, Hashing(reader.stable_hashing(), self._trained))
+        reader.hasher.hashed = hashing.hashed
+        if hashing.hashed in _LESS_THAN_THE_BATCH:
+            self.warn(
+                f"{_LESS_THAN_THE_BATCH[hashing.hashed]}. Loaded twice, a batch had other bytes, as when it is padded "
+                "in torch.empty, or it refers to objects that are too large to hash."
+            )
+        if hashing.hashed == Hashed.NOTHING:
             return
+        # If the first hosts hashed all the batches that have been trained on, the history adds little.
+        listed = len(HashList(self.store, "steps").read()) >= min(self._trained, reader.steps_of_first_epoch)
+        unchecked = self._check_recorded_steps(reader, hashing, 0 if listed else _AHEAD_SECONDS)
+        steps_known = self._check_ahead(reader, "steps", reader.step, reader.steps_of_first_epoch)
+        held_out_known = self._check_ahead(reader, "held-out", reader.held_out, reader.held_out_batches)
+        if reader.hasher.opaque:
+            self.warn(f"Data within {', '.join(sorted(reader.hasher.opaque))} cannot be hashed, so is not compared.")
+        if not is_new and (not steps_known or (unchecked and not listed)):
+            self.warn(
+                "Not all of this host's data could be compared with the run's, since it takes too long to load, or "
+                f"does not load. {unchecked}Hosts that train together still compare every batch."
+            )
+        elif not is_new and not held_out_known:
+            self.warn("Only samples of this host's held-out set could be compared with the run's.")
 
+    def _damaged(self, message: str) -> None:
+        self.warn(f"{message} This host's data and rates cannot be compared with a step whose record is lost.")
 
-def _first_difference(model: Model, steps: Iterator[Stepped], end: float) -> str:
-    order = data_order(model.job)
-    seen: set[int] = set()
-    for recorded in steps:
-        hashes = []
-        for micro_batch in range(order.micro_batches):
-            if time.monotonic() > end:
-                return ""
-            batch = load_batch(model, order, recorded.step, micro_batch)
-            hashes.append(batch.hash)
-            seen.update(batch.examples)
-        if data_hash(hashes) != recorded.data:
-            return (
-                f"the data set differs: the batch of step {recorded.step} is not the one that the run trained on "
+    def _earlier_steps(self) -> Iterator[Stepped]:
+        """The recorded steps that will not be computed again, newest first."""
+        below = self._start + 1
+        for event in read_backwards(self.store, self._damaged) if self._start else ():
+            if isinstance(event, Stepped) and event.step < below:
+                yield event
+                if (below := event.step) == 1:
+                    return
+
+    def _check_recorded_steps(self, reader: BatchReader, hashing: Hashing, more_seconds: float) -> str:
+        """Goes on until it has seen every example. If it cannot, returns a sentence that says where it stopped."""
+        end = time.monotonic() + (_RESUME_SECONDS + more_seconds if self.from_save is None else _GOING_BACK_SECONDS)
+        skipped = ""
+        for events in (self._recomputed, self._earlier_steps()):
+            for event in events:
+                if reader.has_seen_all:
+                    return skipped
+                try:
+                    self._check_recorded_step(reader, event, hashing, end)
+                except Unreadable:
+                    skipped = skipped or f"Step {event.step} is the first that was left out. "
+                    if time.monotonic() > end or not event.data:
+                        return skipped
+        return skipped
+
+    def _check_recorded_step(self, reader: BatchReader, event: Stepped, hashing: Hashing, end: float) -> None:
+        if not event.data:  # An older version of Unbroken recorded it.
+            raise Unreadable
+        load = partial(reader.step, event.step, end)
+        if load() == event.data:
+            return
+        if event.step <= hashing.since:
+            for hashed in (Hashed.BATCH_WITHOUT_OBJECTS, Hashed.BATCH):
+                with reader.hashing(hashed):
+                    if reader.stable(load) == event.data:
+                        return
+        if reader.stable(load) != event.data:
+            raise Refused(
+                f"the data set differs: the batch of step {event.step} is not the one that the run trained on "
                 "(`unbroken history DIR --examples` lists its examples)"
             )
-        if len(seen) == order.size:
-            break
-    return ""
+
+    def _check_ahead(self, reader: BatchReader, name: str, hash_of: Callable[[int], int], count: int) -> bool:
+        """Compares the batches 1 to `count` with the list `name`, and adds to it. False if some were left out."""
+        stored, done, complete = HashList(self.store, name), 0, True
+        while done < count:
+            if not (known := stored.read()[done:count]):
+                if not (hashes := _hash_if_quick(reader, hash_of, range(done + 1, count + 1))):
+                    return False
+                stored.extend(done, hashes)
+                if (known := stored.read()[done:count]) == hashes:
+                    return complete and all(hashes)
+            for number, expected in enumerate(known, done + 1):
+                found = _or_zero(partial(hash_of, number))
+                if expected and found not in (expected, 0):
+                    found = _or_zero(partial(reader.stable, partial(hash_of, number)))
+                if expected and found not in (expected, 0):
+                    self._refuse_unless_mended(name, number)
+                    stored.forget_from(number - 1)
+                    return self._check_ahead(reader, name, hash_of, count)
+                complete &= bool(expected and found)
+            done += len(known)
+        return complete
+
+    def _refuse_unless_mended(self, name: str, number: int) -> None:
+        """After the job has failed, as on a bad example, the user may mend data that the run has not trained on."""
+        if name == "held-out":
+            raise Refused(f"the held-out set differs: its micro-batch {number - 1} is not the run's")
+        outcomes = (e for e in read_backwards(self.store, self._damaged) if isinstance(e, Stepped | Failed))
+        last = next(outcomes, None)
+        if number <= self._trained or not (isinstance(last, Failed) and last.status == 1 and not last.in_doubt):
+            raise Refused(
+                f"the data set differs: the batch of step {number} is not the one that the run began with. If you "
+                "changed it on purpose before the run used it, stop the run and delete "
+                f"{fingerprints.FOLDER}/steps-* in --dir"
+            )
+
+
+def _hash_if_quick(reader: BatchReader, hash_of: Callable[..., int], numbers: range) -> list[int]:
+    """The batches' hashes, or none if they would take too long. One that does not load has the hash 0."""
+    hashes, began = list[int](), time.monotonic()
+    with reader.within(2 * _AHEAD_SECONDS):
+        for number in numbers:
+            share = max(_TRIAL_SECONDS, _AHEAD_SECONDS * (len(hashes) + 1) / len(numbers))
+            hashes.append(_or_zero(partial(hash_of, number, began + share)))
+            if time.monotonic() > began + share:
+                return []
+    return hashes
+
+
+def _or_zero(load: Callable[[], int]) -> int:
+    try:
+        return load()
+    except Unreadable:
+        return 0

@@ -27,6 +27,8 @@ from unbroken.numerics.batches import data_order, held_out
 from unbroken.numerics.calls import open_job
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, empty_model
+from unbroken.numerics.rate_hashes import RateHashes
+from unbroken.preflight.checks import all_rates
 from unbroken.preflight.checks.comparison import allowed_uses, compare_with_probes, layer_groups
 from unbroken.preflight.checks.dataset import SAMPLING_SECONDS, check_examples, sample_examples
 from unbroken.preflight.checks.layers import check_no_modes
@@ -81,7 +83,8 @@ def preflight(file: JobFile, call_timeout: float, memory: int) -> PreflightResul
     footprint = max(resident, _reserved(memory, loaded.data, loaded.vms))
     profiled = assemble(model, file, probes, kernels, examples, rates, footprint)
     profile = msgspec.structs.replace(profiled.profile, allowed_uses=allowed_uses(probes, plain))
-    return msgspec.structs.replace(profiled, profile=profile, code=code, call_times=log.close())
+    hashes = _hash_rates(model, probes, threads)
+    return msgspec.structs.replace(profiled, profile=profile, code=code, call_times=log.close(), rates=hashes)
 
 
 def _probe_similar(model: Model, probes: list[LayerProbe], before: _Probed | None, memory: int) -> Iterator[_Probed]:
@@ -121,6 +124,17 @@ def _hash_examples(model: Model, threads: int, log: CallLog) -> dict[int, str]:
     return examples
 
 
+def _hash_rates(model: Model, probes: list[LayerProbe], threads: int) -> RateHashes:
+    """A hang or crash in `learning_rate` ends the table, and is left for its step to report."""
+    schedules = [schedule for probe in probes for schedule in probe.schedules.values()]
+    if model.job.learning_rate is not None:
+        blocks, compute = list[bytes](), partial(all_rates.learning_rate_hashes, empty_model(model.job))
+        with suppress(JobFailed):
+            blocks.extend(in_child(lambda: "learning_rate", compute, bytes, threads, all_rates.SECONDS))
+        schedules = [b"".join(blocks)]
+    return all_rates.running_hashes(schedules, [rate for probe in probes for rate in probe.initial_rates.values()])
+
+
 def _private_bytes(process: psutil.Process) -> int:
     used = process.memory_info()
     return int(used.rss - used.shared)
@@ -130,7 +144,10 @@ def open_profiled(file: JobFile, profiled: PreflightResult, call_timeout: float,
     """Loads the job for a worker, and refuses it if it has changed. A worker may start weeks after the preflight."""
     if any(source_digest(path) != digest for path, digest in profiled.sources.items()):
         now = preflight(file, call_timeout, memory)
-        if differences := [*job_differences(profiled.job, now.job), *bits_differences(profiled.bits, now.bits)]:
+        differences = [*job_differences(profiled.job, now.job), *bits_differences(profiled.bits, now.bits)]
+        if step := now.rates.first_difference(profiled.rates):
+            differences.append(f"the learning rate of step {step} is another")
+        if differences:
             raise Refused(f"A worker cannot start, because the job's files have changed: {differences[0]}.")
     job = open_job(file)
     if (data_order(job), held_out(job)) != (profiled.profile.order, profiled.profile.held_out):

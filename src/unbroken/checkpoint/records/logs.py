@@ -3,7 +3,7 @@
 Each coordinator writes one log of events, and together these are the run's history. Each worker writes one of evidence.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from itertools import chain, groupby
 from typing import Any
@@ -22,9 +22,9 @@ from unbroken.numerics.digests import Digests
 _SEGMENT_BYTES = 128 << 10
 _LARGEST_SEGMENT = 1 << 30
 _LIVE_LOGS = 3  # How many of the latest coordinators may still be writing.
-_RECENT_LOGS = 16
-"""How many coordinators' logs a resume reads, unless --from-save goes back. It bounds the reads after a failover."""
 
+Skip = Callable[[str], None]
+"""Is told of each damaged segment that a reader goes past."""
 Bookmarks = dict[str, tuple[int, int]]
 """A reader's position in each coordinator's log: the last segment that it has seen, and how many events of it."""
 
@@ -100,26 +100,43 @@ def read_first_segments(store: Store) -> Iterator[list[Event]]:
             yield _read(store, paths[0], Event)
 
 
-def read_backwards(store: Store) -> Iterator[Event]:
-    for events in _segments_backwards(store):
+def read_backwards(store: Store, skip: Skip | None = None) -> Iterator[Event]:
+    for events in _segments_backwards(store, skip):
         yield from reversed(events)
 
 
-def read_recorded_results(store: Store, step: int, going_back: bool) -> RecordedResults:
-    """The recorded results from `step` on, and perhaps some earlier ones. `going_back` means --from-save."""
-    terms = _paths_by_term(store)
-    recent = terms if going_back else terms[-_RECENT_LOGS:]
-    return binding_results(event for paths in recent for event in _read_since(store, paths, step))
+def read_recorded_results(store: Store, step: int, skip: Skip) -> RecordedResults:
+    """The recorded results from `step` on, and perhaps some earlier ones.
+
+    Any log may have them, however many follow it: each refused resume leaves a log.
+    """
+    return binding_results(event for paths in _paths_by_term(store) for event in _read_since(store, paths, step, skip))
 
 
-def _read_since(store: Store, paths: list[str], step: int) -> Iterator[Event]:
+def _read_since(store: Store, paths: list[str], step: int, skip: Skip) -> Iterator[Event]:
     """The tail of one coordinator's log, starting before `step`. The steps' example indices are dropped."""
     segments: list[list[Event]] = []
     for path in reversed(paths):
-        segments.append([replace(e, examples=None) if isinstance(e, Stepped) else e for e in _read(store, path, Event)])
-        if any(isinstance(event, Stepped) and event.step < step for event in segments[-1]):
+        events = _read_events(store, path, skip)
+        segments.append([replace(e, examples=None) if isinstance(e, Stepped) else e for e in events])
+        if any(isinstance(event, Stepped) and event.step < step for event in events):
             break
     return chain.from_iterable(reversed(segments))
+
+
+def _read_events(store: Store, path: str, skip: Skip | None) -> list[Event]:
+    """With `skip`, a damaged segment gives the lines that are still sound, instead of an error."""
+    try:
+        return _read(store, path, Event)
+    except Damaged as error:
+        if skip is None:
+            raise
+        skip(str(error))
+    events: list[Event] = []
+    for line in (store.get(path, _LARGEST_SEGMENT) or b"").splitlines():
+        with suppress(Damaged), decoding(path):
+            events.append(msgspec.json.decode(line, type=Event))
+    return events
 
 
 def read_new_events(store: Store, bookmarks: Bookmarks) -> Iterator[tuple[list[Event], int]]:
@@ -172,9 +189,9 @@ def decoding(path: str) -> Iterator[None]:
         raise Damaged(f"The run's record is damaged: {path} cannot be read ({error}).") from None
 
 
-def _segments_backwards(store: Store) -> Iterator[list[Event]]:
+def _segments_backwards(store: Store, skip: Skip | None = None) -> Iterator[list[Event]]:
     paths, known = store.list("history"), timelines.read(store)
-    return (_standing(known, path, _read(store, path, Event)) for path in reversed(paths))
+    return (_standing(known, path, _read_events(store, path, skip)) for path in reversed(paths))
 
 
 def _standing(known: timelines.Timelines, path: str, events: list[Event]) -> list[Event]:

@@ -57,6 +57,11 @@ def binding_results(history: Iterable[Event]) -> RecordedResults:
     return found
 
 
+def unbound(damage: str) -> str:
+    """The warning for a file of the history that cannot be read."""
+    return f"{damage} A step whose record is lost with it cannot be checked when it is computed again."
+
+
 def _compare(now: StepResult | Evaluated, recorded: Stepped | Evaluated, *fields: str, prefix: str = "") -> None:
     for name in fields:
         if getattr(now, name) != getattr(recorded, name):

@@ -58,19 +58,19 @@ class Status(msgspec.Struct, frozen=True):
 
 
 def register_run(
-    store: Store, preflight: PreflightResult, computes: bool, changed_data: Callable[[], str] = lambda: ""
+    store: Store, preflight: PreflightResult, computes: bool, changed_inputs: Callable[[bool], str] = lambda _: ""
 ) -> RunRecord:
     """Records a new run, or refuses a job that differs from the recorded one.
 
-    `computes` is False for a host that only coordinates, whose processor does not matter. `changed_data` describes how
-    the data differs from what the run has trained on. It is slow, so it is called last.
+    `computes` is False for a host that only coordinates, whose processor does not matter. `changed_inputs` describes
+    how the data or the rates differ from the run's, and is told whether the run is new. It is slow, so it comes last.
     """
     proposed = RunRecord(secrets.token_hex(8), preflight.job, tuple(preflight.profile.layer_states()), preflight.file)
     run = _write_once(store, _RUN, proposed)
     _refuse(list(job_differences(run.job, preflight.job)))
     if computes:
         _refuse(list(bits_differences(_write_once(store, _BITS, preflight.bits), preflight.bits)))
-        if run.id != proposed.id and (difference := changed_data()):
+        if difference := changed_inputs(run.id == proposed.id):
             _refuse([difference])
     if not preflight.job.rates.keys() <= run.job.rates.keys():  # `steps` was raised.
         job = msgspec.structs.replace(run.job, rates=run.job.rates | preflight.job.rates)

@@ -5,7 +5,8 @@ from collections.abc import Iterator, Mapping
 from contextlib import suppress
 
 from unbroken.errors import JobFailed, Refused
-from unbroken.numerics.batches import data_order, example_digest, held_out
+from unbroken.numerics.batch_hashes import example_digest
+from unbroken.numerics.batches import data_order, held_out
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.model import Model
 from unbroken.preflight.fingerprint import example_of

@@ -13,6 +13,7 @@ from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.model import Model
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight.checks import layers as checks
+from unbroken.preflight.checks.all_rates import scheduler_hashes
 from unbroken.preflight.checks.lr_schedules import check_scheduler, initial_rates, scheduled_rates, summed_rates
 from unbroken.preflight.checks.optimizers import check_optimizer, describe_optimizer
 from unbroken.preflight.checks.sketches import outputs_digest
@@ -52,6 +53,8 @@ class LayerProbe(msgspec.Struct, frozen=True):
     """The learning rate that each parameter group starts with."""
     scheduled_rates: dict[int, float]
     """Samples of `lr_scheduler` by step, summed over the layer's parameter groups."""
+    schedules: dict[str, bytes] = {}
+    """The `scheduler_hashes` that no earlier layer had."""
 
 
 def probe_layer(
@@ -126,6 +129,7 @@ def _probe(
         scheduler="; ".join(state.scheduler.describe() for state in states if state.scheduler),
         initial_rates=rates,
         scheduled_rates=summed_rates([scheduled_rates(model, state) for state in states]),
+        schedules=scheduler_hashes(model, states, known={kind for probe in earlier for kind in probe.schedules}),
     )
     return probe, (first.outputs, second_outputs)
 

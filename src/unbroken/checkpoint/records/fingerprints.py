@@ -1,0 +1,78 @@
+"""What the run's first hosts found of its data and its rates, ahead of training. Later hosts must find the same."""
+
+from collections.abc import Iterator
+from typing import TypeVar
+
+import msgspec
+
+from unbroken.checkpoint.records.logs import decoding
+from unbroken.checkpoint.store import Store
+from unbroken.numerics.data_order import Hashed
+from unbroken.numerics.rate_hashes import RateHashes
+
+T = TypeVar("T")
+
+FOLDER = "fingerprints"
+_HASHING, _RATES = f"{FOLDER}/hashing.json", f"{FOLDER}/rates.json"
+_LARGEST = 64 << 20
+
+
+class Hashing(msgspec.Struct, frozen=True):
+    """What the run's hash of a batch covers."""
+
+    hashed: Hashed
+    since: int
+    """The steps up to this one were recorded earlier, perhaps with another kind of hash."""
+
+
+def read_hashing(store: Store) -> Hashing | None:
+    return _read(store, _HASHING, Hashing)
+
+
+def agree_on_hashing(store: Store, proposed: Hashing) -> Hashing:
+    """The first host's proposal wins."""
+    store.create(_HASHING, msgspec.json.encode(proposed))
+    return read_hashing(store) or proposed
+
+
+def read_rates(store: Store) -> RateHashes | None:
+    return _read(store, _RATES, RateHashes)
+
+
+def write_rates(store: Store, rates: RateHashes) -> None:
+    store.put(_RATES, msgspec.json.encode(rates))
+
+
+class HashList:
+    """A list of hashes that grows when `steps` is raised. Each piece is written once, so the first host's wins."""
+
+    def __init__(self, store: Store, name: str) -> None:
+        self._store, self._name = store, name
+
+    def read(self) -> list[int]:
+        return [hashed for _, piece in self._pieces() for hashed in piece]
+
+    def extend(self, start: int, hashes: list[int]) -> None:
+        """`start` is the length of the list when it was read."""
+        self._store.create(self._path(start), msgspec.json.encode(hashes))
+
+    def forget_from(self, index: int) -> None:
+        """Deletes the piece that has `index`, and all later ones."""
+        for start, piece in reversed(list(self._pieces())):
+            if start + len(piece) > index:
+                self._store.delete(self._path(start))
+
+    def _pieces(self) -> Iterator[tuple[int, list[int]]]:
+        start = 0
+        while piece := _read(self._store, self._path(start), list[int]):
+            yield start, piece
+            start += len(piece)
+
+    def _path(self, start: int) -> str:
+        return f"{FOLDER}/{self._name}-{start:09}.json"
+
+
+def _read(store: Store, path: str, kind: type[T]) -> T | None:
+    data = store.get(path, _LARGEST)
+    with decoding(path):
+        return None if data is None else msgspec.json.decode(data, type=kind)

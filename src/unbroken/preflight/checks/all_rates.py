@@ -1,0 +1,90 @@
+"""Computes the rates of every step of a job, for `RateHashes`. Samples cannot show that two schedules are equal."""
+
+import time
+import warnings
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from typing import Any
+
+import numpy
+from torch import Tensor
+
+from unbroken.errors import JobFailed
+from unbroken.numerics.digests import keyed
+from unbroken.numerics.layer_state import LayerState
+from unbroken.numerics.model import Model
+from unbroken.numerics.rate_hashes import RateHashes
+from unbroken.preflight.checks.optimizers import miniature
+
+SECONDS = 10.0
+_MAX_STEPS = 1 << 20
+"""A table ends after this many steps, or after `SECONDS` of computing. A run warns when it passes the end."""
+_BLOCK = 256
+"""Steps per call into the job's code. Seeding each step by itself would take longer than the rates do."""
+_HASH = numpy.dtype("<u4")
+
+
+def learning_rate_hashes(model: Model) -> Iterator[bytes]:
+    """The hash of `learning_rate` for each step, in blocks. They end where it raises, which its step will report."""
+    assert model.job.learning_rate is not None
+    for steps in _blocks(model):
+        rates: list[float] = []
+        with suppress(JobFailed), model.calls("learning_rate", "", "rates", steps.start):
+            rates.extend(map(float, map(model.job.learning_rate, steps)))
+        yield _hashes(rates)
+        if len(rates) < len(steps):
+            return
+
+
+def scheduler_hashes(model: Model, states: Iterable[LayerState], known: Collection[str]) -> dict[str, bytes]:
+    """The hash of each step's settings, for each kind of scheduled optimizer that is not `known` yet."""
+    kinds = {_kind(state): state for state in states if state.scheduler}
+    return {kind: _scheduled(model, state) for kind, state in kinds.items() if kind not in known}
+
+
+def running_hashes(schedules: Sequence[bytes], initial_rates: Collection[float]) -> RateHashes:
+    """Combines the steps' hashes of a job's `schedules`. With none, the optimizers keep their `initial_rates`."""
+    if not schedules:
+        return RateHashes(constant=int.from_bytes(_hashes([max(initial_rates, default=0.0)]), "little"))
+    steps = min(map(len, schedules)) // _HASH.itemsize
+    each = numpy.sum([numpy.frombuffer(schedule, _HASH, steps) for schedule in schedules], axis=0, dtype=_HASH)
+    return RateHashes(numpy.cumsum(each * numpy.arange(1, 2 * steps, 2, dtype=_HASH), dtype=_HASH).tobytes())
+
+
+def _kind(state: LayerState) -> str:
+    """Tells optimizers apart by what their scheduler may go by: which groups have parameters, and their labels."""
+    assert state.optimizer is not None
+    groups = state.optimizer.param_groups
+    return repr([(bool(group["params"]), sorted(v for v in group.values() if isinstance(v, str))) for group in groups])
+
+
+def _scheduled(model: Model, state: LayerState) -> bytes:
+    trial, hashes = miniature(model, state, scheduled=True), list[int]()
+    if trial.optimizer is None or trial.scheduler is None:
+        return b""
+    with suppress(JobFailed), warnings.catch_warnings(action="ignore"):  # PyTorch warns that no update was made.
+        for steps in _blocks(model):
+            with model.calls("the trial of lr_scheduler", "", "rates", steps.start):
+                for _ in steps:
+                    hashes.append(keyed(repr([_settings(group) for group in trial.optimizer.param_groups])) >> 32)
+                    trial.scheduler.step()
+    return numpy.array(hashes, _HASH).tobytes()
+
+
+def _settings(group: Mapping[str, Any]) -> list[object]:
+    """Some schedulers also change the momentum or the weight decay."""
+    values = map(group.get, ("lr", "momentum", "betas", "weight_decay"))
+    return [value.tolist() if isinstance(value, Tensor) else value for value in values]
+
+
+def _blocks(model: Model) -> Iterator[range]:
+    steps, end = min(model.job.steps, _MAX_STEPS), time.monotonic() + SECONDS
+    for start in range(0, steps, _BLOCK):
+        if time.monotonic() < end:
+            yield range(start, min(start + _BLOCK, steps))
+
+
+def _hashes(rates: Sequence[float]) -> bytes:
+    bits = numpy.array(rates, numpy.float64).view(numpy.uint64)
+    mixed = (bits ^ bits >> numpy.uint64(32)) * numpy.uint64(0x9E3779B97F4A7C15)
+    return (mixed >> numpy.uint64(32)).astype(_HASH).tobytes()
