@@ -654,3 +654,9 @@ unchanged: the two about `--from-save` in `tests/checkpoint/test_capacity.py` (t
 
 `test_fuzz.py` and `test_connections.py` build headers by hand, and now give them the receiver's name. Nothing else in them changed. The simulation's `run_passes` lost its
 argument `timed`, since every step is now timed.
+## Hosts compare their data and rates at the start
+
+| change | why |
+|---|---|
+| `tests/jobs/flaky.py` does not raise for the start-up check of the data, as it already did not for the preflight's sample | That check now loads the whole first epoch, and would use up the errors that the steps are meant to meet. The test's assertions are the same. |
+| `test_edited_resume.py` deletes `fingerprints/` in the case "held-out 2", and in the test without hashes of the data | Those edits are now refused before the run starts (`tests/agent/test_data_check.py`). Without the folder, as in an older run, they reach the check of recomputed steps, with the same assertions. |

@@ -56,3 +56,5 @@ room for one fewer of the run's own, so the checkpoint that a spot check tells t
 
 Two kinds of edit go unnoticed: an edit to an example of a step that the check does not reach within its time limit, and an edit to code that only steps before the checkpoint ran.
 A `collate` that leaves bytes uninitialised would give a false refusal.
+
+These limits have since been narrowed: see [stale copies of the data](bugs/stale-copy-of-the-data.md), [other rates](bugs/resume-with-other-rates.md) and [uninitialised padding](bugs/uninitialised-padding-blocks-a-resume.md).

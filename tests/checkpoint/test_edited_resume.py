@@ -67,6 +67,8 @@ def test_edited_data_is_refused_before_anything_is_written(run: Path) -> None:
 def test_a_step_that_comes_out_differently_stops_the_run(
     run: Path, edit: str, from_save: int, step: int, what: str
 ) -> None:
+    if "held-out" in edit:  # As if an older version had begun the run. Otherwise the edit is refused at once.
+        shutil.rmtree(run / "fingerprints")
     stopped = train(run, "--workers", 3, "--stages", 2, "--save-every", 1, "--from-save", from_save, edit=edit)
     assert f"Step {step} was computed again, and its {what} is" in stopped.errors and "Traceback" not in stopped.errors
     assert max(stopped.bits()) == (step if "held-out" in edit else step - 1)
@@ -106,6 +108,7 @@ def test_a_plain_resume_checks_the_steps_after_its_checkpoint_also_without_hashe
             log.append(replace(event, data=0) if isinstance(event, events.Stepped) else event)
     log.flush()
     assert saved_steps(store) == [8]
+    shutil.rmtree(run / "fingerprints")
     assert "Step 10 was computed again, and its loss is" in train(run, edit="data 10").errors
 
 

@@ -19,7 +19,7 @@ from unbroken.checkpoint.records import fingerprints
 from unbroken.checkpoint.records.fingerprints import Hashing, HashList
 from unbroken.checkpoint.records.logs import read_backwards, read_recorded_results
 from unbroken.checkpoint.store import Store, StoreError, open_store
-from unbroken.errors import Damaged, Refused
+from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.events import Failed, Stepped
 from unbroken.numerics.calls import open_job
 from unbroken.numerics.data_order import Hashed
@@ -77,6 +77,7 @@ class InputCheck:
         recorded = read_recorded_results(self.store, self._start, self._damaged).steps
         self._recomputed = [recorded[step] for step in sorted(recorded) if step > self._start]
         self._trained = max(self._start, *recorded, 0)
+        self._hashing = Hashing(Hashed.BATCH, 0)
 
     def check_rates(self, rates: RateHashes, live: bool) -> None:
         """The rates of recorded steps must not change. Later ones may, unless the run is `live`."""
@@ -99,7 +100,7 @@ class InputCheck:
         """`is_new` says that this host has just begun the run, so that it has no other's data to match."""
         hashing = fingerprints.read_hashing(self.store)
         hashing = hashing or fingerprints.agree_on_hashing(self.store, Hashing(reader.stable_hashing(), self._trained))
-        reader.hasher.hashed = hashing.hashed
+        self._hashing, reader.hasher.hashed = hashing, hashing.hashed
         if hashing.hashed in _LESS_THAN_THE_BATCH:
             self.warn(
                 f"{_LESS_THAN_THE_BATCH[hashing.hashed]}. Loaded twice, a batch had other bytes, as when it is padded "
@@ -109,7 +110,7 @@ class InputCheck:
             return
         # If the first hosts hashed all the batches that have been trained on, the history adds little.
         listed = len(HashList(self.store, "steps").read()) >= min(self._trained, reader.steps_of_first_epoch)
-        unchecked = self._check_recorded_steps(reader, hashing, 0 if listed else _AHEAD_SECONDS)
+        unchecked = self._check_recorded_steps(reader, 0 if listed else _AHEAD_SECONDS)
         steps_known = self._check_ahead(reader, "steps", reader.step, reader.steps_of_first_epoch)
         held_out_known = self._check_ahead(reader, "held-out", reader.held_out, reader.held_out_batches)
         if reader.hasher.opaque:
@@ -134,7 +135,7 @@ class InputCheck:
                 if (below := event.step) == 1:
                     return
 
-    def _check_recorded_steps(self, reader: BatchReader, hashing: Hashing, more_seconds: float) -> str:
+    def _check_recorded_steps(self, reader: BatchReader, more_seconds: float) -> str:
         """Goes on until it has seen every example. If it cannot, returns a sentence that says where it stopped."""
         end = time.monotonic() + (_RESUME_SECONDS + more_seconds if self.from_save is None else _GOING_BACK_SECONDS)
         skipped = ""
@@ -143,20 +144,20 @@ class InputCheck:
                 if reader.has_seen_all:
                     return skipped
                 try:
-                    self._check_recorded_step(reader, event, hashing, end)
+                    self._check_recorded_step(reader, event, end)
                 except Unreadable:
                     skipped = skipped or f"Step {event.step} is the first that was left out. "
                     if time.monotonic() > end or not event.data:
                         return skipped
         return skipped
 
-    def _check_recorded_step(self, reader: BatchReader, event: Stepped, hashing: Hashing, end: float) -> None:
+    def _check_recorded_step(self, reader: BatchReader, event: Stepped, end: float) -> None:
         if not event.data:  # An older version of Unbroken recorded it.
             raise Unreadable
         load = partial(reader.step, event.step, end)
         if load() == event.data:
             return
-        if event.step <= hashing.since:
+        if event.step <= self._hashing.since:
             for hashed in (Hashed.BATCH_WITHOUT_OBJECTS, Hashed.BATCH):
                 with reader.hashing(hashed):
                     if reader.stable(load) == event.data:
@@ -190,17 +191,22 @@ class InputCheck:
         return complete
 
     def _refuse_unless_mended(self, name: str, number: int) -> None:
-        """After the job has failed, as on a bad example, the user may mend data that the run has not trained on."""
-        if name == "held-out":
-            raise Refused(f"the held-out set differs: its micro-batch {number - 1} is not the run's")
+        """After the job has failed, as on a bad example, the user may mend data that the run has not trained on.
+
+        A list that was begun in the middle of the run may itself be of edited data, so any failure puts it in question.
+        """
         outcomes = (e for e in read_backwards(self.store, self._damaged) if isinstance(e, Stepped | Failed))
-        last = next(outcomes, None)
-        if number <= self._trained or not (isinstance(last, Failed) and last.status == 1 and not last.in_doubt):
+        last, since = next(outcomes, None), self._hashing.since
+        failed = isinstance(last, Failed) and not last.in_doubt and (last.status == JobFailed.status or since)
+        what = f"the data set differs: the batch of step {number}"
+        if name == "held-out":
+            what = f"the held-out set differs: its micro-batch {number - 1}"
+        if not failed or (name == "steps" and since < number <= self._trained):
             raise Refused(
-                f"the data set differs: the batch of step {number} is not the one that the run began with. If you "
-                "changed it on purpose before the run used it, stop the run and delete "
-                f"{fingerprints.FOLDER}/steps-* in --dir"
+                f"{what} is not the one that the run began with. If you changed it on purpose before the run used "
+                f"it, stop the run and delete {fingerprints.FOLDER}/{name}-* in --dir"
             )
+        self.warn(f"Since the run failed, {what} has changed. The run goes on with this host's data.")
 
 
 def _hash_if_quick(reader: BatchReader, hash_of: Callable[..., int], numbers: range) -> list[int]:

@@ -1,0 +1,13 @@
+# A resume on other data was accepted if the data was within objects
+
+Severity: wrong answer. Status: fixed.
+
+**How it showed.** The inputs were dataclasses. With 176 of 192 of them replaced, the resume trained on.
+
+**Cause.** Such an object, like a sparse tensor, was hashed by the name of its type.
+
+**Fix.** A batch's hash covers what `pickle` would store of an object, and sparse and nested tensors. A path within an object counts by its last part. Types that cannot be read are named in a warning. Steps that an older version recorded are compared in the old way.
+
+**Test.** `tests/agent/test_data_check.py::test_data_within_objects_is_compared`, `tests/agent/test_data_check.py::test_a_history_that_hashed_objects_by_their_type_still_matches`
+
+**Cost.** Hashing those objects. If they refer to more than 256 MiB, or change from load to load, the run warns and leaves them out.

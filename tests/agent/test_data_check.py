@@ -1,0 +1,229 @@
+"""A starting host compares every rate, and every batch that it has time for, with the run's. It says what it skips."""
+
+import threading
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any
+
+import numpy
+import pytest
+import torch
+from torch import Tensor, nn
+from torch.optim.lr_scheduler import LambdaLR
+
+from tests.support import inprocess
+from unbroken import events
+from unbroken.agent.preflight_runner import data_check
+from unbroken.agent.preflight_runner.batch_reader import BatchReader
+from unbroken.agent.preflight_runner.data_check import InputCheck
+from unbroken.checkpoint.records import fingerprints, logs
+from unbroken.checkpoint.store import Store, open_store
+from unbroken.errors import Refused
+from unbroken.job import Job
+from unbroken.numerics.batch_hashes import BatchHasher
+from unbroken.numerics.data_order import Hashed
+from unbroken.numerics.model import empty_model
+from unbroken.numerics.rate_hashes import RateHashes
+from unbroken.preflight.checks import all_rates
+
+X = torch.randn(2000, 2, generator=torch.Generator().manual_seed(0))
+JOB = Job(
+    layers=[lambda: nn.Linear(2, 2)],
+    dataset=torch.utils.data.TensorDataset(X, X),
+    loss=lambda output, target: ((output - target).square().sum(), len(target)),
+    optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.01),
+    global_batch=20,
+    micro_batch=10,
+    steps=100,
+    shuffle=False,
+)
+
+
+@dataclass
+class Graph:
+    features: Any
+    source: object = None
+
+
+@pytest.fixture
+def store(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Store:
+    """Nothing here depends on the machine's speed, and no alarm is set in the tests' own process."""
+    for name in ("_RESUME_SECONDS", "_AHEAD_SECONDS", "_TRIAL_SECONDS"):
+        monkeypatch.setattr(data_check, name, 1e6)
+    monkeypatch.setattr(all_rates, "SECONDS", 1e6)
+    monkeypatch.setattr(BatchReader, "_set_alarm", lambda *_: None)
+    return open_store(str(tmp_path))
+
+
+def rates_of(job: Job) -> RateHashes:
+    (probe,) = inprocess.probe(job)
+    schedules = [b"".join(all_rates.learning_rate_hashes(empty_model(job)))] if job.learning_rate else []
+    return all_rates.running_hashes(schedules or list(probe.schedules.values()), probe.initial_rates.values())
+
+
+def record(store: Store, *entries: events.Event) -> None:
+    log = logs.history_log(store, len(store.list("history")) + 1)
+    for entry in entries:
+        log.append(entry)
+    log.flush()
+
+
+def stepped(step: int, data: int = 0, rates: int = 0) -> events.Stepped:
+    return events.Stepped(0, step, 1.0, 1.0, 1, "hash", 1.0, data=data, rates=rates)
+
+
+def train(store: Store, job: Job, steps: int, hashed: Hashed = Hashed.BATCH) -> None:
+    reader = BatchReader(job, 0)
+    with reader.hashing(hashed):
+        record(store, *(stepped(step, reader.step(step)) for step in range(1, steps + 1)))
+
+
+def start(store: Store, job: Job, from_save: int = 0) -> list[str]:
+    """Checks the data as a starting host does, and returns the warnings."""
+    InputCheck(store, from_save, (warnings := list[str]()).append).check_data(BatchReader(job, 0), is_new=False)
+    return warnings
+
+
+def edited(index: int) -> Any:
+    return torch.utils.data.TensorDataset(X, X.index_fill(0, torch.tensor(index), 7.0))
+
+
+def decays(at: int, scheduler: bool, steps: int = 1100) -> Job:
+    def factor(step: int) -> float:
+        return 1.0 if step < at else 0.1
+
+    if scheduler:
+        return replace(JOB, steps=steps, lr_scheduler=lambda optimizer: LambdaLR(optimizer, factor))
+    return replace(JOB, steps=steps, learning_rate=lambda step: 0.01 * factor(step))
+
+
+@pytest.mark.parametrize("scheduler", [False, True])
+def test_no_rate_that_was_used_may_change(store: Store, scheduler: bool) -> None:
+    rates = rates_of(decays(1010, scheduler, steps=1020))
+    record(store, stepped(1020, rates=rates.after(1020)))
+    check = InputCheck(store, 1020, pytest.fail)
+    check.record_rates(rates, live=False)
+    check.check_rates(rates_of(decays(1010, scheduler, steps=5000)), live=True)
+    for other in (decays(1011, scheduler), decays(1050, scheduler), JOB):
+        with pytest.raises(Refused, match="the learning rates up to step 1020"):
+            check.check_rates(rates_of(other), live=False)
+
+
+def test_later_rates_may_change_only_while_no_other_host_trains(store: Store) -> None:
+    record(store, stepped(1000, rates=rates_of(JOB).after(1000)))
+    check, later = InputCheck(store, 1000, pytest.fail), rates_of(decays(1010, scheduler=False))
+    check.record_rates(rates_of(JOB), live=False)
+    check.check_rates(later, live=False)
+    with pytest.raises(Refused, match="the learning rate of step 1011"):
+        check.check_rates(later, live=True)
+
+
+def test_rates_that_an_older_version_did_not_record_get_a_warning(store: Store) -> None:
+    record(store, stepped(1000))
+    InputCheck(store, 1000, (warnings := list[str]()).append).check_rates(rates_of(decays(5, False)), live=False)
+    assert "Only samples of the learning rates" in warnings[0]
+
+
+def test_one_other_example_is_refused_before_the_run_has_used_it(store: Store) -> None:
+    assert start(store, replace(JOB, steps=10)) == [] and start(store, JOB) == []
+    for index, step in ((0, 1), (1981, 100)):
+        with pytest.raises(Refused, match=f"the batch of step {step} is not"):
+            start(store, replace(JOB, dataset=edited(index)))
+
+
+def test_one_other_held_out_example_is_refused(store: Store) -> None:
+    start(store, replace(JOB, eval_dataset=JOB.dataset, eval_every=5))
+    with pytest.raises(Refused, match="the held-out set differs"):
+        start(store, replace(JOB, eval_dataset=edited(1234), eval_every=5))
+
+
+def test_an_example_may_be_mended_after_the_job_has_failed_on_it(store: Store) -> None:
+    start(store, JOB)
+    train(store, JOB, 4)
+    record(store, events.Failed(0, "not finite", 1))
+    with pytest.raises(Refused, match="the batch of step 4 is not"):
+        start(store, replace(JOB, dataset=edited(79)))
+    assert "goes on with this host's data" in start(store, mended := replace(JOB, dataset=edited(80)))[0]
+    train(store, mended, 5)
+    with pytest.raises(Refused, match="the batch of step 5 is not"):
+        start(store, JOB)
+
+
+def test_data_that_is_too_slow_to_compare_gets_a_warning(store: Store, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(data_check, "_AHEAD_SECONDS", 0)
+    monkeypatch.setattr(data_check, "_TRIAL_SECONDS", 0)
+    assert "Not all of this host's data" in start(store, JOB)[0]
+
+
+def in_objects(x: Tensor, wrap: Callable[[Tensor], object]) -> Job:
+    def collate(rows: list[Tensor]) -> tuple[object, Tensor]:
+        return wrap(torch.stack(rows)), torch.zeros(len(rows))
+
+    return replace(JOB, dataset=x, collate=collate, steps=5)
+
+
+def cyclic(x: Tensor) -> Graph:
+    graph = Graph(x)
+    graph.source = [graph]
+    return graph
+
+
+WRAPPERS: dict[str, Callable[[Tensor], object]] = {
+    "dataclass": Graph,
+    "cyclic": cyclic,
+    "sparse": lambda x: x.to_sparse(),
+    "nested": lambda x: torch.nested.nested_tensor(list(x), layout=torch.jagged),
+    "object array": lambda x: numpy.array(x.tolist(), dtype=object),
+    "set": lambda x: {*map(str, x.tolist())},
+}
+
+
+@pytest.mark.parametrize("kind", WRAPPERS)
+def test_data_within_objects_is_compared(store: Store, kind: str) -> None:
+    train(store, job := in_objects(X, WRAPPERS[kind]), 3)
+    assert start(store, job, 3) == []
+    with pytest.raises(Refused, match="the batch of step 2 is not the one that the run trained on"):
+        start(store, in_objects(edited(30).tensors[1], WRAPPERS[kind]), 3)
+
+
+def test_an_object_may_name_its_file_in_any_folder_and_what_cannot_be_read_is_named(tmp_path: Path) -> None:
+    hasher, paths = BatchHasher(), [tmp_path / folder / "shard" for folder in "ab"]
+    for path in paths:
+        path.mkdir(parents=True)
+    assert len({hasher((), Graph(X, (path, str(path), threading.Lock()))) for path in paths} - {0}) == 1
+    assert hasher.opaque == {"lock"}
+
+
+def test_a_history_that_hashed_objects_by_their_type_still_matches(store: Store) -> None:
+    train(store, job := in_objects(X, Graph), 3, Hashed.BATCH_WITHOUT_OBJECTS)
+    assert start(store, job, 3) == []
+
+
+def padding(empty: Callable[..., Any]) -> Callable[[Tensor], object]:
+    def pad(x: Tensor) -> object:
+        rows = torch.as_tensor(empty((len(x), 12)))
+        rows[:, :2] = x
+        return rows
+
+    return pad
+
+
+@pytest.mark.parametrize("empty", [torch.empty, numpy.empty])
+def test_uninitialised_padding_is_no_edit_but_an_edit_is_still_found(store: Store, empty: Callable[..., Any]) -> None:
+    record(store, stepped(1, data=12345))  # An older version hashed whatever the padding held.
+    assert "Only the examples are compared" in start(store, in_objects(X, padding(empty)), 1)[0]
+    assert fingerprints.read_hashing(store) == fingerprints.Hashing(Hashed.EXAMPLES, since=1)
+    with pytest.raises(Refused, match="the batch of step 2 is not"):
+        start(store, in_objects(edited(30).tensors[1], padding(empty)), 1)
+
+
+def test_results_stay_binding_however_many_logs_follow_and_whichever_is_damaged(store: Store) -> None:
+    record(store, stepped(1), stepped(2))
+    record(store, stepped(3), stepped(4), stepped(5))
+    for path in store.list("history"):
+        store.put(path, (store.get(path, 1 << 20) or b"")[:-10])
+    for _ in range(40):
+        record(store, events.Failed(0, "refused", 2))
+    assert sorted(logs.read_recorded_results(store, 0, (damaged := list[str]()).append).steps) == [1, 3, 4]
+    assert len(damaged) == 2

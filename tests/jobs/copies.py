@@ -1,0 +1,49 @@
+"""A job of which each host has its own copy, as the environment and the arguments make it."""
+
+import os
+import time
+from pathlib import Path
+
+import torch
+from torch import Tensor, nn
+
+from unbroken import Job
+
+
+class Rows:
+    """Too long to be hashed ahead. Once the file in STALE exists, a part of each target is another."""
+
+    def __len__(self) -> int:
+        return 10**9
+
+    def __getitem__(self, index: int) -> tuple[Tensor, Tensor]:
+        stale = Path(os.environ.get("STALE", "/nowhere")).exists()
+        return torch.randn(4), torch.tensor([index % 3, float(stale)])
+
+
+class Slow(nn.Linear):
+    def forward(self, x: Tensor) -> Tensor:
+        time.sleep(0.01)  # So that every worker is worth its place.
+        return super().forward(x)
+
+
+def padded(examples: list[tuple[Tensor, Tensor]]) -> tuple[Tensor, Tensor]:
+    """Only the first half of the targets' columns is initialised."""
+    targets = torch.empty(len(examples), 1024)
+    targets[:, :2] = torch.stack([target for _, target in examples])
+    return torch.stack([x for x, _ in examples]), targets
+
+
+def job(steps: int = 10**5, decay_at: int = 90_000, pads: bool = False) -> Job:
+    return Job(
+        layers=[lambda: Slow(4, 4), lambda: Slow(4, 1)],
+        dataset=Rows(),
+        collate=padded if pads else None,
+        # The loss reads no column that differs, so that no spot check can notice a difference first.
+        loss=lambda output, target: ((output - target[:, :1]).square().sum(), len(target)),
+        optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.01),
+        learning_rate=lambda step: 0.01 if step < decay_at else 0.001,
+        global_batch=16,
+        micro_batch=2,
+        steps=steps,
+    )
