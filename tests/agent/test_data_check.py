@@ -144,7 +144,8 @@ def test_an_example_may_be_mended_after_the_job_has_failed_on_it(store: Store) -
     record(store, events.Failed(0, "not finite", 1))
     with pytest.raises(Refused, match="the batch of step 4 is not"):
         start(store, replace(JOB, dataset=edited(79)))
-    assert "goes on with this host's data" in start(store, mended := replace(JOB, dataset=edited(80)))[0]
+    mended = replace(JOB, dataset=edited(80))
+    assert "goes on with this host's data" in start(store, mended)[0]
     train(store, mended, 5)
     with pytest.raises(Refused, match="the batch of step 5 is not"):
         start(store, JOB)
