@@ -197,7 +197,7 @@ class InputCheck:
         """
         outcomes = (e for e in read_backwards(self.store, self._damaged) if isinstance(e, Stepped | Failed))
         last, since = next(outcomes, None), self._hashing.since
-        failed = isinstance(last, Failed) and not last.in_doubt and (last.status == JobFailed.status or since)
+        failed = isinstance(last, Failed) and (last.status == JobFailed.status or since)
         what = f"the data set differs: the batch of step {number}"
         if name == "held-out":
             what = f"the held-out set differs: its micro-batch {number - 1}"
