@@ -86,7 +86,7 @@ def test_the_marker_alone_retracts_the_steps_in_doubt() -> None:
         log.append(events.Stepped(0, step, 1.0, 1.0, 1, "hash", 1.0))
     log.flush()
     assert obeys(files, advice(files, 3, 5))
-    assert sorted(logs.read_recorded_results(files, 0, going_back=True).steps) == [1, 2]
+    assert sorted(logs.read_recorded_results(files, 0, pytest.fail).steps) == [1, 2]
     assert [event.step for event in logs.read_steps(files, range(6))] == [1, 2]
     assert [event.step for event in in_doubt.without_retracted(logs.read_terms(files))[0]] == [1, 2]
 

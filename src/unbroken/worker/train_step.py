@@ -30,12 +30,9 @@ def train_step(
     times = stage.run_passes(task.seq, attempt)
     held_out_losses, checksum = stage.evaluate(task.seq) if task.evaluate else ({}, 0)
 
-    # A second host loads each micro-batch too, so that the coordinator can compare their copies of the data.
-    with trace("commit", "check"):
-        step.witness(stage.witnessed(number))
-
     # Prepare: collect the losses and gradient norms, and confirm by hash that no bit of the state has flipped.
     with trace("commit", "check"):
+        step.witness(stage.witnessed(number))  # A second host loads each micro-batch, to compare their data.
         stats = step.stats()
         replica.verify()
     with trace("commit", "spot checks"):
