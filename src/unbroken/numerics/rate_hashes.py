@@ -4,7 +4,7 @@ import msgspec
 
 WIDTH = 4
 """Bytes per step."""
-_MODULUS = 2 ** (8 * WIDTH)
+_MODULUS = 1 << 8 * WIDTH
 
 
 class RateHashes(msgspec.Struct, frozen=True):
