@@ -15,13 +15,13 @@ from unbroken.agent.startup_checks import claim_directory, memory_share
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.manifest import Manifest, folder, manifest_path
 from unbroken.checkpoint.records.fingerprints import read_hashing
-from unbroken.checkpoint.records.logs import Evidence, evidence_log, highest_term, history_log, read_recorded_results
+from unbroken.checkpoint.records.logs import Evidence, evidence_log, highest_term, history_log, read_backwards, read_recorded_results
 from unbroken.checkpoint.records.results import unbound
-from unbroken.checkpoint.records.run import register_run, with_run_revision
+from unbroken.checkpoint.records.run import open_registered, register_run, with_run_revision
 from unbroken.checkpoint.shards import serialise, write_shard
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.messages import first_generation
-from unbroken.errors import Refused
+from unbroken.errors import Damaged, Refused
 from unbroken.numerics.digests import model_hash
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, empty_model
@@ -40,7 +40,9 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
     store = open_store(directory)
     with ExitStack() as stack:
         claim_directory(store, directory, stack, alone=True)
-        register_run(store, preflight, computes=True)
+        _refuse_a_run_s_directory(store, directory)
+        run = register_run(store, preflight, computes=True)
+        store = open_registered(directory, run.id)
         if max(catalog.saved_steps(store), default=0) > job.steps:
             raise Refused(f"{directory} holds a checkpoint beyond the job's {job.steps} steps. Use another --dir.")
         recorded = read_recorded_results(store, 0, lambda message: show(events.Warned(time.time(), unbound(message))))
@@ -85,9 +87,18 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
             began = now
             evaluate_if_due(result.step)
         history.flush()  # As in a run, the history is complete before the last checkpoint is committed.
-        manifest = _checkpoint(store, model, preflight, generation)
+        manifest = _checkpoint(store, model, preflight, generation, run.id)
         report(events.Saved(time.time(), job.steps, manifest_path(job.steps)))
         report(events.Finished(time.time(), job.steps, manifest.hash))
+
+
+def _refuse_a_run_s_directory(store: Store, directory: str) -> None:
+    """`reference` knows neither the run's --keep-saves nor its steps in doubt, and would prune its checkpoints."""
+    if any(isinstance(event, events.LaidOut) for event in read_backwards(store, skip=lambda _: None)):
+        raise Refused(
+            f"`run` or `join` has trained in {directory}. Give `reference` another --dir, and compare the two with "
+            "`unbroken verify DIR --against OTHER`."
+        )
 
 
 def preflight_in_child(file: JobFile) -> PreflightResult:
@@ -101,13 +112,18 @@ def preflight_in_child(file: JobFile) -> PreflightResult:
     return cast(PreflightResult, result)
 
 
-def _checkpoint(store: Store, model: Model, preflight: PreflightResult, generation: int) -> Manifest:
+def _checkpoint(store: Store, model: Model, preflight: PreflightResult, generation: int, run: str) -> Manifest:
     step, states = model.job.steps, {name: layer_state.state() for name, layer_state in model.layer_states.items()}
     shards = [
         write_shard(store, f"{folder(step)}/{generation}-reference-{number}.safetensors", data, contents)
         for number, (data, contents) in enumerate(serialise(states))
     ]
-    manifest = Manifest(step, model.digests(), tuple(shards), preflight.profile.aliases)
+    manifest = Manifest(step, model.digests(), tuple(shards), preflight.profile.aliases, run=run)
+    try:
+        for shard in catalog.read_manifest(store, step).shards:
+            catalog.read_shard(store, shard)
+    except Damaged:  # This is how a damaged checkpoint of an earlier `reference` is made anew.
+        store.delete(manifest_path(step))
     catalog.commit(store, manifest)
     catalog.clean(store)
     return manifest

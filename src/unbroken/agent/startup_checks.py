@@ -21,6 +21,7 @@ from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.etcd import Etcd, EtcdAway, EtcdDenies
 from unbroken.comm.settings import Settings
 from unbroken.coordinator.election import Election, is_coordinated, lease_seconds
+from unbroken.coordinator.registration import Registration
 from unbroken.errors import Damaged, Refused, UnbrokenError
 from unbroken.numerics.digests import digest
 from unbroken.preflight.fingerprint import PreflightResult
@@ -118,7 +119,7 @@ def _lock(directory: str, stack: ExitStack) -> None:
 def _refuse_if_live(store: Store, directory: str) -> None:
     """Detects a live run that the lock cannot: one made of `join`s, or one on another machine."""
     status = read_status(store)
-    if status is None or not _is_recent(status):
+    if status is None or not status.live:  # Its age proves nothing, since another machine's clock wrote it.
         return
     if status.host != socket.gethostname() or not refuses_connections(status.coordinator):
         time.sleep(_STATUS_SECONDS)
@@ -142,6 +143,32 @@ def require_run(store: Store, directory: str) -> None:
             f"Other hosts are training in {directory}, but it holds no run on this one: "
             "check that it is mounted, or stop them first if you mean to begin again."
         )
+
+
+def require_registered_run(store: Store, registration: Registration, settings: Settings) -> None:
+    """Raises unless --dir holds the run that etcd has for it. A mount may yet come, so the caller retries."""
+    try:
+        registered = registration.look()
+    except EtcdAway:
+        if read_run(store) is None:
+            raise
+        return  # The run may have finished, and its etcd with it. Otherwise `register` makes the comparison.
+    run = read_run(store)
+    if registered not in (None, settings.forget_run, run and run.id):
+        raise StoreError(_describe_other_run(settings.directory, registered, run and run.id))
+
+
+def register(registration: Registration, run: str, settings: Settings) -> None:
+    if (registered := registration.register(run, settings.forget_run)) != run:
+        raise Refused(_describe_other_run(settings.directory, registered, run))
+
+
+def _describe_other_run(directory: str, registered: str | None, found: str | None) -> str:
+    return (
+        f"This cluster keeps run {registered} in {directory}, but on this host that holds "
+        f"{f'run {found}' if found else 'no run'}: check that it is mounted. "
+        f"If you deleted or replaced it on purpose, add --forget-run {registered}."
+    )
 
 
 def refuse_wrong_token(election: Election, deadline: float) -> None:

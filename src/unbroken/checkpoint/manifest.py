@@ -20,6 +20,8 @@ class Manifest(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
     shards: tuple[Shard, ...]
     aliases: dict[str, str]  # The other names of tied parameters, which are stored once.
     checksum: str = ""
+    run: str | msgspec.UnsetType = msgspec.UNSET
+    """The run's id. Older manifests have none, and the checksum is over the encoding, which omits an unset field."""
 
     @property
     def hash(self) -> str:

@@ -53,6 +53,8 @@ class Settings(msgspec.Struct, frozen=True):
     fan_in: int = FAN_IN
     call_timeout: float | None = None
     """Seconds. None for the deadline, or more where the measured times need it."""
+    forget_run: str | None = None
+    """The id of a run that was deleted from the directory on purpose. It names one run, so it is safe to leave on."""
 
 
 class Credentials(msgspec.Struct, frozen=True):

@@ -25,3 +25,5 @@ class CoordinatorConfig:
     """Seconds for which the previous coordinator had been silent at the election."""
     speeds: Mapping[str, Sequence[float]] = field(default_factory=dict)
     """By host, the workers' relative speeds from before the run lost all its processes. They are only a hint."""
+    run: str = ""
+    """The run's id, for its manifests."""

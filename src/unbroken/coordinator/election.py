@@ -1,4 +1,4 @@
-"""Leader election: one signed etcd entry names the coordinator. etcd holds nothing else, and no step waits for it."""
+"""Leader election: one signed etcd entry names the coordinator. No step waits for etcd."""
 
 import hmac
 import os

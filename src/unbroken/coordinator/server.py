@@ -30,6 +30,7 @@ from unbroken.coordinator.dispatcher import CHECK_SECONDS, Dispatcher
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, Effect, Emit, FindCheckpoint, Resign, Send
 from unbroken.coordinator.election import Candidacy, Claim, Election, directory_tag
 from unbroken.coordinator.lease import Lease
+from unbroken.coordinator.registration import Registration
 from unbroken.coordinator.status import describe
 from unbroken.coordinator.storage_thread import StorageThread
 from unbroken.errors import UnbrokenError
@@ -57,7 +58,7 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
     settings, credentials = candidacy.settings, candidacy.credentials
     keys = Keys(credentials.token, credentials.run)
     router, address = Network(keys, settings).listen(zmq.ROUTER)
-    store = open_registered(settings.directory)
+    store = open_registered(settings.directory, credentials.run)
     # Falling back to 0 is safe: a worker that has seen a later term makes this coordinator resign.
     term = max(candidacy.term, _ask_store(0, partial(highest_term, store), settings.deadline / 10)) + 1
     generation = m.first_generation(term, secrets.randbits(32))
@@ -71,6 +72,8 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
         agent.send(encode(Claim(generation, address)))
         if timings.timeout_scale(candidacy.hosts) > 1:  # A large run slows etcd and the store, and that time counts.
             candidacy = replace(candidacy, vacancy=candidacy.vacancy + time.monotonic() - candidacy.made)
+        if not candidacy.owns_etcd:
+            Registration(election.etcd, credentials.token, settings.directory).keep(credentials.run, settings.deadline)
         _Server(candidacy, claim, router, store, lease, agent).run()
         lease.give_up()
 
@@ -119,6 +122,7 @@ def _config(candidacy: Candidacy, generation: int, store: Store) -> CoordinatorC
         settle=candidacy.settle,
         vacancy=candidacy.vacancy,
         speeds=last.speeds if last and last.live else {},
+        run=candidacy.credentials.run,
     )
 
 

@@ -8,8 +8,10 @@ from unbroken.observe.promises import Finding, Promise
 
 Term = Sequence[Event]  # The events of one coordinator, from its election to its end.
 
-_UNAWARE_SECONDS = 120.0
-"""How long a coordinator may be unaware of a concurrent coordinator's checkpoint. Covers loading and clock skew."""
+_SKEW_SECONDS = 5.0
+"""How far apart the clocks of two hosts may be. Only their timestamps order the events of two rival coordinators."""
+_LATE_REPORT_SECONDS = 120.0
+"""How long a coordinator may be frozen between committing the newest checkpoint and reporting it."""
 
 
 def first_reports(terms: Sequence[Term]) -> dict[int, Stepped]:
@@ -89,13 +91,16 @@ def check_layouts(terms: Sequence[Term], layer_states: Sequence[str]) -> Iterato
 def check_no_rollback(terms: Sequence[Term]) -> Iterator[Finding]:
     """The run must not save, restore or resume a step that is older than a checkpoint that it reported earlier."""
     for number, term in enumerate(terms):
-        earlier, floor = _last_checkpoints(terms[:number]), 0
+        earlier, floor, host = _last_checkpoints(terms[:number]), 0, _host(term)
         for event in term:
             if _is_deliberate_rollback(event):
                 earlier, floor = [], 0
             elif isinstance(event, Saved | Restored | Started):
-                known_by = event.time - _UNAWARE_SECONDS
-                known = [saved.step for saved, end in earlier if end < term[0].time or saved.time < known_by]
+                known = [
+                    saved.step
+                    for saved, end, other in earlier
+                    if end < term[0].time or saved.time < event.time - _margin(event, host == other != "")
+                ]
                 step = event.from_step if isinstance(event, Started) else event.step
                 if step < (least := max([floor, *known])):
                     verb = {Saved: "saved", Restored: "restored", Started: "resumed from"}[type(event)]
@@ -106,16 +111,26 @@ def check_no_rollback(terms: Sequence[Term]) -> Iterator[Finding]:
 def last_reported_checkpoint(terms: Sequence[Term]) -> int:
     """The highest step that the store must have a checkpoint of, according to the history."""
     ends = [event.step for event in terms[-1] if isinstance(event, Finished)] if terms else []
-    return max([0, *ends, *(checkpoint.step for checkpoint, _ in _last_checkpoints(terms))])
+    return max([0, *ends, *(checkpoint.step for checkpoint, *_ in _last_checkpoints(terms))])
 
 
-def _last_checkpoints(terms: Sequence[Term]) -> list[tuple[Saved, float]]:
-    """Each term's last checkpoint and the time of the term's last event, unless the run later went back on purpose."""
-    found: dict[int, tuple[Saved, float]] = {}
+def _margin(event: Saved | Restored | Started, same_clock: bool) -> float:
+    """How long before `event` a rival must have reported a checkpoint, for the event's author to have seen it."""
+    return _LATE_REPORT_SECONDS if isinstance(event, Saved) else 0 if same_clock else _SKEW_SECONDS
+
+
+def _host(term: Term) -> str:
+    return next((event.coordinator.host for event in term if isinstance(event, LaidOut)), "")
+
+
+def _last_checkpoints(terms: Sequence[Term]) -> list[tuple[Saved, float, str]]:
+    """Each term's last checkpoint with the term's end and its host, unless the run later went back on purpose."""
+    found: dict[int, tuple[Saved, float, str]] = {}
     for number, term in enumerate(terms):
+        host = _host(term)
         for event in term:
             if isinstance(event, Saved):
-                found[number] = event, term[-1].time
+                found[number] = event, term[-1].time, host
             elif _is_deliberate_rollback(event):
                 found.clear()
     return list(found.values())

@@ -68,9 +68,9 @@ class Log:
 
     def _put(self, last: bool) -> None:
         self._write_failed = True
-        self._store.put(f"{self._name}-{self._segment:06}.jsonl", self._written)
+        repeated = self._store.put(f"{self._name}-{self._segment:06}.jsonl", self._written)
         self._write_failed = False
-        if last:
+        if last or repeated:
             self._segment, self._written = self._segment + 1, b""
 
 

@@ -8,7 +8,7 @@ import msgspec
 
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.records.logs import decoding
-from unbroken.checkpoint.store import Store, open_store
+from unbroken.checkpoint.store import Owner, Store, open_store
 from unbroken.errors import Damaged, Refused
 from unbroken.events import LaidOut
 from unbroken.numerics.job_file import JobFile
@@ -24,7 +24,7 @@ _LARGEST = 64 << 20
 class RunRecord(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
     """The run's identity, written by the first host to start."""
 
-    id: str  # Keeps apart the runs that share an etcd cluster.
+    id: str  # Keeps apart the runs that share an etcd cluster, or a path. It must come first: see `Owner`.
     job: JobIdentity
     layer_states: tuple[str, ...]
     file: JobFile | None = None  # As given to the host that wrote this record. Only `replay` reads it.
@@ -88,9 +88,9 @@ def with_run_revision(file: JobFile, store: Store) -> JobFile:
     return msgspec.structs.replace(file, revision=min(run.job.revision, file.revision)) if run else file
 
 
-def open_registered(location: str) -> Store:
-    """Opens the store of a registered run. If its mount is gone, the directory underneath is not used instead."""
-    return open_store(location, marker=_RUN)
+def open_registered(location: str, run: str) -> Store:
+    """Opens the store of the run with this id. A bare mount point, or another run at that path, is not used instead."""
+    return open_store(location, owner=Owner(_RUN, run))
 
 
 def read_run(store: Store) -> RunRecord | None:

@@ -6,25 +6,25 @@ s3          the backend for S3
 timeouts    detects a store that hangs, and lets a reader give up on it
 """
 
-from unbroken.checkpoint.store.base import Store, StoreError
+from unbroken.checkpoint.store.base import Owner, Store, StoreError
 from unbroken.checkpoint.store.directory import DirectoryStore
 from unbroken.errors import Refused
 
-__all__ = ["Store", "StoreError", "open_store"]
+__all__ = ["Owner", "Store", "StoreError", "open_store"]
 
 
-def open_store(location: str, *, make: bool = False, marker: str = "") -> Store:
+def open_store(location: str, *, make: bool = False, owner: Owner | None = None) -> Store:
     """Opens the store at `location`. `make` creates a missing directory, but never a bucket.
 
-    If `marker` names a file, a directory without that file counts as unavailable, as after a lost mount.
+    With an `owner`, the store counts as unavailable while it holds no run, as after a lost mount, or another run.
     """
     if location.startswith("s3://"):
         from unbroken.checkpoint.store.s3 import S3Store  # Only runs on S3 pay for importing obstore.
 
-        return S3Store(location)
+        return S3Store(location, owner=owner)
     if not location or "://" in location:
         raise Refused("A run is kept in a directory or at s3://bucket/prefix. Give one of those.")
-    store = DirectoryStore(location, marker)
+    store = DirectoryStore(location, owner)
     if make:
         store.make_root()
     return store

@@ -1,12 +1,28 @@
 """The interface that every store implements, and the validation of paths that the backends share."""
 
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from unbroken.errors import Damaged, UnbrokenError
+
+OWNER_BYTES = 4096
 
 
 class StoreError(UnbrokenError):
     """The store is slow, full, unreachable or denies access. A write that raised this may still have happened."""
+
+
+class Owner(NamedTuple):
+    """The run that a store must hold. A path may come to name another run's files, or a mount point with none."""
+
+    record: str  # A file at the root, which has the run's id within its first `OWNER_BYTES`.
+    id: str
+
+    def check(self, start_of_record: bytes | None, location: str) -> None:
+        if start_of_record is None:
+            advice = "check that it exists, is mounted and may be read"
+            raise StoreError(f"{location} has no {self.record}, so it is not the run's directory; {advice}.")
+        if f'"{self.id}"'.encode() not in start_of_record:
+            raise StoreError(f"{location} now holds another run; put this run's directory back, or stop this run.")
 
 
 class Store(Protocol):
@@ -15,8 +31,11 @@ class Store(Protocol):
     def get(self, path: str, limit: int | None = None) -> bytes | None:
         """Reads an object. None only if it is certainly absent. Raises `Damaged` if it exceeds `limit` bytes."""
 
-    def put(self, path: str, data: bytes) -> None:
-        """Writes or replaces an object atomically. It is durable on return."""
+    def put(self, path: str, data: bytes) -> bool | None:
+        """Writes or replaces an object atomically. It is durable on return.
+
+        Returns True if the request had to be repeated. The first one may then still arrive, and undo a later `put`.
+        """
 
     def create(self, path: str, data: bytes) -> bool:
         """Like `put`, but returns False if the object exists. Either way, the stored object is durable on return.

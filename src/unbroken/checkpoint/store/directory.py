@@ -11,7 +11,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from unbroken.checkpoint.store import temp_files
-from unbroken.checkpoint.store.base import StoreError, check_size, folder_parts, path_parts
+from unbroken.checkpoint.store.base import OWNER_BYTES, Owner, StoreError, check_size, folder_parts, path_parts
 from unbroken.errors import Damaged
 
 # A write is retried if another process's clean-up removes a folder that the write was about to use.
@@ -24,8 +24,8 @@ _AS_FILE = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
 class DirectoryStore:
     """Implements `Store` by writing a temporary file, then renaming or linking it into place."""
 
-    def __init__(self, location: str, marker: str = "") -> None:
-        self._root, self._marker = str(Path(location).absolute()), marker
+    def __init__(self, location: str, owner: Owner | None = None) -> None:
+        self._root, self._owner = str(Path(location).absolute()), owner
         self._identity: tuple[int, int] | None = None
 
     def make_root(self) -> None:
@@ -85,7 +85,12 @@ class DirectoryStore:
                     os.rename(temp_name, name, src_dir_fd=source, dst_dir_fd=chain[-1])
                 written = replace or _link(source, temp_name, chain[-1], name)
                 if not written:
-                    os.fsync(self._open_file(stack, chain[-1], name, path))
+                    existing = self._open_file(stack, chain[-1], name, path)
+                    os.fsync(existing)
+                    # After a failed fsync, Linux calls the folder clean, and the next fsync writes nothing. So the
+                    # retry of a write makes the entry anew.
+                    if os.read(existing, len(data) + 1) == data:
+                        os.rename(temp_name, name, src_dir_fd=source, dst_dir_fd=chain[-1])
                 # Sync every folder on the path, since one that another process created may not be durable yet.
                 _sync(chain)
                 return written
@@ -113,10 +118,16 @@ class DirectoryStore:
         # Unmounting leaves another, empty directory under the same name.
         if self._identity not in (None, identity) and not os.listdir(root):
             raise StoreError(f"{self._root} has been replaced by an empty directory; {advice}")
-        if self._identity != identity and self._marker and self._marker not in os.listdir(root):
-            raise StoreError(f"{self._root} has no {self._marker}, so it is not the run's directory; {advice}")
+        if self._owner:  # On every call, since a directory that was emptied and used again keeps its identity.
+            self._owner.check(self._read_start(stack, root, self._owner.record), self._root)
         self._identity = identity
         return root
+
+    def _read_start(self, stack: ExitStack, root: int, name: str) -> bytes | None:
+        try:
+            return os.read(self._open_file(stack, root, name, name), OWNER_BYTES)
+        except FileNotFoundError:
+            return None
 
     def _open_file(self, stack: ExitStack, folder: int, name: str, path: str) -> int:
         descriptor = _open(stack, name, _AS_FILE, folder)

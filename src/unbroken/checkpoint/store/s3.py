@@ -2,6 +2,7 @@
 
 import os
 import re
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import timedelta
@@ -9,7 +10,7 @@ from datetime import timedelta
 import obstore.store
 from obstore.exceptions import AlreadyExistsError, BaseError
 
-from unbroken.checkpoint.store.base import StoreError, check_size, folder_parts, path_parts
+from unbroken.checkpoint.store.base import OWNER_BYTES, Owner, StoreError, check_size, folder_parts, path_parts
 from unbroken.errors import Refused
 
 _SILENCE_SECONDS = 10
@@ -23,14 +24,14 @@ _MULTIPART_ABOVE = 4 << 30
 class S3Store:
     """Implements `Store` with obstore. `create` relies on S3's conditional writes."""
 
-    def __init__(self, location: str, silence_seconds: float = _SILENCE_SECONDS) -> None:
+    def __init__(self, location: str, silence_seconds: float = _SILENCE_SECONDS, owner: Owner | None = None) -> None:
         self._location = location.rstrip("/")
         self._bucket, _, self._prefix = self._location.removeprefix("s3://").partition("/")
         odd_prefix = self._prefix and {"", ".", ".."} & set(self._prefix.split("/"))
         if odd_prefix or not re.fullmatch(r"[\w.-]+", self._bucket):
             raise Refused("An S3 location looks like s3://bucket/prefix. Keys go in the AWS_* variables.")
-        self._silence_seconds = silence_seconds
-        self._clients: dict[int, obstore.store.S3Store] = {}
+        self._silence_seconds, self._owner = silence_seconds, owner
+        self._clients: dict[tuple[int, int], obstore.store.S3Store] = {}
 
     def get(self, path: str, limit: int | None = None) -> bytes | None:
         with self._request("read", path):
@@ -44,9 +45,18 @@ class S3Store:
             check_size(path, self._location, found.meta["size"], limit)
             return bytes(found.bytes())
 
-    def put(self, path: str, data: bytes) -> None:
+    def put(self, path: str, data: bytes) -> bool:
         with self._request("write", path):
-            self._client(len(data)).put(path, data, use_multipart=len(data) > _MULTIPART_ABOVE)
+            multipart, began = len(data) > _MULTIPART_ABOVE, time.monotonic()
+            if not multipart:
+                try:  # The client would not say that it has repeated a request.
+                    self._client(len(data), retries=0).put(path, data, use_multipart=False)
+                    return False
+                except (BaseError, OSError):
+                    if time.monotonic() - began > self._silence_seconds / 2:
+                        raise
+            self._client(len(data)).put(path, data, use_multipart=multipart)
+            return True
 
     def create(self, path: str, data: bytes) -> bool:
 
@@ -72,12 +82,12 @@ class S3Store:
                 if _code(error) != "NoSuchKey":
                     raise
 
-    def _client(self, upload: int = 0) -> obstore.store.S3Store:
+    def _client(self, upload: int = 0, retries: int = 2) -> obstore.store.S3Store:
         """A client whose timeout suits `upload` bytes. Made lazily, since obstore's threads do not survive a fork."""
         silences = 1 << (upload // _BYTES_PER_SILENCE).bit_length()  # A power of two, so that we keep few clients.
-        if silences not in self._clients:
-            self._clients[silences] = self._connect(self._silence_seconds * silences, retries=2)
-        return self._clients[silences]
+        if (silences, retries) not in self._clients:
+            self._clients[silences, retries] = self._connect(self._silence_seconds * silences, retries)
+        return self._clients[silences, retries]
 
     def _connect(self, silence_seconds: float, retries: int) -> obstore.store.S3Store:
         import obstore.store
@@ -88,7 +98,7 @@ class S3Store:
             prefix=self._prefix or None,
             client_options={
                 "allow_http": any(endpoint.lower().startswith("http://") for endpoint in endpoints),
-                "connect_timeout": timedelta(seconds=5 if retries else silence_seconds),
+                "connect_timeout": timedelta(seconds=min(5, silence_seconds)),
                 "read_timeout": timedelta(seconds=silence_seconds),
                 "timeout": timedelta(hours=1),
             },
@@ -102,6 +112,8 @@ class S3Store:
         if not is_folder:
             path_parts(path, self._location)
         try:
+            if self._owner and verb != "read":  # Reads are many, and a manifest names its run itself.
+                self._owner.check(self._read_start(self._owner.record), self._location)
             yield
         except (BaseError, OSError, ValueError) as error:
             # Not chained: a server's refusal can quote the request, with its key and token.
@@ -111,6 +123,14 @@ class S3Store:
                 reason = f"the server answers reads, but did not take this write ({_code(error) or 'no reply'})"
                 advice = "check whether it is full"
             raise StoreError(f"Cannot {verb} {path} in {self._location}: {reason}; {advice}.") from None
+
+    def _read_start(self, path: str) -> bytes | None:
+        try:
+            return bytes(self._client().get_range(path, start=0, length=OWNER_BYTES))
+        except FileNotFoundError as error:
+            if _code(error) == "NoSuchKey":
+                return None
+            raise
 
     def _answers_reads(self) -> bool:
 
