@@ -5,7 +5,7 @@ import math
 from unbroken.checkpoint.records.run import RunState, Status
 from unbroken.comm.messages import RouteTable, Work
 from unbroken.coordinator.coordinator import Coordinator
-from unbroken.events import Failed
+from unbroken.events import Failed, Finished
 
 
 def describe(coordinator: Coordinator, time: float, routes: RouteTable, etcd: str, stopped: bool) -> Status:
@@ -13,6 +13,8 @@ def describe(coordinator: Coordinator, time: float, routes: RouteTable, etcd: st
     log, membership, layout = coordinator.log, coordinator.membership, coordinator.commit.laid_out
     placed = {worker.id for worker in layout.workers} if layout else set()
     step = coordinator.commit.state.step or max([log.saved, *(r.state_hashes.step for r in membership.live.values())])
+    if isinstance(coordinator.ended, Finished):  # Another coordinator may have made the last steps.
+        step = coordinator.ended.step
     return Status(
         time=time,
         state=state,
@@ -30,6 +32,7 @@ def describe(coordinator: Coordinator, time: float, routes: RouteTable, etcd: st
         joining=tuple(sorted(membership.live.keys() - placed - membership.suspected - membership.leaving)),
         relays=routes.relays,
         speeds=coordinator.balancer.host_speeds(),
+        generation=coordinator.config.generation,
     )
 
 

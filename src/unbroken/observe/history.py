@@ -2,7 +2,7 @@
 
 import os
 import stat
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, suppress
 from itertools import chain
 
@@ -52,12 +52,21 @@ def _is_private(descriptor: int) -> bool:
 
 
 def history(directory: str, examples: bool) -> Iterator[Event]:
-    """A step recomputed after a restore appears twice. Overtaken events are left out, though `verify` checks them."""
-    saved = None
-    for event in chain.from_iterable(without_retracted(read_terms(open_run(directory)[0]))):
-        if is_overtaken(event, saved):
-            continue
-        saved = event if isinstance(event, Saved) else saved
+    """A step recomputed after a restore appears twice."""
+    for event in _in_order(chain.from_iterable(without_retracted(read_terms(open_run(directory)[0])))):
         if isinstance(event, Stepped):
             event = msgspec.structs.replace(event.brief(), examples=event.examples if examples else None)
         yield event
+
+
+def _in_order(events: Iterable[Event]) -> list[Event]:
+    """Two coordinators' logs overlap in a partition. So an event moves to before the later checkpoints of a rival."""
+    ordered: list[Event] = []
+    saved: list[Saved] = []
+    for event in events:
+        if saved and is_overtaken(event, saved[-1]):
+            ordered.insert(ordered.index(next(later for later in saved if is_overtaken(event, later))), event)
+        else:
+            ordered.append(event)
+            saved += [event] if isinstance(event, Saved) else []
+    return ordered

@@ -18,6 +18,7 @@ T = TypeVar("T")
 RunState = Literal["starting", "training", "recovering", "paused", "stopped", "finished", "failed"]
 
 _RUN, _BITS, _STATUS = "run.json", "arithmetic.json", "status.json"
+_ENDING = "ending.json"  # A copy of the last status that was not live, which no late write of a live one can replace.
 _LARGEST = 64 << 20
 
 
@@ -50,6 +51,7 @@ class Status(msgspec.Struct, frozen=True):
     relays: tuple[str, ...] = ()  # The relays' addresses.
     speeds: dict[str, tuple[float, ...]] = {}
     """For each host, its workers' speeds in the last step. A run that lost all its processes starts from these."""
+    generation: int = 0  # The first of the coordinator that wrote this.
 
     @property
     def live(self) -> bool:
@@ -102,14 +104,25 @@ def read_bits(store: Store) -> BitsIdentity | None:
 
 
 def read_status(store: Store) -> Status | None:
+    status, ending = _read_status(store, _STATUS), _read_status(store, _ENDING)
+    if status and ending and (ending.generation, ending.time) > (status.generation, status.time):
+        # Only a run that was stopped can go on under an earlier coordinator, which never heard of that.
+        went_on = ending.state == "stopped" and ending.generation != status.generation and status.step > ending.step
+        return status if went_on else ending
+    return status
+
+
+def _read_status(store: Store, path: str) -> Status | None:
     try:
-        return _read(store, _STATUS, Status)
+        return _read(store, path, Status)
     except Damaged:
         return None
 
 
 def write_status(store: Store, status: Status) -> None:
     store.put(_STATUS, _encode(status))
+    if not status.live:
+        store.put(_ENDING, _encode(status))
 
 
 def _write_once(store: Store, path: str, proposed: T) -> T:

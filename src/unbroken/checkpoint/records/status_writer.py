@@ -1,0 +1,46 @@
+"""Decides whose status a store shows while it has two coordinators: the later one's, unless the other got further.
+
+The earlier one is ahead if it has lost only etcd, and a newcomer with few workers has been elected meanwhile.
+"""
+
+import time
+from collections.abc import Callable
+
+from unbroken.checkpoint.records.run import Status, read_status, write_status
+from unbroken.checkpoint.store import Store
+from unbroken.comm.messages import timeline_of
+
+_SILENCE_SECONDS = 5.0  # A live coordinator rewrites its status every second.
+
+
+class StatusWriter:
+    """One coordinator's writes of the status."""
+
+    def __init__(self, store: Store, clock: Callable[[], float] = time.monotonic) -> None:
+        self._store, self._clock = store, clock
+        self._found: Status | None = None
+        self._found_since = 0.0
+        self._has_written = False
+
+    def write(self, status: Status) -> None:
+        """Writes nothing if the store has a better status from another coordinator."""
+        if (found := read_status(self._store)) != self._found:
+            self._found, self._found_since = found, self._clock()
+        if found is None or not self._yields(status, found):
+            write_status(self._store, status)
+            self._has_written = True
+
+    def _yields(self, own: Status, other: Status) -> bool:
+        if own.generation == other.generation or timeline_of(own.generation) != timeline_of(other.generation):
+            return other.generation > own.generation
+        silent = other.live and self._clock() - self._found_since > _SILENCE_SECONDS
+        if other.generation > own.generation:
+            return not (_is_further(own, other) or (silent and own.live and own.steps == other.steps))
+        # An earlier coordinator is known to be alive only once it has written over this one's status.
+        return _is_further(other, own) and (other.state == "finished" or (self._has_written and other.live and not silent))
+
+
+def _is_further(one: Status, other: Status) -> bool:
+    if one.steps != other.steps or other.state in ("finished", "failed"):
+        return False
+    return one.state == "finished" or (one.state != "paused" and one.step > other.step)
