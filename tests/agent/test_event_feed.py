@@ -39,7 +39,7 @@ def test_a_store_that_hangs_as_a_gap_is_filled_stops_no_later_event(
         feed.close()
 
 
-def test_history_hides_the_same_events_and_the_store_keeps_them_all(tmp_path: Path) -> None:
+def test_history_hides_nothing_and_shows_a_rival_s_events_where_they_happened(tmp_path: Path) -> None:
     unbroken("reference", JOB, "--dir", tmp_path, *sets(steps=1))
     store, newest, back = open_store(str(tmp_path)), Saved(27, 470, "manifest"), Restored(40, 460)
     terms = [[newest], [Restored(14, 450), Saved(20, 460, "manifest")], [back]]
@@ -48,7 +48,7 @@ def test_history_hides_the_same_events_and_the_store_keeps_them_all(tmp_path: Pa
         for event in term:
             log.append(event)
         log.flush()
-    assert list(history(str(tmp_path), examples=False))[-2:] == [newest, back]
+    assert list(history(str(tmp_path), examples=False))[-4:] == [*terms[1], newest, back]
     assert read_terms(store)[-3:] == terms
 
 

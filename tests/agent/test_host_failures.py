@@ -81,7 +81,9 @@ def test_a_new_run_begins_beside_another_and_in_a_directory_that_was_deleted(tmp
         deleted = read_run(open_store(str(trial.directory)))
         first.kill()  # Its claim stays in etcd for a while.
         shutil.rmtree(trial.directory)
-        again = trial.join(etcd.endpoints, 1)
+        refused = trial.join(etcd.endpoints, 1, "--deadline", 0.2).wait(2)  # A late mount looks just the same.
+        assert deleted and f"--forget-run {deleted.id}" in refused.errors and not list(trial.directory.iterdir())
+        again = trial.join(etcd.endpoints, 1, "--forget-run", deleted.id)
         settled(again, 1)
         assert read_run(open_store(str(trial.directory))) != deleted
 

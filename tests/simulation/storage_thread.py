@@ -30,8 +30,6 @@ class StorageThread:
 
     def __init__(self, leader: "Leader") -> None:
         self.closing = False
-        self.floor = 0
-        """For the checks: the last step that had been reported as saved when the latest finished search began."""
         self._leader, self._machine, self._storage = leader, leader.machine, leader.run.storage
         self._fence = partial(timelines.Fenced, timeline=timeline_of(leader.machine.config.generation))
         self._log = history_log(self._fence(Client(self._storage, leader)), leader.machine.config.generation)
@@ -101,9 +99,7 @@ class StorageThread:
     def _work(self, requests: list[FindCheckpoint | CommitCheckpoint]) -> None:
         leader, machine, storage = self._leader, self._machine, self._storage
         for request in (request for request in requests if isinstance(request, FindCheckpoint)):
-            floor = leader.run.checks.saved
             checkpoint = self._ask(self._find)
-            self.floor = floor
             self._requests.remove(request)
             leader.post(machine.found, checkpoint)
         events, self._events = self._events, []
@@ -143,10 +139,10 @@ class StorageThread:
         try:
             catalog.settle(store)
             checkpoint = catalog.newest_checkpoint(store)
-            for shard in (
-                checkpoint.shards if checkpoint and checkpoint.step >= self._machine.config.profile.steps else ()
-            ):
-                catalog.read_shard(store, shard)
+            if checkpoint and checkpoint.step == self._machine.config.profile.steps:
+                for shard in checkpoint.shards:
+                    catalog.read_shard(store, shard)
+                catalog.confirm(store, checkpoint.step)
         except StoreError:
             raise
         except UnbrokenError as error:

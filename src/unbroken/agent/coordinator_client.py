@@ -125,6 +125,8 @@ class CoordinatorClient:
         for child in list(self.candidates):
             while data := child.listen():
                 claim = msgspec.msgpack.decode(data, type=Claim)
+                if claim.refusal:
+                    raise Refused(claim.refusal)
                 self._record_term(claim)
                 if claim.address and self._follows_newer(claim):
                     child.kill()  # If this host switched to the older one, only etcd could lead it back.

@@ -28,7 +28,7 @@ class EventFeed:
     """Calls `show` on a thread of its own, so that a blocked terminal cannot stall the agent."""
 
     def __init__(self, store: Store, show: Callable[[Event], None]) -> None:
-        self._store, self._readers, self._show = store, ReadThreads(), show
+        self.store, self._readers, self._show = store, ReadThreads(), show
         self._events: queue.SimpleQueue[Event | None] = queue.SimpleQueue()
         self._step: int | None = None
         self._saved: Saved | None = None
@@ -79,7 +79,7 @@ class EventFeed:
 
     def _fill_last_evaluation(self, step: int) -> None:
         """No step event carries the final evaluation. It reaches the store before the final checkpoint does."""
-        with suppress(UnbrokenError), closing(CancellableStore(self._store, self._readers, _STORE_TIMEOUT)) as store:
+        with suppress(UnbrokenError), closing(CancellableStore(self.store, self._readers, _STORE_TIMEOUT)) as store:
             if event := next((e for e in read_backwards(store) if isinstance(e, Evaluated) and e.step == step), None):
                 self._emit(event)
 
@@ -88,7 +88,7 @@ class EventFeed:
         if not missed:
             return
         found: list[Stepped] = []
-        with closing(CancellableStore(self._store, self._readers, _STORE_TIMEOUT)) as store:
+        with closing(CancellableStore(self.store, self._readers, _STORE_TIMEOUT)) as store:
             for _ in range(_TRIES):
                 with suppress(UnbrokenError):
                     found = read_steps(store, missed)

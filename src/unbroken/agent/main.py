@@ -26,16 +26,18 @@ from unbroken.agent.supervisor import StopSignals, Supervisor
 from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.records.fingerprints import read_hashing
+from unbroken.checkpoint.manifest import describe_beyond_the_end
 from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
 from unbroken.checkpoint.records.logs import highest_term
-from unbroken.checkpoint.records.run import register_run, with_run_revision
+from unbroken.checkpoint.records.run import open_registered, read_status, register_run, with_run_revision
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.etcd import Etcd, EtcdAway
-from unbroken.comm.messages import first_term
+from unbroken.comm.messages import first_term, term_of
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.sockets import Keys, Network
 from unbroken.comm.system import set_urgent
 from unbroken.coordinator.election import Candidacy, Election
+from unbroken.coordinator.registration import Registration
 from unbroken.errors import Refused, WentBack
 from unbroken.plan.planner import Planner
 from unbroken.preflight.profile import JobProfile
@@ -73,6 +75,9 @@ def run_agent(
         Planner(preflight.profile, settings.layout_config).check(settings.memory)
         retry = partial(checks.retry_until_available, deadline=settings.deadline, warn=feed.warn)
         checks.claim_directory(store, settings.directory, stack, alone=local)
+        registration = Registration(etcd, token, settings.directory)
+        if not local:
+            retry(lambda: checks.require_registered_run(store, registration, settings))
         if not local and retry(lambda: checks.is_unmounted(store, etcd, token, settings)):
             retry(lambda: checks.require_run(store, settings.directory))
         if (file := retry(lambda: with_run_revision(settings.job, store))) != settings.job:  # The store came late.
@@ -86,6 +91,7 @@ def run_agent(
         data_check = DataCheckRole(settings, preflight.rates, live=not local)
         changed_inputs = partial(checks.changed_inputs, fork_client, store, data_check, feed.warn)
         run = retry(lambda: register_run(store, preflight, settings.workers > 0, changed_inputs))
+        feed.store = store = open_registered(settings.directory, run.id)
         if hashing := retry(lambda: read_hashing(store)):
             preflight = replace(preflight, hashed=hashing.hashed)
         started = retry(lambda: _started_event(settings, preflight.profile.steps, store, dashboard))
@@ -95,6 +101,7 @@ def run_agent(
         finish = FinishWatcher(store, settings, preflight.profile.steps)
         if not local:
             retry(lambda: finish.run_unless_finished(lambda: checks.refuse_wrong_token(election, settings.deadline)))
+            retry(lambda: finish.run_unless_finished(lambda: checks.register(registration, run.id, settings)))
             if finish.event:
                 retry(lambda: _announce(started, flag, store, feed))
                 feed.put(finish.event)
@@ -141,10 +148,11 @@ def _started_event(settings: Settings, steps: int, store: Store, dashboard: str 
     """The `started` event. Refuses a starting step that is beyond the job's end."""
     with suppress(WentBack):  # Then the host that has just gone back does this.
         catalog.settle(store)
-    from_step = max(catalog.saved_steps(store), default=0) if settings.from_save is None else settings.from_save
+    now = time.time()  # Before the store is read, or a checkpoint that is reported meanwhile would seem to be skipped.
+    from_step = catalog.newest_step(store) if settings.from_save is None else settings.from_save
     if from_step > steps:
-        raise Refused(f"The run is saved at step {from_step}, beyond the job's {steps} steps. steps can only rise.")
-    return events.Started(time.time(), settings.etcd, from_step, dashboard, steps)
+        raise Refused(describe_beyond_the_end(from_step, steps))
+    return events.Started(now, settings.etcd, from_step, dashboard, steps)
 
 
 def _announce(started: events.Started, from_save: int | None, store: Store, feed: EventFeed) -> None:
@@ -156,7 +164,8 @@ def _announce(started: events.Started, from_save: int | None, store: Store, feed
 
 
 def _highest_term(store: Store, timeline: int) -> int:
-    term = max(highest_term(store), first_term(timeline))
+    status = read_status(store)  # A coordinator that had no event to record has still written this.
+    term = max(highest_term(store), first_term(timeline), term_of(status.generation) if status else 0)
     if term + 1 >= first_term(timelines.current(store) + 1):
         again = f"--from-save {max(catalog.saved_steps(store), default=0)} --timeline {timeline + 1}"
         raise Refused(f"The run has had too many elections. Resume it from its newest checkpoint with {again}.")

@@ -43,7 +43,7 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
         _refuse_a_run_s_directory(store, directory)
         run = register_run(store, preflight, computes=True)
         store = open_registered(directory, run.id)
-        if max(catalog.saved_steps(store), default=0) > job.steps:
+        if catalog.newest_step(store) > job.steps:
             raise Refused(f"{directory} holds a checkpoint beyond the job's {job.steps} steps. Use another --dir.")
         recorded = read_recorded_results(store, 0, lambda message: show(events.Warned(time.time(), unbound(message))))
         generation = first_generation(highest_term(store) + 1, 0)

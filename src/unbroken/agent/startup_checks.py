@@ -153,9 +153,9 @@ def require_registered_run(store: Store, registration: Registration, settings: S
         if read_run(store) is None:
             raise
         return  # The run may have finished, and its etcd with it. Otherwise `register` makes the comparison.
-    run = read_run(store)
-    if registered not in (None, settings.forget_run, run and run.id):
-        raise StoreError(_describe_other_run(settings.directory, registered, run and run.id))
+    found = run.id if (run := read_run(store)) else None
+    if registered not in (None, settings.forget_run, found):
+        raise StoreError(_describe_other_run(settings.directory, registered, found))
 
 
 def register(registration: Registration, run: str, settings: Settings) -> None:

@@ -12,6 +12,8 @@ import re
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 
+import msgspec
+
 from unbroken.checkpoint import timelines
 from unbroken.checkpoint.manifest import (
     LARGEST_MANIFEST,
@@ -22,6 +24,7 @@ from unbroken.checkpoint.manifest import (
     folder,
     manifest_path,
 )
+from unbroken.checkpoint.records.logs import last_reported_save
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.timelines import Timelines, is_abandoned, is_retracted
 from unbroken.comm.messages import SequenceNumber, Shard
@@ -30,7 +33,15 @@ from unbroken.errors import Damaged, Refused, WentBack
 from unbroken.events import Started
 from unbroken.numerics.digests import digest
 
+RUN_RECORD, LARGEST_RECORD = "run.json", 64 << 20
 _READS = 3
+
+
+class _Run(msgspec.Struct, rename={"layer_states": "parts"}):
+    """What the run's record (records/run.py) says about its checkpoints."""
+
+    id: str
+    layer_states: set[str]
 
 
 def saved_steps(store: Store) -> list[int]:
@@ -38,17 +49,28 @@ def saved_steps(store: Store) -> list[int]:
     return _committed_steps(store, store.list("saves") + store.list("receipts"))
 
 
+def newest_step(store: Store) -> int:
+    """The step that the run must resume from. If the store has lost a reported checkpoint, it is that one's."""
+    known = timelines.read(store)
+    # The history is read too, since a late write may have set the hint back, and older versions wrote none.
+    return max([_hint(store, known), last_reported_save(store, len(known)), *saved_steps(store)])
+
+
 def is_committed(store: Store, step: int) -> bool:
     """False if the checkpoint was pruned, or if a newer checkpoint overtook it before it was reported as saved."""
-    steps = saved_steps(store)
-    return step in steps and (step == steps[-1] or _receipt(store, step) is not None)
+    return step in saved_steps(store)
 
 
 def read_manifest(store: Store, step: int) -> Manifest:
     data = store.get(manifest_path(step), LARGEST_MANIFEST)
     if data is None and not (data := _receipt(store, step)):
         raise damaged(manifest_path(step), "is missing")
-    return decode_manifest(data, step)
+    manifest, run = decode_manifest(data, step), _read_run(store)
+    if run and manifest.run and manifest.run != run.id:
+        raise damaged(manifest_path(step), f"belongs to run {manifest.run}, and this is run {run.id}")
+    if run and manifest.layer_states.keys() != run.layer_states:
+        raise damaged(manifest_path(step), "does not list the layer states of this model")
+    return manifest
 
 
 def read_shard(store: Store, shard: Shard) -> bytes:
@@ -64,13 +86,19 @@ def read_shard(store: Store, shard: Shard) -> bytes:
 
 def newest_checkpoint(store: Store) -> Manifest | None:
     """The newest checkpoint, if any. Raises `Damaged` if it is damaged, and never falls back to an older one."""
-    while steps := saved_steps(store):
+    while step := newest_step(store):
         try:
-            return _read_checkpoint(store, steps[-1])
+            return _read_checkpoint(store, step)
         except Damaged:
-            if saved_steps(store)[-1:] == steps[-1:]:  # Otherwise it was pruned while we read it.
+            if newest_step(store) == step:  # Otherwise it was pruned while we read it.
                 raise
     return None
+
+
+def confirm(store: Store, step: int) -> None:
+    """Completes a commit that may have been cut short. Without a receipt, a manifest may not be durable yet."""
+    if _receipt(store, step) is None:
+        commit(store, _read_checkpoint(store, step))
 
 
 def commit(store: Store, manifest: Manifest) -> int:
@@ -81,8 +109,11 @@ def commit(store: Store, manifest: Manifest) -> int:
     while not store.create(manifest_path(step), manifest.encode()):
         if _move_aside(store, known, step):
             continue
+        if _is_foreign(store, step):
+            store.delete(manifest_path(step))
+            continue
         try:
-            earlier = read_manifest(store, step)
+            earlier = _read_checkpoint(store, step)
         except Damaged:
             if (newest := max(saved_steps(store), default=0)) > step:
                 return newest  # Another coordinator, which is far ahead, has just pruned this step.
@@ -92,7 +123,8 @@ def commit(store: Store, manifest: Manifest) -> int:
         manifest = earlier
         break
     # Listed after the write: a coordinator with a newer checkpoint may have deleted our shards as orphans.
-    newest = max(saved_steps(store), default=0)
+    files = [manifest_path(step), *store.list("saves"), *store.list("receipts")]
+    newest = max(_committed_steps(store, files), default=0)
     if newest == step:
         _write_receipt(store, manifest, len(known))
     elif _receipt(store, step) is None:
@@ -109,10 +141,14 @@ def clean(store: Store, keep: int = KEPT, dead: Collection[tuple[int, SequenceNu
     files, receipts = store.list("saves"), store.list("receipts")
     steps = _committed_steps(store, files + receipts)
     newest = max(steps, default=0)
+    with suppress(Damaged):
+        if newest and newest not in map(_step_of, receipts):
+            confirm(store, newest)  # Before it takes the place of an older checkpoint.
+    steps = [step for step in steps if step == newest or _has_shards(store, step, files)]
     # Checkpoints that --from-save set aside count towards `keep`. The newest stays until the run has saved as far.
     aside = _set_aside(store, files, newest)[-max(1, keep - len(steps)) :]
     kept = to_keep(steps, max(1, keep - len(aside)))
-    for step in (step for step in steps if step not in kept):
+    for step in sorted({step for step in map(_step_of, receipts) if 0 < step < newest} - {*kept}):
         for path in (*(receipt for receipt in receipts if _step_of(receipt) == step), manifest_path(step)):
             store.delete(path)
     wanted = {manifest_path(step) for step in kept} | {shard.path for other in aside for shard in other.shards}
@@ -242,7 +278,7 @@ def _read_checkpoint(store: Store, step: int) -> Manifest:
     manifest = read_manifest(store, step)
     files = set(store.list(folder(step)))
     for shard in manifest.shards:
-        if shard.path not in files:
+        if shard.path not in files and store.get(shard.path, shard.size) is None:  # The listing may be stale.
             raise damaged(shard.path, "is missing")
     return manifest
 
@@ -253,6 +289,44 @@ def _receipt_path(step: int, timeline: int) -> str:
 
 def _write_receipt(store: Store, manifest: Manifest, timeline: int) -> None:
     store.put(_receipt_path(manifest.step, timeline), manifest.encode() if timeline else b"")
+    store.put(_hint_path(timeline), b"%d\n" % manifest.step)
+
+
+def _hint_path(timeline: int) -> str:
+    return f"newest-save.{timeline}.json" if timeline else "newest-save.json"
+
+
+def _hint(store: Store, known: Timelines) -> int:
+    """A step that the newest checkpoint has at least. Its file has a fixed name, so no stale listing can hide it."""
+    with suppress(Damaged):
+        if (data := (store.get(_hint_path(len(known)), 19) or b"").strip()).isdigit():
+            return int(data)
+    return known[-1].from_step if known else 0
+
+
+def _read_run(store: Store) -> _Run | None:
+    """None if the record is missing or damaged, which those who need all of it report."""
+    with suppress(msgspec.DecodeError, ValueError, RecursionError):
+        return msgspec.json.decode(store.get(RUN_RECORD, LARGEST_RECORD) or b"", type=_Run)
+    return None
+
+
+def _is_foreign(store: Store, step: int) -> bool:
+    """Whether the manifest is the last write of a run that had this path before. That can leave no receipt."""
+    with suppress(Damaged):
+        writer = decode_manifest(_read_if_possible(store, manifest_path(step)) or b"", step).run
+        if writer and (run := _read_run(store)) and writer != run.id:
+            return _receipt(store, step) is None
+    return False
+
+
+def _has_shards(store: Store, step: int, files: Collection[str]) -> bool:
+    """False for a pruned checkpoint whose manifest and receipt came back, as late writes."""
+    if any(path.startswith(f"{folder(step)}/") and path != manifest_path(step) for path in files):
+        return True
+    with suppress(Damaged):
+        return bool(_read_checkpoint(store, step))
+    return False
 
 
 def _receipt(store: Store, step: int) -> bytes | None:
@@ -275,11 +349,22 @@ def _step_of(path: str) -> int:
 
 
 def _committed_steps(store: Store, paths: Collection[str]) -> list[int]:
-    """Reads the timelines after `paths` were listed, so that it knows those of all the files."""
-    known = timelines.read(store)
+    """Decides which checkpoints count, given a listing of the manifests, shards and receipts.
+
+    A checkpoint needs a receipt of a timeline that still has its step. Only the newest may lack one, since its commit
+    may be under way. A write can arrive long after its checkpoint was pruned, so a manifest alone, or a receipt alone,
+    is no older checkpoint. And since a network mount may list from a stale cache, what seems absent is read by name.
+    """
+    known = timelines.read(store)  # After `paths` were listed, so that it knows the timelines of all the files.
+    folders = {_step_of(path) for path in paths if path.startswith("saves/")}
     steps = {step for _, step, timeline in _receipts(paths) if not is_abandoned(known, timeline, step)}
-    without_receipt = {_step_of(path) for path in paths if path == manifest_path(_step_of(path))} - steps
-    return sorted((steps | {step for step in without_receipt if _has_own_manifest(store, known, step)}) - {0})
+    unlisted = sorted({*folders, _hint(store, known)} - steps - {0})
+    steps |= {step for step in unlisted if _receipt(store, step) is not None}
+    unconfirmed = sorted((s for s in folders if s > max(steps, default=0) and manifest_path(s) in paths), reverse=True)
+    own = (step for step in unconfirmed if _has_own_manifest(store, known, step) and not _is_foreign(store, step))
+    newest = next(own, max(steps, default=0))
+    older = [step for step in sorted(steps - {newest}) if step in folders or store.get(manifest_path(step))]
+    return [step for step in (*older, newest) if step]
 
 
 def _has_own_manifest(store: Store, known: Timelines, step: int) -> bool:

@@ -87,6 +87,10 @@ def decode_manifest(data: bytes, step: int) -> Manifest:
     return manifest
 
 
+def describe_beyond_the_end(step: int, steps: int) -> str:
+    return f"The run is saved at step {step}, beyond the job's {steps} steps. steps can only rise."
+
+
 def damaged(path: str, problem: str) -> Damaged:
     return Damaged(
         f"The checkpoint is damaged: {path} {problem}. Put the file back, or go back to an older checkpoint on "

@@ -74,9 +74,9 @@ class Fenced:
     def get(self, path: str, limit: int | None = None) -> bytes | None:
         return self._store.get(path, limit)
 
-    def put(self, path: str, data: bytes) -> None:
+    def put(self, path: str, data: bytes) -> bool | None:
         self.check()
-        self._store.put(path, data)
+        return self._store.put(path, data)
 
     def create(self, path: str, data: bytes) -> bool:
         self.check()

@@ -181,7 +181,8 @@ class Checkpointing:
             return
         if is_complete(attempt.digests, attempt.shards):
             attempt.committing, shards = True, tuple(sorted(attempt.shards, key=lambda shard: shard.path))
-            manifest = Manifest(attempt.step, attempt.digests, shards, self._config.profile.aliases, run=self._config.run)
+            aliases = self._config.profile.aliases
+            manifest = Manifest(attempt.step, attempt.digests, shards, aliases, run=self._config.run)
             self._out.request(CommitCheckpoint(manifest, attempt.seq))
         else:
             message = f"The shards of step {attempt.step} do not hold the agreed state, and were dropped."

@@ -360,13 +360,17 @@ class CommitProtocol:
         """Every worker has loaded its state. Checks the hashes, and puts the layout in force."""
         if command.step < self.log.saved:
             return self.quiesce()  # A later checkpoint was committed while they loaded.
+        if self.recovery.restore.is_asking_again:
+            return None
         layout, previous, out = command.layout, self.balancer.layout, self.out
         loaded = {worker: self.membership.live[worker].state_hashes for worker in layout.workers}
         agreement = agree(self.config.profile.layer_states(), loaded, m.StateHashes(command.step, command.digests))
         if agreement.dissenters or agreement.state is None:
             return self._discard_state(agreement.dissenters)
-        if self.recovery.restore.finish() == command.step and (command.step or previous):
-            out.emit(events.Restored(out.wall, command.step))
+        if self.recovery.restore.must_ask_again(command.step):
+            return None
+        if (restored := self.recovery.restore.finish(command.step)) and (command.step or previous):
+            out.emit(restored)
         self.state, self.balancer.layout, self.round.members = agreement.state, layout, set(layout.workers)
         self.dismiss(self.membership.leaving - self.round.members)
         self.rendezvous.laid_out(previous)

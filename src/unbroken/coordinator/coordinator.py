@@ -6,7 +6,7 @@ It returns their effects for the server to carry out. It does no I/O itself, so 
 from collections.abc import Iterable
 
 from unbroken import events
-from unbroken.checkpoint.manifest import Manifest, manifest_path
+from unbroken.checkpoint.manifest import Manifest, describe_beyond_the_end, manifest_path
 from unbroken.checkpoint.records.results import RecordedResults
 from unbroken.comm import messages as m
 from unbroken.comm.settings import DOUBT_STEPS
@@ -276,10 +276,13 @@ class Coordinator:
         self.log.earlier = recorded
 
     def found(self, checkpoint: Manifest | UnbrokenError | None) -> None:
-        restore = self.recovery.restore
-        if not isinstance(checkpoint, UnbrokenError):
+        restore, steps = self.recovery.restore, self.config.profile.steps
+        if isinstance(checkpoint, Manifest) and checkpoint.step > steps:  # This host slept while `steps` was raised.
+            refusal = describe_beyond_the_end(checkpoint.step, steps)
+            self.out.request(Resign(m.term_of(self.config.generation), refusal=refusal))
+        elif not isinstance(checkpoint, UnbrokenError):
             restore.take_answer(checkpoint)
-            if checkpoint and checkpoint.step >= self.config.profile.steps:
+            if checkpoint and checkpoint.step == steps:
                 self.commit.finish(checkpoint)
             self.commit.advance()
         elif restore.needed:

@@ -61,6 +61,8 @@ class Resign(Struct, frozen=True):
 
     term: int
     unfit: bool = False
+    refusal: str = ""
+    """Why this host must leave the run. The run itself may be sound, so its history gets no `failed` event."""
 
 
 Effect = Send | Emit | FindCheckpoint | CommitCheckpoint | CleanUp | Resign

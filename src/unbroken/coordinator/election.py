@@ -59,6 +59,8 @@ class Claim(msgspec.Struct, frozen=True):
     """The number of hosts, rounded down so that it seldom changes. It tells a new host whether the run is large."""
     directory: str = ""
     """The `directory_tag` of the run's --dir. It tells a new host that finds no run there that there should be one."""
+    refusal: str = ""
+    """Never set in etcd. With this, a coordinator that resigns tells its own agent why the host must leave the run."""
 
 
 @dataclass(frozen=True)

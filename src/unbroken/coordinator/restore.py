@@ -6,6 +6,7 @@ from unbroken.checkpoint.manifest import Manifest, damaged, manifest_path
 from unbroken.comm.messages import StateHashes
 from unbroken.coordinator.effects import EffectQueue, FindCheckpoint
 from unbroken.coordinator.step_log import StepLog
+from unbroken.events import Restored
 
 
 class Restore:
@@ -19,6 +20,8 @@ class Restore:
         """The step of the checkpoint that the workers are loading."""
         self._found: StateHashes | None = None
         self._requested, self._saved_at_request = False, 0
+        self._loaded_at: float | None = None
+        """The Unix time at which the workers had loaded the checkpoint, if the current request was made then."""
         self._polled_at, self._failing_since = 0.0, math.inf
         self.request()  # The run may have finished already.
 
@@ -27,6 +30,10 @@ class Restore:
         """For the user, while the workers load a checkpoint. Otherwise empty."""
         step = self._step
         return f"The run waits until a worker of each stage has read the checkpoint of step {step}." if step else ""
+
+    @property
+    def is_asking_again(self) -> bool:
+        return self._loaded_at is not None and self._found is None
 
     def request(self, needed: bool = False) -> None:
         self.needed |= needed
@@ -46,6 +53,7 @@ class Restore:
     def drop_answer(self) -> None:
         """An answer is used at once or not at all, since it may be out of date later."""
         self._requested, self._found, self._failing_since = False, None, math.inf
+        self._loaded_at = None
 
     def store_failed(self, now: float) -> float:
         """Returns the seconds for which the store's failures have kept a restore waiting."""
@@ -72,7 +80,17 @@ class Restore:
         if self._step is not None:
             self.readers = min(2 * self.readers, workers)
 
-    def finish(self) -> int | None:
-        """The workers have loaded their state. Returns the step of the checkpoint that was chosen, if one was."""
-        step, self._step, self.readers = self._step, None, 1
-        return step
+    def must_ask_again(self, step: int) -> bool:
+        """The workers have loaded `step`. If from a checkpoint, a rival may have reported a newer one meanwhile."""
+        if step != self._step or (self._found is not None and self._loaded_at is not None):
+            return False
+        if not self._requested:
+            self._loaded_at = self._out.wall
+        self.request(needed=True)
+        return True
+
+    def finish(self, step: int) -> Restored | None:
+        """The layout is in force. If `step` came from a checkpoint, that was the newest at the time of the event."""
+        event = Restored(self._loaded_at, step) if step == self._step and self._loaded_at is not None else None
+        self._step, self.readers, self.needed = None, 1, False
+        return event

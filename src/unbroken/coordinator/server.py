@@ -217,7 +217,7 @@ class _Server:
                 case CleanUp():
                     self._storage.clean_up(effect)
                 case Resign() if self._lease.replaceable or not effect.unfit:
-                    self._resign(effect.term, effect.unfit)
+                    self._resign(effect.term, effect.unfit, effect.refusal)
                     break
         self._dispatcher.flush(now, at_once=self._resigned or self._leave_at is not None)
 
@@ -230,9 +230,9 @@ class _Server:
         self._coordinator.out.ended = failure
         return Emit(failure)
 
-    def _resign(self, term: int, unfit: bool = False) -> None:
+    def _resign(self, term: int, unfit: bool = False, refusal: str = "") -> None:
         self._resigned = True
-        self._agent.send(encode(Claim(m.first_generation(term, 0), address="", weak=unfit)))
+        self._agent.send(encode(Claim(m.first_generation(term, 0), address="", weak=unfit, refusal=refusal)))
 
     def _may_leave(self, now: float) -> bool:
         if self._leave_at is None:

@@ -11,7 +11,8 @@ from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import history_log, read_recorded_results
 from unbroken.checkpoint.records.results import unbound
-from unbroken.checkpoint.records.run import Status, write_status
+from unbroken.checkpoint.records.run import Status
+from unbroken.checkpoint.records.status_writer import StatusWriter
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.timeouts import StoreWatchdog
 from unbroken.comm.messages import SequenceNumber, timeline_of
@@ -37,6 +38,7 @@ class StorageThread:
         self._store, self._unfenced = timelines.Fenced(store, self._timeline), store
         self._coordinator, self._post, self._keep = coordinator, post, keep
         self._log = history_log(self._store, coordinator.config.generation)
+        self._status_writer = StatusWriter(self._store)
         self._changed = threading.Condition()
         self._events: list[Event] = []
         self._requests: list[FindCheckpoint | CommitCheckpoint] = []
@@ -134,7 +136,7 @@ class StorageThread:
             self._refused = False
         if status := self.status:
             self.status = None
-            write_status(self._store, status)
+            self._status_writer.write(status)
 
     def _shards_are_visible(self, commit: CommitCheckpoint) -> bool:
         """A mount may have been away for a moment, so the first attempts with missing shards get only a warning."""
@@ -159,9 +161,10 @@ class StorageThread:
             catalog.settle(self._store)
             checkpoint = catalog.newest_checkpoint(self._store)
             # No worker will read the checkpoint of a finished run, so its shards are verified here.
-            if checkpoint and checkpoint.step >= self._coordinator.config.profile.steps:
+            if checkpoint and checkpoint.step == self._coordinator.config.profile.steps:
                 for shard in checkpoint.shards:
                     catalog.read_shard(self._store, shard)
+                catalog.confirm(self._store, checkpoint.step)
         except StoreError:
             raise
         except UnbrokenError as error:

@@ -60,6 +60,7 @@ class Checks:
         self._reference = reference(run.scenario.shape)
         self._furthest = 0
         self._saved_by: dict[str, int] = defaultdict(int)
+        self._saved_at: dict[int, float] = {}
         self._needed: set[str] = set()
         self._voters: dict[m.SequenceNumber, set[str]] = defaultdict(set)
         self._commands: dict[int, m.Assign] = {}
@@ -163,7 +164,7 @@ class Checks:
             case events.Saved():
                 self._saved(leader, event.step)
             case events.Restored():
-                self._restored(leader, event.step)
+                self._restored(leader, event)
             case events.Evicted():
                 self._paths[f"evicted: {_classify(event.reason, _REASONS)}"] += 1
                 on_bad_host = self._run.workers[event.worker].host == self._run.errors.bad_host
@@ -208,9 +209,9 @@ class Checks:
             raise Violation("exact", f"the evaluation of step {event.step} is not that of an undisturbed run")
         self._paths["evaluated"] += 1
 
-    def _restored(self, leader: "Leader", step: int) -> None:
-        # A rival may commit a checkpoint after this coordinator's search began. No order of requests prevents that.
-        if step < (floor := max(leader.storage_thread.floor, self._saved_by[leader.name])):
+    def _restored(self, leader: "Leader", event: events.Restored) -> None:
+        step, reported = event.step, (saved for saved, time in self._saved_at.items() if time <= event.time)
+        if step < (floor := max([self._saved_by[leader.name], *reported])):
             raise Violation("checkpoints", f"step {step} was restored, but step {floor} had been reported as saved")
         if step < self._furthest and self._run.faults.were_graceful():
             raise Violation("hand-over", f"hosts only left, yet step {self._furthest} was lost")
@@ -220,6 +221,7 @@ class Checks:
 
     def _saved(self, leader: "Leader", step: int) -> None:
         self._paths["saved"] += 1
+        self._saved_at.setdefault(step, self._run.world.now)
         self._saved_by[leader.name], self.saved = step, max(self.saved, step)
         self._check_newest_checkpoint()
         self._check_history(step)

@@ -16,7 +16,7 @@ from unbroken.checkpoint.records.results import RecordedResults, binding_results
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import term_of, timeline_of
 from unbroken.errors import Damaged
-from unbroken.events import Event, Stepped
+from unbroken.events import Event, Saved, Started, Stepped
 from unbroken.numerics.digests import Digests
 
 _SEGMENT_BYTES = 128 << 10
@@ -103,6 +103,19 @@ def read_first_segments(store: Store) -> Iterator[list[Event]]:
 def read_backwards(store: Store, skip: Skip | None = None) -> Iterator[Event]:
     for events in _segments_backwards(store, skip):
         yield from reversed(events)
+
+
+def last_reported_save(store: Store, timeline: int) -> int:
+    """The step of the last `saved` in the history of `timeline`, or 0. Damage is left for `verify` to report."""
+    logs = ((path, log.removeprefix("history/")) for path, log, _ in _segments(store))
+    paths = [path for path, generation in logs if generation.isdecimal() and timeline_of(int(generation)) == timeline]
+    with suppress(Damaged):
+        for event in (event for path in reversed(paths) for event in reversed(_read(store, path, Event))):
+            if isinstance(event, Saved):
+                return event.step
+            if isinstance(event, Started) and event.from_save:  # Older versions went back within timeline 0.
+                break
+    return 0
 
 
 def read_recorded_results(store: Store, step: int, skip: Skip) -> RecordedResults:

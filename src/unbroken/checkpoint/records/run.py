@@ -6,7 +6,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 
-from unbroken.checkpoint.catalog import saved_steps
+from unbroken.checkpoint.catalog import LARGEST_RECORD, RUN_RECORD, saved_steps
 from unbroken.checkpoint.records.logs import decoding
 from unbroken.checkpoint.store import Owner, Store, open_store
 from unbroken.errors import Damaged, Refused
@@ -17,9 +17,9 @@ from unbroken.preflight.fingerprint import BitsIdentity, JobIdentity, PreflightR
 T = TypeVar("T")
 RunState = Literal["starting", "training", "recovering", "paused", "stopped", "finished", "failed"]
 
-_RUN, _BITS, _STATUS = "run.json", "arithmetic.json", "status.json"
+_RUN, _BITS, _STATUS = RUN_RECORD, "arithmetic.json", "status.json"
 _ENDING = "ending.json"  # A copy of the last status that was not live, which no late write of a live one can replace.
-_LARGEST = 64 << 20
+_LARGEST = LARGEST_RECORD
 
 
 class RunRecord(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):

@@ -37,7 +37,8 @@ class StatusWriter:
         if other.generation > own.generation:
             return not (_is_further(own, other) or (silent and own.live and own.steps == other.steps))
         # An earlier coordinator is known to be alive only once it has written over this one's status.
-        return _is_further(other, own) and (other.state == "finished" or (self._has_written and other.live and not silent))
+        alive = self._has_written and other.live and not silent
+        return _is_further(other, own) and (alive or other.state == "finished")
 
 
 def _is_further(one: Status, other: Status) -> bool:
