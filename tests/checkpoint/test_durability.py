@@ -1,5 +1,6 @@
 """The directory store against a disk that keeps only what was synced. The calls are real, and merely watched."""
 
+import errno
 import os
 import stat
 from collections.abc import Callable
@@ -7,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from unbroken.checkpoint.store import StoreError
 from unbroken.checkpoint.store.directory import DirectoryStore
 
 _SHARD, _MANIFEST = "saves/step-1/shard", "saves/step-1/manifest.json"
@@ -77,3 +79,22 @@ def test_a_missing_fsync_is_caught(
 ) -> None:
     with pytest.raises(AssertionError, match=f"could be {harm}"):
         exercise(tmp_path, monkeypatch, skips)
+
+
+def test_the_retry_of_a_write_whose_folder_was_not_synced_makes_the_entry_anew(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Linux marks the pages of a failed fsync as clean, so a second fsync succeeds without writing them."""
+
+    def fail_for_folders(file: int) -> None:
+        if isinstance(file, int) and stat.S_ISDIR(os.fstat(file).st_mode):
+            raise OSError(errno.EIO, "Input/output error")
+
+    store = DirectoryStore(str(tmp_path))
+    with monkeypatch.context() as patch, pytest.raises(StoreError):
+        patch.setattr(os, "fsync", fail_for_folders)
+        store.create(_MANIFEST, b"1")
+    with (tmp_path / _MANIFEST).open() as unsynced:
+        assert not store.create(_MANIFEST, b"1")
+        assert (tmp_path / _MANIFEST).stat().st_ino != os.fstat(unsynced.fileno()).st_ino
+    assert not store.create(_MANIFEST, b"12") and store.get(_MANIFEST) == b"1"

@@ -100,6 +100,7 @@ def test_a_plain_resume_checks_the_steps_after_its_checkpoint_also_without_hashe
     store = open_store(str(run))
     shutil.rmtree(run / folder(STEPS))
     max(run.glob("receipts/*")).unlink()
+    (run / "newest-save.json").unlink()
     (path,), (history,) = store.list("history"), logs.read_terms(store)
     store.delete(path)
     log = logs.Log(store, path.rpartition("-")[0])

@@ -14,12 +14,15 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import pytest
 
+from tests.simulation.store import Files
 from tests.support.servers import S3Server
 from unbroken.checkpoint.records.logs import history_log, read_terms
+from unbroken.checkpoint.records.run import open_registered
 from unbroken.checkpoint.store import Store, StoreError, open_store, temp_files
 from unbroken.checkpoint.store.directory import DirectoryStore
 from unbroken.checkpoint.store.s3 import S3Store
@@ -293,3 +296,47 @@ def test_a_server_that_answers_only_reads_is_called_full_and_not_silent(
         listener.shutdown(socket.SHUT_RDWR)
     with pytest.raises(StoreError, match="does not answer"):
         S3Store(s3).put("shard", b"x")
+
+
+@pytest.mark.parametrize("kind", ["tmp_path", "s3"])
+def test_a_run_changes_nothing_in_a_store_that_has_become_another_s(kind: str, request: pytest.FixtureRequest) -> None:
+    """The directory is emptied in place, so it keeps its inode."""
+    location = str(request.getfixturevalue(kind))
+    plain, ours = open_store(location, make=True), open_registered(location, "ours")
+    plain.put("run.json", record := b'{"id": "ours", "job": "%s"}' % (b"x" * 10_000))
+    ours.put("a/b", b"1")
+    for other, words in ((None, "has no run.json"), (b'{"id": "theirs"}', "holds another run")):
+        plain.put("run.json", other) if other else plain.delete("run.json")
+        writes = partial(ours.put, "a/b", b"2"), partial(ours.create, "a/c", b"2"), partial(ours.delete, "a/b")
+        for call in (*writes, partial(ours.list, "a")):
+            with pytest.raises(StoreError, match=words):
+                call()
+    plain.put("run.json", record)
+    assert ours.list("a") == ["a/b"] and ours.get("a/b") == b"1"
+
+
+def test_a_request_that_s3_s_client_repeated_takes_nothing_out_of_a_log(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A gateway answers the first write with 504, and the server behind it carries that write out last."""
+    files, held = Files(), list[tuple[str, bytes]]()
+
+    class Gateway(BaseHTTPRequestHandler):
+        def do_PUT(self) -> None:
+            write = self.path.removeprefix("/bucket/"), self.rfile.read(int(self.headers["content-length"]))
+            self.send_response_only(200 if held else 504)
+            files.put(*write) if held else held.append(write)
+            for header in (("ETag", "0"), ("Content-Length", "0"), ("Connection", "close")):
+                self.send_header(*header)
+            self.end_headers()
+
+    with HTTPServer(("127.0.0.1", 0), Gateway) as gateway:
+        threading.Thread(target=gateway.serve_forever, daemon=True).start()
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{gateway.server_port}")
+        for name in ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"):
+            monkeypatch.setenv(name, "key")
+        log, events = history_log(S3Store("s3://bucket", silence_seconds=600), 1), [Restored(0, n) for n in range(3)]
+        for event in events:
+            log.append(event)
+            log.flush()
+        gateway.shutdown()
+    files.put(*held[0])
+    assert read_terms(files) == [events]

@@ -15,6 +15,7 @@ import torch
 from tests.jobs import keepsake
 from tests.support.checkpoint_runs import JOB, run
 from tests.support.harness import sets, unbroken
+from unbroken import events
 from unbroken.checkpoint.catalog import read_manifest, read_shard, saved_steps
 from unbroken.checkpoint.manifest import manifest_path
 from unbroken.checkpoint.shards import write_shard
@@ -23,6 +24,7 @@ from unbroken.device.host import tensor_digest
 from unbroken.errors import Damaged, Refused
 from unbroken.numerics.digests import combine
 from unbroken.observe import export
+from unbroken.observe.history_checks import check_no_rollback
 from unbroken.observe.promises import Promise
 from unbroken.observe.verify import verify
 
@@ -251,3 +253,18 @@ def status_describes_the_end(honest: Path) -> None:
         report = json.loads(unbroken("status", honest / directory, "--json").output)
         assert (report["state"], report["live"], report["step"], report["saved"]) == ("finished", False, STEPS, STEPS)
     assert "stage 1" in unbroken("status", honest / "run").output
+
+
+@pytest.mark.parametrize(
+    ("host", "delay", "caught"), [("a", -0.1, False), ("a", 0.1, True), ("b", 3, False), ("b", 6, True)]
+)
+def test_a_restore_may_be_older_than_a_rival_s_checkpoint_only_by_the_skew_of_their_clocks(
+    host: str, delay: float, caught: bool
+) -> None:
+    first = [
+        events.LaidOut(0, 1, events.Process("a", 1), (), "1f1b"),
+        events.Saved(10, 60, ""),
+        events.Paused(99, 1, 2),
+    ]
+    second = [events.LaidOut(1, 2, events.Process(host, 2), (), "1f1b"), events.Restored(10 + delay, 40)]
+    assert bool(list(check_no_rollback([first, second]))) == caught

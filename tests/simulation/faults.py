@@ -10,6 +10,8 @@ from tests.simulation.coordinator import Leader
 from tests.simulation.etcd import ElectionClient
 from tests.simulation.host import Host
 from tests.simulation.network import Cut
+from tests.simulation.store import Files
+from tests.simulation.store_faults import LATE_PATHS, start_without_mount
 from tests.simulation.user_errors import CALLS
 from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE, Process
@@ -364,6 +366,32 @@ class FaultInjector:
 
     def flaky_store(self) -> None:
         self._set(self._run.storage, "failures", self._draw.choice((0.1, 0.4)), 0.0)
+
+    def late_mount(self) -> None:
+        """The power fails. One host is back before its mount, and so starts only with the others."""
+        self.power_loss()
+        start_without_mount(Files())
+
+    def short_listing(self) -> None:
+        """Listings come from a cache that is already stale. The run may have to restore a checkpoint meanwhile."""
+        self._set(self._run.storage.faults, "stale_since", self._world.now - self._draw.uniform(0, DEADLINE), None)
+        self._draw.choice((self.kill_stage, self.kill_coordinator, self.power_loss, lambda: None))()
+
+    def late_write(self) -> None:
+        def schedule(arrive: Callable[[], None]) -> None:
+            self._world.after(self._random_duration(), None, arrive)
+
+        self._run.storage.faults.late.append((self._draw.choice(LATE_PATHS), schedule))
+
+    def wake_when_deposed(self) -> None:
+        """A coordinator freezes just before a write, and makes it when its successor may be checkpoints ahead."""
+
+        def freeze(leader: Process) -> None:
+            self._world.note(leader.name, "frozen just before a write")
+            leader.freeze()
+            self._world.after(self._draw.uniform(1, 4) * DEADLINE, None, leader.thaw)
+
+        self._run.storage.faults.before_write.append((self._draw.randint(0, 12), freeze))
 
     def hold_commit(self) -> None:
         self._run.storage.holds_a_commit = True

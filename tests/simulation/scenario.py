@@ -64,6 +64,8 @@ RAISING, BAD_HOST, BUGGY = 20 * 10**9, 21 * 10**9, 22 * 10**9
 """The first seeds with exceptions in the user's code: transient ones, on one host always, and on every host."""
 GOING_BACK = 40 * 10**9
 """The first seed in which the user goes back with --from-save, while hosts of the earlier run sleep or are cut off."""
+UNTRUSTED_STORE = 41 * 10**9
+"""The first seed with a late mount, short listings, late writes, and coordinators that wake in a commit."""
 TARGETED = {
     10**9: ("deafen", "slow_worker", "kill_coordinator"),
     2 * 10**9: ("lose_store", "lose_store", "slow_worker", "hiccup"),
@@ -85,6 +87,10 @@ TARGETED = {
     GOING_BACK: (
         *("go_back_past_a_host", "go_back_past_a_coordinator", "go_back_past_a_write", "go_back_past_a_write"),
         *("go_back_past_a_partition", "repeat_from_save", "kill_coordinator", "slow_store", "flaky_store"),
+    ),
+    UNTRUSTED_STORE: (
+        *("late_mount", "short_listing", "short_listing", "late_write", "late_write", "late_write"),
+        *("wake_when_deposed", "wake_when_deposed", "partition", "kill_stage"),
     ),
 }
 """Fixed mixes of faults for cases that random mixes seldom reach, by the first seed of their range."""

@@ -5,6 +5,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from tests.simulation.network import Network
+from tests.simulation.store_faults import StoreFaults
 from tests.simulation.world import DEADLINE, Process, World
 from unbroken.checkpoint.store import Store, StoreError
 
@@ -47,6 +48,7 @@ class Storage(Process):
     def __init__(self, world: World, network: Network) -> None:
         super().__init__(world, "store", "store")
         self.files = Files()
+        self.faults = StoreFaults(world, self.files)
         self.latency = 0.01
         self.failures = 0.0
         """The fraction of requests that fail."""
@@ -74,7 +76,7 @@ class Storage(Process):
         if fails and self.world.chance(0.5):
             raise StoreError("The store refused.")
         self.client = client
-        answer = getattr(self.files, method)(*arguments)
+        answer = self.faults.serve(client, method, *arguments)
         while method == "delete" and self.delayed:
             self.world.after(0, None, self.delayed.pop())
         writes = method not in ("get", "list")

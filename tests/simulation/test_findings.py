@@ -103,6 +103,21 @@ def test_a_checkpoint_that_is_committed_during_a_restore_takes_the_older_one_s_p
     assert harness.machine.command.step == 6
 
 
+def test_a_checkpoint_that_a_rival_reports_during_a_restore_takes_the_older_one_s_place() -> None:
+    harness = CoordinatorHarness()
+    states = [(m.StateHashes(), m.StateHashes()), *((_state(step, "0"), _state(step, "1")) for step in (4, 6))]
+    for step, before, after in zip((4, 6), states, states[1:], strict=False):
+        for worker, state in zip("ab", before, strict=True):
+            harness.arrive(worker, state)
+        harness.machine.found(_checkpoint(step))
+        for worker, state in zip("ab", after, strict=True):
+            harness.say(worker, m.Done(), state)
+        assert events.Restored not in harness.events()
+        harness.machine.found(_checkpoint(6))
+    emitted = [effect.event for effect in harness.machine.effects() if isinstance(effect, Emit)]
+    assert [event.step for event in emitted if isinstance(event, events.Restored)] == [6]
+
+
 def test_a_coordinator_that_met_a_newcomer_first_still_waits_for_the_holders() -> None:
     harness = CoordinatorHarness()
     harness.arrive("new", m.StateHashes())

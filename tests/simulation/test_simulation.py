@@ -22,10 +22,12 @@ from tests.simulation.scenario import (
     OFFLOADS,
     TARGETED,
     TWO_WAY,
+    UNTRUSTED_STORE,
     VARYING_SPEEDS,
     scenario_for,
     workers_for,
 )
+from unbroken.checkpoint.store import Store
 from unbroken.coordinator.membership import Membership
 from unbroken.plan.schedule import Schedule
 
@@ -117,6 +119,32 @@ def test_a_targeted_scenario_often_reaches_its_path(kind: str, path: str, share:
     results = [simulate(seed) for seed in _targeted_at(kind)]
     assert [str(result) for result in results if result.check] == []
     assert sum(path in result.paths for result in results) >= share * len(results)
+
+
+def test_the_invariants_hold_in_a_store_that_cannot_be_taken_at_its_word() -> None:
+    results = [simulate(seed) for seed in range(UNTRUSTED_STORE, UNTRUSTED_STORE + 90)]
+    assert [str(result) for result in results if result.check] == []
+    required = ("a listing was short", "a write arrived late", "frozen just before a write", "fault: late_mount")
+    assert [path for path in required if sum(path in result.paths for result in results) < 10] == []
+
+
+def _newest_listed(store: Store) -> int:
+    return max((int(path.rpartition("-")[2]) for path in store.list("receipts")), default=0)
+
+
+@pytest.mark.parametrize(
+    ("target", "fake", "check"),
+    [
+        ("unbroken.agent.startup_checks.require_registered_run", lambda *_: None, "second run"),
+        ("unbroken.checkpoint.catalog.newest_step", _newest_listed, "checkpoints"),
+        ("unbroken.checkpoint.timelines.Fenced.put", lambda self, *write: self._store.put(*write) and None, "history"),
+    ],
+    ids=["a late mount", "a short listing", "a late write"],
+)
+def test_trusting_the_store_is_caught(target: str, fake: object, check: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(target, fake)
+    seeds = (seed for seed in range(UNTRUSTED_STORE, UNTRUSTED_STORE + 3000) if workers_for(seed) < 12)
+    assert check in (simulate(seed).check for seed in seeds)
 
 
 def test_waiting_for_the_deaf_is_caught_by_many_targeted_seeds(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -25,8 +25,8 @@ from unbroken.agent.spot_checks.source_snapshot import read_sources
 from unbroken.agent.supervisor import StopSignals, Supervisor
 from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.checkpoint import catalog, timelines
-from unbroken.checkpoint.records.fingerprints import read_hashing
 from unbroken.checkpoint.manifest import describe_beyond_the_end
+from unbroken.checkpoint.records.fingerprints import read_hashing
 from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
 from unbroken.checkpoint.records.logs import highest_term
 from unbroken.checkpoint.records.run import open_registered, read_status, register_run, with_run_revision

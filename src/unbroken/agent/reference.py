@@ -15,7 +15,14 @@ from unbroken.agent.startup_checks import claim_directory, memory_share
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.manifest import Manifest, folder, manifest_path
 from unbroken.checkpoint.records.fingerprints import read_hashing
-from unbroken.checkpoint.records.logs import Evidence, evidence_log, highest_term, history_log, read_backwards, read_recorded_results
+from unbroken.checkpoint.records.logs import (
+    Evidence,
+    evidence_log,
+    highest_term,
+    history_log,
+    read_backwards,
+    read_recorded_results,
+)
 from unbroken.checkpoint.records.results import unbound
 from unbroken.checkpoint.records.run import open_registered, register_run, with_run_revision
 from unbroken.checkpoint.shards import serialise, write_shard

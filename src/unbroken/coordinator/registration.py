@@ -50,7 +50,7 @@ class Registration:
     def _read(self) -> tuple[str | None, int]:
         if (entry := self._etcd.get(self._key)) is None:
             return None, 0
-        run = entry.value.partition(b" ")[0].decode(errors="replace")
+        run = entry.value.rpartition(b" ")[0].decode(errors="replace")
         return run if hmac.compare_digest(entry.value, self._signed(run)) else None, entry.revision
 
     def _signed(self, run: str) -> bytes:

@@ -44,5 +44,6 @@ class CapacityCheck:
                 raise Violation("capacity", f"{path} landed after its writer was taken to have stopped")
         elif len(folders := {file.split("/")[1] for file in set(files.list("saves")) - self._late}) > KEPT + 1:
             paths["saved in a store that cannot be cleaned up"] += 1
-            if seq not in self.refused:
+            # Nobody can delete what a listing has left out.
+            if seq not in self.refused and not self._run.storage.faults.was_stale:
                 raise Violation("capacity", f"the store holds {', '.join(sorted(folders))}")

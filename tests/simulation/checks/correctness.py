@@ -230,6 +230,7 @@ class Checks:
         self.capacity.stored(path)
         if start := self.timelines.stored(path):
             self.saved = self._furthest = start.from_step
+            self._saved_at = {start.from_step: self._run.world.now}
             # A coordinator that is still running may prune the checkpoint between the host's check and its write.
             self.damaged |= bool(start.from_step) and manifest_path(start.from_step) not in self._files.data
             self._check_newest_checkpoint()

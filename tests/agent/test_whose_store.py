@@ -1,0 +1,96 @@
+"""A host uses a directory only if it holds that host's own run, and nobody else's live one."""
+
+import shutil
+import signal
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.checkpoint_runs import JOB, last, run
+from tests.support.fault_trial import Trial, settled
+from tests.support.harness import PATIENCE, sets, unbroken
+from tests.support.servers import EtcdCluster, eventually
+from unbroken.agent.startup_checks import claim_directory
+from unbroken.checkpoint import catalog
+from unbroken.checkpoint.records.run import Status, read_run, write_status
+from unbroken.checkpoint.store import open_store
+from unbroken.comm.etcd import Etcd
+from unbroken.coordinator.registration import Registration
+from unbroken.errors import Refused
+from unbroken.observe.verify import verify
+
+
+def test_the_first_host_after_a_loss_of_power_waits_for_its_mount(tmp_path: Path) -> None:
+    with EtcdCluster(tmp_path, size=1) as etcd, Trial(tmp_path, "--save-every", 2) as trial:
+        first = trial.join(etcd.endpoints, 1)
+        first.wait_for("saved")
+        first.signal_all(signal.SIGKILL)
+        first.wait(-signal.SIGKILL)
+        client = Etcd(etcd.endpoints, PATIENCE)
+        eventually(lambda: all("directories" in entry.key for entry in client.under("")), "the claim to expire")
+        disk = trial.directory.rename(tmp_path / "disk")
+        again = trial.join(etcd.endpoints, 1)
+        eventually(lambda: again.events, "the host's first event")
+        assert "check that it is mounted" in again.events[0].get("message", "")
+        disk.rename(trial.directory)  # This fails unless the host has left the mount point empty.
+        settled(again, 1)
+        assert last(again, "restored") >= last(first, "saved")
+
+
+def test_a_registration_names_one_run_until_that_is_forgotten_and_cannot_be_forged(tmp_path: Path) -> None:
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        etcd = Etcd(cluster.endpoints, PATIENCE)
+        registration = Registration(etcd, "token", "/run")
+        assert [registration.register(run) for run in "aab"] == ["a", "a", "a"]
+        assert [registration.register(run, forget="a") for run in "bc"] == ["b", "b"]
+        assert Registration(etcd, "other", "/run").look() is Registration(etcd, "token", "/other").look() is None
+        (entry,) = etcd.under("")
+        assert etcd.swap(entry.key, entry.revision, b"c" + entry.value[1:])
+        assert registration.look() is None and registration.register("b") == "b"
+
+
+def test_a_live_run_is_found_however_old_its_clock_makes_it_look(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    store = open_store(str(tmp_path))
+    status = Status(time.time() - 3600, "training", "", 1, 9, None, 0, None, {}, {}, "elsewhere", "", "")
+    write_status(store, status)
+    monkeypatch.setattr("time.sleep", lambda _: write_status(store, replace(status, time=status.time + 1)))
+    with ExitStack() as stack, pytest.raises(Refused, match="A run is using"):
+        claim_directory(store, str(tmp_path), stack, alone=True)
+
+
+def test_a_run_confirms_its_last_checkpoint_and_reference_leaves_that_run_alone(tmp_path: Path) -> None:
+    run(tmp_path, "--save-every", 2, "--keep-saves", 9, steps=10)
+    store = open_store(str(tmp_path))
+    assert (record := read_run(store)) and catalog.read_manifest(store, 10).run == record.id
+    (receipt := max(tmp_path.glob("receipts/*"))).unlink()  # As if the coordinator had died before it was synced.
+    assert run(tmp_path, steps=10).all("finished") and receipt.exists()
+    before = store.list("")
+    assert "another --dir" in unbroken("reference", JOB, "--dir", tmp_path, *sets(steps=10), status=2).errors
+    assert store.list("") == before
+
+
+def test_reference_makes_its_damaged_checkpoint_anew(tmp_path: Path) -> None:
+    unbroken("reference", JOB, "--dir", tmp_path, *sets(steps=2))
+    next(tmp_path.glob("saves/*/*.safetensors")).write_bytes(b"")
+    unbroken("reference", JOB, "--dir", tmp_path, *sets(steps=2))
+    assert verify(str(tmp_path)).ok
+
+
+def test_a_host_that_slept_while_steps_was_raised_exits_2_and_reports_no_finish(tmp_path: Path) -> None:
+    """Its paused coordinator keeps asking the store, and so finds the longer run's checkpoint."""
+    with Trial(tmp_path / "old", "--stages", 2, job=JOB, steps=4) as trial:
+        old = trial.run(1)
+        old.wait_for("paused")
+        (longer := tmp_path / "longer").mkdir()
+        shutil.copy(trial.directory / "run.json", longer)
+        run(longer, "--save-every", 99, steps=8)
+        for name in ("saves", "receipts"):
+            shutil.copytree(longer / name, tmp_path / name)
+            (tmp_path / name).rename(trial.directory / name)
+        assert "steps can only rise" in old.wait(2).errors
+        assert old.all("finished") == old.all("failed") == []

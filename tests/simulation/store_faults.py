@@ -1,0 +1,105 @@
+"""Faults of a store that cannot be taken at its word: stale listings, late writes, and a late mount."""
+
+from collections.abc import Callable
+from functools import cache
+from types import SimpleNamespace
+from typing import TYPE_CHECKING, Any
+
+from tests.simulation.world import Process, Violation, World
+from unbroken.agent import startup_checks
+from unbroken.checkpoint.store import StoreError
+from unbroken.comm.etcd import Entry
+from unbroken.coordinator.registration import Registration
+
+if TYPE_CHECKING:
+    from tests.simulation.store import Files
+
+_WRITES = ("put", "create", "delete")
+LATE_PATHS = ("manifest.json", "receipts/", "history/", "claims/", "newest-save", "")
+"""A late write is the coordinator's next one to a path that contains one of these."""
+
+
+class StoreFaults:
+    """Stands between the requests and the `Files`. It draws no random number until a fault is armed."""
+
+    def __init__(self, world: World, files: "Files") -> None:
+        self.stale_since: float | None = None
+        """Listings lack the files that other hosts have created since this time."""
+        self.was_stale = False
+        self.late: list[tuple[str, Callable[[Callable[[], None]], None]]] = []
+        """For each write that is to be late: part of its path, and what schedules its arrival."""
+        self.before_write: list[tuple[int, Callable[[Process], None]]] = []
+        """For each fault that waits for a coordinator's write: how many writes it lets pass, and the fault."""
+        self._world, self._files = world, files
+        self._created: dict[str, tuple[float, str]] = {}
+
+    def serve(self, client: Process, method: str, *arguments: Any) -> Any:
+        path = arguments[0]
+        if method in _WRITES and client.name.startswith("c"):
+            self._interrupt(client)
+            if late := next((late for late in self.late if late[0] in path), None):
+                self.late.remove(late)
+                return self._write_late(client, late[1], method, *arguments)
+        if method in _WRITES and path not in self._files.data:
+            self._created[path] = self._world.now, client.host
+        answer = getattr(self._files, method)(*arguments)
+        return self._stale(answer, client.host) if method == "list" and self.stale_since is not None else answer
+
+    def _interrupt(self, client: Process) -> None:
+        due = [inject for left, inject in self.before_write if not left]
+        self.before_write = [(left - 1, inject) for left, inject in self.before_write if left]
+        for inject in due:
+            inject(client)
+            self._world.sleep(0)
+
+    def _write_late(self, client: Process, schedule: Callable[..., None], method: str, *arguments: Any) -> Any:
+        """A gateway times out, and keeps the request. The store's client either gives up or repeats it."""
+
+        def arrive() -> None:
+            self._world.note("store", "a write arrived late", f"{method} {arguments[0]}")
+            getattr(self._files, method)(*arguments)
+
+        schedule(arrive)
+        if self._world.chance(0.5):
+            raise StoreError("The gateway timed out.")
+        answer = self.serve(client, method, *arguments)
+        return True if method == "put" else answer
+
+    def _stale(self, paths: list[str], host: str) -> list[str]:
+        created = ((path, *self._created.get(path, (0, host))) for path in paths)
+        shown = [path for path, time, creator in created if time <= self.stale_since or creator == host]
+        self._world.paths["a listing was short"] += len(shown) < len(paths)
+        self.was_stale |= len(shown) < len(paths)
+        return shown
+
+
+class _LastingEntries:
+    """The part of etcd that a `Registration` uses."""
+
+    def __init__(self) -> None:
+        self._entries: dict[str, Entry] = {}
+
+    def get(self, key: str) -> Entry | None:
+        return self._entries.get(key)
+
+    def swap(self, key: str, revision: int, value: bytes) -> bool:
+        self._entries[key] = Entry(key, value, revision + 1)
+        return True
+
+
+@cache
+def _registration() -> Registration:
+    """As the run's first host left it. Deriving its keys is slow."""
+    registration = Registration(_LastingEntries(), "token", "/run")
+    registration.register("the run")
+    return registration
+
+
+def start_without_mount(mount_point: "Files") -> None:
+    """Makes the real agent's check on a host that has only an empty directory. The host must not get past it."""
+    try:
+        settings = SimpleNamespace(directory="/run", forget_run=None)
+        startup_checks.require_registered_run(mount_point, _registration(), settings)
+    except StoreError:
+        return
+    raise Violation("second run", "a host whose mount is late would begin a run on its own disk")
