@@ -86,7 +86,7 @@ In a forked process, `configure` takes 5 ms and `probe_kernels` 19 to 31 ms (`de
 
 - x86-64 with AVX2 only, and the same builds of PyTorch, NumPy and the C maths library on every host.
 - OpenBLAS runs on one thread, so more threads do not speed up large GEMMs.
-- `linalg.lstsq` is not repeatable, and `out=` forms of float32 Cholesky may bypass our kernel.
+- `linalg.lstsq` has not been compared across processors since it was [made repeatable](bugs/lstsq-not-repeatable.md), and `out=` forms of float32 Cholesky may bypass our kernel.
 - Other native libraries that a data set calls, such as image decoders, are not pinned.
 
 ## To repeat it

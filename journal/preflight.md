@@ -47,8 +47,8 @@ pass, Unbroken has always been able to train the job. Such a job is compared wit
 
 **Large models** are compared a few layers at a time, in ranges that need a third of `--memory`, with made-up gradients from the layers above. The process
 and the tensors carry over from range to range, so globals and overwritten inputs are still found. A gradient that crosses
-ranges outside the tuple of outputs is not found, unless it changes the loss's value, and neither is memory that NumPy owns and that
-two ranges share. Beyond 16 MiB of activations and gradients, the fourth and later of a row of equal layers are left out.
+ranges outside the tuple of outputs is found in the graph. Memory that NumPy owns and that
+two ranges share is not found. Beyond 16 MiB of activations and gradients, the fourth and later of a row of equal layers are left out.
 
 Seconds for the whole preflight on one core of a busy machine, one run each:
 
@@ -138,7 +138,7 @@ recognised by its constants and by sampled rates. Past step 256 the samples come
 ## Gradients too small for the integer sum
 
 The summed gradient alone cannot tell an element that was rounded to 0 from a true zero. So on steps 1, 2, 4 and so on, and on every 128th, about
-1,024 elements of each parameter's gradient in micro-batch 0 are kept. If 1% of them were not zero, rounded to zero, and have no total beyond
+1,024 elements of each parameter's gradient that are not zero are sampled in each micro-batch. If 1% of them rounded to zero, and have no total beyond
 the rounding error, the run warns. In 130 to 2,000 steps of the four examples (at small batches) and two benchmark jobs, no sampled
 element was lost, even on the coarser scale of 256 micro-batches. A new coordinator may warn once more.
 

@@ -63,6 +63,34 @@ def test_new_weights_are_drawn_as_transformers_draws_them(family: str) -> None:
         torch.testing.assert_close(torch.std_mean(weight), torch.std_mean(expected), rtol=0.1, atol=0.003)
 
 
+@pytest.mark.parametrize("family", _FAMILIES)
+@pytest.mark.parametrize("length", [4, 6, 12])
+def test_a_model_that_is_not_causal_gives_the_logits_of_transformers(family: str, length: int, tmp_path: Path) -> None:
+    causal, tokens = checkpoint(family, tmp_path), TOKENS[:, :length]
+    small(family, is_causal=False).save_pretrained(tmp_path)
+    expected = AutoModelForCausalLM.from_pretrained(tmp_path)(tokens).logits
+    assert not torch.allclose(expected, causal(tokens).logits)
+    torch.testing.assert_close(assemble(CausalLM(tmp_path))(tokens), expected)
+
+
+def test_a_head_of_its_own_is_kept_though_the_configuration_ties_it(tmp_path: Path) -> None:
+    original = checkpoint("llama", source := tmp_path / "source")
+    small("llama", tie_word_embeddings=True).save_pretrained(source)
+    assert not (model := CausalLM(source)).tied
+    assert torch.equal(assemble(model)(TOKENS), AutoModelForCausalLM.from_pretrained(source)(TOKENS).logits)
+
+    (numpy.arange(500) % 50).astype("uint16").tofile(tmp_path / "0.bin")
+    given = sets(model=str(source), tokens=f"{tmp_path}/*.bin", steps=1, sequence=12, batch=8, held_out=6, rate=0.0)
+    unbroken("reference", ROOT / "examples" / "llama.py", *given, "--dir", tmp_path / "run")
+    export(str(tmp_path / "run"), str(tmp_path / "out"), source)
+    assert torch.equal(AutoModelForCausalLM.from_pretrained(tmp_path / "out")(TOKENS).logits, original(TOKENS).logits)
+
+    original.lm_head.weight.data.copy_(original.model.embed_tokens.weight)
+    original.save_pretrained(source)
+    small("llama", tie_word_embeddings=True).save_pretrained(source)
+    assert CausalLM(source).tied
+
+
 def test_a_checkpoint_of_the_bare_model_loads_and_a_wrong_one_is_refused(tmp_path: Path) -> None:
     original = checkpoint("gpt2", tmp_path / "whole")
     original.transformer.save_pretrained(tmp_path)

@@ -28,6 +28,6 @@ def probe(job: Job, thorough: bool = False) -> list[LayerProbe]:
 
 
 def train(job: Job) -> tuple[Curve, Model]:
-    probe(job)
-    model = empty_model(job)
+    probes, model = probe(job), empty_model(job)
+    model.sparse_dims = probes[-1].sparse_dims
     return [(v.loss, v.grad_norm, v.count) for *_, v in reference.train(model)], model

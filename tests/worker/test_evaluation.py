@@ -13,6 +13,7 @@ from torch import nn
 
 from tests.support.fault_trial import VARIED, Trial, boss, dp_groups, reference, settled
 from tests.support.harness import JOBS, Event, sets, unbroken
+from tests.support.inprocess import load
 from unbroken import Job, events
 from unbroken.agent.event_feed import EventFeed
 from unbroken.checkpoint.records.logs import history_log
@@ -123,3 +124,29 @@ def test_a_tensor_that_changes_after_it_was_sent_changes_no_loss(tmp_path: Path,
     run = unbroken("run", job, "--dir", tmp_path / "run", "--json", *flags, env={"GARBLED": str(marks)})
     assert run.bits() == single.bits() and scores(run.events) == scores(single.events)
     assert sorted(os.listdir(marks)) == (["0", "2"] if exchange == "zeromq" else [])
+
+
+def test_a_cache_is_dropped_between_two_evaluations_that_no_training_pass_separates() -> None:
+    """As for the last two evaluations of a run, or on a worker that caught up by applying updates."""
+    build_whole(model := empty_model(load("subtle", case="a cache that training drops")))
+    evaluate(model, 0, micro_batches=4)
+    build_whole(fresh := empty_model(model.job))
+    for one in (model, fresh):
+        one.layers[1].bias.data.add_(1)
+    assert evaluate(model, 1, micro_batches=4) == evaluate(fresh, 1, micro_batches=4)
+
+
+def test_a_run_whose_steps_are_lowered_to_a_checkpoint_evaluates_it_once(tmp_path: Path) -> None:
+    job = VARIED, "--json", *sets(every=100)
+    unbroken("run", *job, *sets(steps=6), "--dir", tmp_path / "run", "--save-every", 2)
+    lowered = unbroken("run", *job, *sets(steps=4), "--dir", tmp_path / "run", "--from-save", 4)
+    single = unbroken("reference", *job, *sets(steps=4), "--dir", tmp_path / "single")
+    assert scores(lowered.events) == {4: scores(single.events)[4]}
+    again = unbroken("run", *job, *sets(steps=4), "--dir", tmp_path / "run", "--workers", 0)
+    assert again.all("finished") and not again.all("evaluated")
+
+    store = open_store(str(tmp_path / "single"))
+    for name in store.list("history/"):
+        lines = store.get(name).splitlines(keepends=True)
+        store.put(name, b"".join(x for x in lines if b'"saved"' not in x and b'"evaluated"' not in x))
+    assert "lacks the evaluation of step 4" in unbroken("verify", tmp_path / "single", status=1).output

@@ -70,6 +70,8 @@ class CommitProtocol:
     closing: bool = False
     """Set if no coordinator can follow this one. The run then writes a checkpoint, and computes no more steps."""
     step_started_at: float = 0.0
+    owes_evaluation: bool = False
+    """Set while the last step is saved and not evaluated, as after `steps` was lowered to a checkpoint's step."""
     _final_checkpoint: Manifest | None = None
     _finished_at: float = 0.0
     _evaluated_at_end: bool = False
@@ -107,7 +109,7 @@ class CommitProtocol:
                     self._recompute(_CHANGED_ON_THE_WAY)
                 case m.Work(evaluate=True):
                     self.out.emit(self._evaluation())
-                    self._evaluated_at_end = True
+                    self._evaluated_at_end, self.owes_evaluation = True, False
                     self._work(None)
                 case m.Work():
                     self._after_idle_round()
@@ -122,7 +124,8 @@ class CommitProtocol:
         held_out, steps, unsaved = self.config.profile.held_out, self.config.profile.steps, step > self.log.saved
         last = step >= steps or self._stopping()
         # An evaluation is part of the next step's round. The final one has its own round, before the last checkpoint.
-        final_evaluation = held_out is not None and step >= steps and unsaved and not self._evaluated_at_end
+        unevaluated = self.owes_evaluation or (unsaved and not self._evaluated_at_end)
+        final_evaluation = held_out is not None and step >= steps and unevaluated
         cannot_write = self.checkpointing.cannot_write(self.balancer.layout)
         writers = self.round.members - cannot_write
         checkpoint = unsaved and not final_evaluation and self.checkpointing.start_if_due(step, last, seq, writers)

@@ -272,8 +272,10 @@ class Coordinator:
     def recorded(self, step: int) -> None:
         self.log.recorded(step)
 
-    def must_reproduce(self, recorded: RecordedResults) -> None:
-        self.log.earlier = recorded
+    def must_reproduce(self, recorded: RecordedResults, saved: int) -> None:
+        """`recorded` was read after the checkpoint of step `saved` was found."""
+        self.log.earlier, profile = recorded, self.config.profile
+        self.commit.owes_evaluation = bool(profile.held_out) and profile.steps == saved not in recorded.evaluations
 
     def found(self, checkpoint: Manifest | UnbrokenError | None) -> None:
         restore, steps = self.recovery.restore, self.config.profile.steps
@@ -282,7 +284,7 @@ class Coordinator:
             self.out.request(Resign(m.term_of(self.config.generation), refusal=refusal))
         elif not isinstance(checkpoint, UnbrokenError):
             restore.take_answer(checkpoint)
-            if checkpoint and checkpoint.step == steps:
+            if checkpoint and checkpoint.step == steps and not self.commit.owes_evaluation:
                 self.commit.finish(checkpoint)
             self.commit.advance()
         elif restore.needed:

@@ -178,8 +178,8 @@ class StorageThread:
             self._post(partial(self._coordinator.out.warn, "history", unbound(damage)))
 
         if not self._has_read_recorded and not isinstance(checkpoint, UnbrokenError):
-            recorded = read_recorded_results(self._store, checkpoint.step if checkpoint else 0, warn)
-            self._post(partial(self._coordinator.must_reproduce, recorded))
+            step = checkpoint.step if checkpoint else 0
+            self._post(partial(self._coordinator.must_reproduce, read_recorded_results(self._store, step, warn), step))
             self._has_read_recorded = True
 
     def _flush(self) -> None:

@@ -18,7 +18,7 @@ class GradientSum:
     """Rounds gradients into the int64 `elements`, and reads the all-reduced sum from `totals`.
 
     Both tensors end in `rows` counters if the gradient may be sparse. The last counts the dense gradients, and each
-    other counts the sparse gradients that had that row.
+    other counts the sparse gradients that had that row. A row is an index into the first `sparse_dim` dimensions.
     """
 
     def __init__(self, parameter: Tensor, elements: Tensor, totals: Tensor, rows: int) -> None:
@@ -27,7 +27,9 @@ class GradientSum:
         self.values, self.row_counts = elements.split([self.size, rows])
         self.total_values, self.total_row_counts = totals.split([self.size, rows])
         self.total_blocks = self.total_values.split(BLOCK)
-        self.precision = torch.promote_types(parameter.dtype.to_real(), torch.float32)
+        self.sparse_dim = next((k for k in range(1, parameter.ndim + 1) if parameter.shape[:k].numel() == rows - 1), 0)
+        self.dtype = gradient_dtype(parameter)
+        self.precision = torch.promote_types(self.dtype.to_real(), torch.float32)
         self.shift = 0
         self.magnitudes: list[tuple[float | Tensor, int, int]] = []
         """Each gradient's largest magnitude, layer and micro-batch. A subclass may leave out finite gradients."""
@@ -41,8 +43,8 @@ class GradientSum:
         """Adds a gradient of any type and layout."""
         if gradient.is_sparse:
             gradient = gradient.coalesce()
-            if self.rows:
-                self.row_counts[gradient.indices()[0]] += 1
+            if self.sparse_dim:
+                self._by_row(self.row_counts)[tuple(gradient.indices()[: self.sparse_dim])] += 1
             gradient = gradient.to_dense()
         elif self.rows:
             self.row_counts[-1] += 1
@@ -65,14 +67,23 @@ class GradientSum:
     def gradient(self, factor: float) -> Tensor:
         """The totals times `factor`, with the type, layout and strides that autograd would have given them."""
         parameter = self.parameter
-        values = parameter.new_empty(self.size, dtype=parameter.dtype.to_real())
+        values = parameter.new_empty(self.size, dtype=self.dtype.to_real())
         for out, block in zip(values.split(BLOCK), self.total_blocks, strict=True):
             out.copy_(self._rounded(block).mul_(factor))
-        gradient = values.view(parameter.dtype).view(parameter.shape)
+        gradient = values.view(self.dtype).view(parameter.shape)
         if self._all_were_sparse():
-            rows = self.total_row_counts.nonzero().T
-            return torch.sparse_coo_tensor(rows, gradient[rows[0]], parameter.shape, check_invariants=False)
-        return gradient if gradient.stride() == parameter.stride() else torch.empty_like(parameter).copy_(gradient)
+            rows = self._by_row(self.total_row_counts).nonzero().T
+            return torch.sparse_coo_tensor(rows, gradient[tuple(rows)], parameter.shape, check_invariants=False)
+        if gradient.stride() == parameter.stride():
+            return gradient
+        return torch.empty_like(parameter, dtype=self.dtype).copy_(gradient)
+
+    def keeps_sparse(self, gradient: Tensor) -> bool:
+        """Whether the counters can tell which elements this sparse gradient has."""
+        return 0 < self.parameter.shape[: gradient.sparse_dim()].numel() < self.rows or not self.size
+
+    def _by_row(self, counts: Tensor) -> Tensor:
+        return counts[:-1].view(self.parameter.shape[: self.sparse_dim])
 
     def _add_flat(self, values: Tensor) -> float | Tensor:
         """Returns the largest magnitude among the values."""
@@ -81,11 +92,15 @@ class GradientSum:
         return torch.stack(torch.aminmax(values)).abs().max() if self.size else 0.0
 
     def _all_were_sparse(self) -> bool:
-        return bool(self.rows and not self.total_row_counts[-1])
+        return bool(self.sparse_dim and not self.total_row_counts[-1])
 
     def _rounded(self, totals: Tensor) -> Tensor:
         """Rounds to the parameter's precision first, so that an all-reduce may return the totals in that type."""
         return totals.to(self.precision).double()
+
+
+def gradient_dtype(parameter: Tensor) -> torch.dtype:
+    return parameter.grad_dtype or parameter.dtype
 
 
 def times_power_of_two(values: Tensor, exponent: int) -> Tensor:

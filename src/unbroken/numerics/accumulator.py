@@ -13,8 +13,9 @@ from itertools import islice
 import torch
 from torch import Tensor
 
-from unbroken.device.gradient_sum import GradientSum, times_power_of_two
+from unbroken.device.gradient_sum import GradientSum, gradient_dtype, times_power_of_two
 from unbroken.device.interface import Device
+from unbroken.errors import JobFailed
 from unbroken.numerics import fixed_point
 from unbroken.numerics.layer_state import LayerState, Trainable
 
@@ -24,6 +25,20 @@ _MANY_LOST = 0.01
 """Losing this share of the sample is worth a warning."""
 _SECOND_SHIFT = 256
 """The part of a shift that is undone separately, for the tiniest float64 gradients."""
+_MOST_KEPT = 16 * _SAMPLE_SIZE
+"""A step takes no more samples of a parameter once this many of their elements were rounded to 0."""
+
+
+class UnexpectedlySparse(JobFailed):
+    """A gradient was sparse in a way that its sum has no counters for. The preflight answers by adding them."""
+
+    def __init__(self, parameter: str, sparse_dim: int, where: str) -> None:
+        super().__init__(
+            f"The job failed {where}: {parameter} of layer {parameter.partition('.')[0]} got a kind of sparse gradient "
+            "that it did not get on the first micro-batch, so its optimizer would not get that gradient as in a plain "
+            "loop. Give it that kind on every input, or use nn.Embedding(sparse=True), or make the gradient dense."
+        )
+        self.parameter, self.sparse_dim = parameter, sparse_dim
 
 
 class ParameterView:
@@ -37,8 +52,9 @@ class ParameterView:
         """The largest amax exponent among all replicas. Like `norm`, it is set by `Bucket.settle`."""
         self.norm = 0.0
         self._contributions, self._revision = contributions, revision
-        self._sample: Tensor | None = None
-        self._spacing = (total.size // _SAMPLE_SIZE) | 1
+        self._sampled = 0
+        self._rounded_away: list[Tensor] = []
+        """The places of those sampled elements that were rounded to 0."""
 
     @property
     def shift(self) -> int:
@@ -51,22 +67,24 @@ class ParameterView:
         elif not fixed_point.fits(self.scale, self.amax):
             self.scale = self.amax
         self.sum.begin(self.shift)
-        self._sample = None
+        self._sampled, self._rounded_away = 0, []
 
-    def take_sample(self, gradient: Tensor) -> None:
-        """Keeps evenly spaced elements of one micro-batch's gradient, for `lost_share`."""
-        values = gradient.detach().to_dense()
-        values = torch.view_as_real(values.resolve_conj()) if values.is_complex() else values
-        self._sample = values.reshape(-1)[:: self._spacing].clone()
+    def take_sample(self, gradient: Tensor, seed: int) -> None:
+        """Notes for `lost_share` which of some elements of one micro-batch's gradient are too small for the sum."""
+        if sum(map(len, self._rounded_away)) < _MOST_KEPT:
+            values = gradient.detach().to_dense()
+            values = torch.view_as_real(values.resolve_conj()) if values.is_complex() else values
+            places = _nonzero_places(values, seed)
+            scaled = times_power_of_two(values.take(places).double().abs(), self.shift)
+            self._sampled += len(places)
+            self._rounded_away += [small] if len(small := places[scaled <= 0.5]) else []
 
     def lost_share(self) -> float:
         """The share of the sample that was rounded to 0 and whose total is negligible too. 0 if that share is small."""
-        if self._sample is None or not fixed_point.fits(self.scale, self.amax):
+        if not self._rounded_away or not fixed_point.fits(self.scale, self.amax):
             return 0.0
-        scaled = times_power_of_two(self._sample.double().abs(), self.shift)
-        totals = self.sum.total_values[:: self._spacing]
-        lost = (self._sample != 0) & (scaled <= 0.5) & (totals.abs() <= self._contributions)
-        share = int(lost.sum()) / max(len(lost), 1)
+        totals = self.sum.total_values[torch.cat(self._rounded_away)]
+        share = int((totals.abs() <= self._contributions).sum()) / self._sampled
         return share if share >= _MANY_LOST else 0.0
 
     def copy_of_totals(self) -> Tensor:
@@ -98,7 +116,7 @@ class Bucket:
         """With `preserve_local_sums` the totals get their own buffer, so that a repair can repeat the all-reduce."""
         trainables = [(trainable, state.uses) for state in layer_states for trainable in state.trainables]
         sizes = [trainable.elements for trainable, _ in trainables]
-        wide = any(trainable.parameter.dtype.to_real() == torch.float64 for trainable, _ in trainables)
+        wide = any(gradient_dtype(trainable.parameter).to_real() == torch.float64 for trainable, _ in trainables)
         self.total_type = torch.int64 if wide else torch.float32
         """The narrowest type in which a finished total may be sent."""
         self.elements = torch.empty(sum(sizes), dtype=torch.int64, device=device.torch_device)
@@ -139,3 +157,20 @@ class Bucket:
         """Waits for the device once for the whole bucket."""
         numbers = iter(self._device.read([number for own in lists for number in own]))
         return [list(islice(numbers, len(own))) for own in lists]
+
+
+def _nonzero_places(values: Tensor, seed: int) -> Tensor:
+    """Up to `_SAMPLE_SIZE` places of elements that are not 0. They are random: a stride can miss whole columns."""
+
+    def draw(size: int) -> Tensor:
+        if size <= _SAMPLE_SIZE:
+            return torch.arange(size, device=values.device)
+        generator = torch.Generator().manual_seed(seed)
+        return torch.randint(size, (_SAMPLE_SIZE,), generator=generator, device="cpu").to(values.device)
+
+    places = draw(values.numel())
+    places = places[values.take(places) != 0]
+    if values.numel() > _SAMPLE_SIZE and len(places) < _SAMPLE_SIZE // 4:  # As in a table of which few rows were used.
+        places = values.reshape(-1).nonzero().view(-1)
+        return places[draw(len(places))]
+    return places

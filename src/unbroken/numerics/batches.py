@@ -8,6 +8,7 @@ from typing import Any
 from torch import Tensor
 from torch.utils.data import default_collate
 
+from unbroken.device.interface import Device
 from unbroken.errors import CallRaised, Refused
 from unbroken.job import Job
 from unbroken.numerics.data_order import DataOrder, HeldOut
@@ -42,13 +43,12 @@ def held_out(job: Job) -> HeldOut | None:
     return HeldOut(len(job.eval_dataset), job.micro_batch, job.eval_every) if job.eval_every else None
 
 
-def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int, keep_aliases: bool = False) -> Batch:
-    """With `keep_aliases`, a tensor that occurs twice in the batch stays one tensor, as in a plain loop."""
+def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> Batch:
     when, indices, examples = f"at step {step}", [], []
     for position in order.positions(step, micro_batch):
         indices.append(index := order.example(position))
         examples.append(_load(model, model.job.dataset, index, "the data set", when, "example", position))
-    return _collate(model, examples, indices, when, step, micro_batch, keep_aliases=keep_aliases)
+    return _collate(model, examples, indices, when, step, micro_batch)
 
 
 def load_held_out(model: Model, micro_batch: int, when: str) -> Batch:
@@ -69,9 +69,7 @@ def _load(model: Model, dataset: Any, index: int, name: str, when: str, *key: in
         return dataset[index]
 
 
-def _collate(
-    model: Model, examples: list[Any], indices: list[int], when: str, *key: int | str, keep_aliases: bool = False
-) -> Batch:
+def _collate(model: Model, examples: list[Any], indices: list[int], when: str, *key: int | str) -> Batch:
     with model.calls("collate", f"{when}, on examples {indices}", "collate", *key):
         collated = (model.job.collate or default_collate)(examples)
     if not isinstance(collated, tuple | list) or len(collated) != 2:
@@ -80,18 +78,25 @@ def _collate(
     def copy(tensor: Tensor) -> Tensor:
         """Copies a tensor, since a layer that works in place must not change the data set."""
         originals.append(tensor)
-        if not (keep_aliases and id(tensor) in copies):
-            copies[id(tensor)] = tensor.detach().to(model.device.torch_device, copy=True)
-            vars(copies[id(tensor)]).update(vars(tensor))  # The first layer or the loss may read an attribute.
-        return copies[id(tensor)]
+        copied = _copy(tensor, model.device)
+        vars(copied).update(vars(tensor))  # The first layer or the loss may read an attribute.
+        return copied
 
-    originals, copies = list[Tensor](), dict[int, Tensor]()
+    originals: list[Tensor] = []
     if type(collated[0]) is type(collated[1]) is Tensor:  # A shortcut for the usual case.
         inputs, target = map(copy, collated)
     else:
         inputs, target = tree_map_only(Tensor, copy, tuple(collated))
-    relations = batch_relations([copies[id(t)] for t in originals] if keep_aliases else originals, inputs)
+    relations = batch_relations(originals, inputs)
     # A list with no tensor in it, such as one of strings, is a single argument.
     several = isinstance(inputs, tuple | list) and any(isinstance(item, Tensor) for item in inputs)
     arguments = tuple(inputs) if several else (inputs,)
     return Batch(arguments, target, tuple(indices), model.hasher(examples, collated, *key), relations)
+
+
+def _copy(tensor: Tensor, device: Device) -> Tensor:
+    """A copy that requires a gradient if the tensor does. Reentrant checkpointing trains nothing without that."""
+    copy = tensor.detach().to(device.torch_device, copy=True)
+    if not tensor.requires_grad or device.revision < 2:
+        return copy
+    return copy.requires_grad_() if tensor.is_leaf else copy.requires_grad_().clone()  # Only a leaf is read-only.

@@ -22,8 +22,8 @@ def open_job(file: JobFile, threads: bool = True) -> Job:
     """
     check_version()
     device = get_device(file.arithmetic.device)
-    device.configure(file.arithmetic)
     device.revision = file.revision
+    device.configure(file.arithmetic)
     torch.set_num_threads(1)
     device.seed(0)
     job = load_job(Path(file.path), file.arguments)

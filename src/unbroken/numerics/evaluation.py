@@ -4,12 +4,14 @@ The seeds leave out the step, so every evaluation sees the same examples and the
 """
 
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import torch
-from torch import nn
+from torch import Tensor, nn
 
+from unbroken.errors import CallRaised
+from unbroken.numerics import split_backward
 from unbroken.numerics.batches import load_held_out
 from unbroken.numerics.model import Model
 from unbroken.numerics.outputs import checked_loss, checked_outputs
@@ -17,6 +19,7 @@ from unbroken.numerics.related_inputs import Watch, guard_of
 from unbroken.numerics.relations import UNRELATED, RelatedInputs, split_relations
 from unbroken.numerics.step_result import Losses
 from unbroken.numerics.tensors import Tensors, dense
+from unbroken.torch_private import tree_leaves, tree_map_only
 
 
 class Evaluation:
@@ -39,6 +42,9 @@ class Evaluation:
             arguments: Sequence[Any] = [t if t is None else t.clone() for t in inputs]
             if batch and index == 0:
                 arguments, relations = batch.inputs, batch.relations
+            if model.evaluated_at.get(index, self._step) != self._step:
+                drop_caches(model, index, arguments, where)
+            model.evaluated_at[index] = self._step
             watch = Watch(RelatedInputs(arguments, relations), inputs) if guard and relations else None
             with model.calls(f"the forward pass of {name}", where, "evaluate", index, micro_batch), eval_mode(module):
                 output = module(*arguments)
@@ -54,6 +60,24 @@ class Evaluation:
             passed = guard.with_relations(outputs, watch) if guard else outputs
             inputs = tuple(t if t is None else dense(t) for t in passed)
         return inputs
+
+
+def drop_caches(model: Model, index: int, arguments: Sequence[Any], where: str) -> None:
+    """Runs a training pass, and discards its results.
+
+    A layer may cache its weights in eval mode until its next training pass. A plain loop has one between any two
+    evaluations. A worker may have had none, since it evaluates step N-1 after the passes of step N.
+    """
+    layer, name = model.layers[index], f"the forward pass of {model.name(index)}"
+
+    def copy(tensor: Tensor) -> Tensor:
+        return tensor.detach().requires_grad_(tensor.is_floating_point() if index else tensor.requires_grad).clone()
+
+    with suppress(CallRaised), model.calls(name, where, "between evaluations", index):
+        leaves = tree_leaves(layer(*tree_map_only(Tensor, copy, tuple(arguments))))
+        roots = [t for t in leaves if isinstance(t, Tensor) and t.requires_grad]
+        split_backward.backward(roots, [torch.zeros_like(t) for t in roots])
+    layer.zero_grad()
 
 
 @contextmanager

@@ -32,6 +32,8 @@ class Trainable:
     """How many counters its `GradientSum` needs: the number of rows plus 1 if its gradient may be sparse, or else 0."""
     scale: int = fixed_point.FIRST_SCALE
     """The scale for the next step's gradients. See fixed_point.py."""
+    layout_matters: bool = False
+    """Whether its optimizer may treat a sparse gradient otherwise than the same gradient made dense."""
 
     @property
     def elements(self) -> int:

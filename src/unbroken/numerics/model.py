@@ -15,7 +15,7 @@ from unbroken.numerics.calls import Calls
 from unbroken.numerics.digests import Digests
 from unbroken.numerics.extra_state import ExtraState
 from unbroken.numerics.input_use import InputUses
-from unbroken.numerics.layer_state import LayerState, Trainable, hash_states
+from unbroken.numerics.layer_state import LayerState, Trainable, hash_states, is_stock
 from unbroken.numerics.names import BUILDING, layer_name
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.numerics.scheduler_state import SchedulerState
@@ -42,6 +42,10 @@ class Model:
         self.hasher = BatchHasher()
         self.rates = RateHashes()
         """From the preflight, for the steps' records."""
+        self.sparse_dims: Mapping[str, int] = {}
+        """`JobProfile.sparse_dims`. Set it before building a layer whose gradients will be summed."""
+        self.evaluated_at: dict[int, int] = {}
+        """The layers whose latest call was an evaluation, with the step that it evaluated."""
         self._ties = tie_names(job)
 
     def name(self, index: int) -> str:
@@ -53,6 +57,7 @@ class Model:
     def build(self, index: int, at_start: bool) -> None:
         """Adds a layer as it is before step 1. A tied weight that is already held is reset only if `at_start`."""
         module = self._module(index)
+        self.evaluated_at.pop(index, None)
         shared: set[Tensor] = set()
         for (layer, name), tie in self._ties.items():
             if layer == index:
@@ -173,7 +178,13 @@ class Model:
         optimizer = self.make_optimizer(name, list(named)) if named else None
         if isinstance(optimizer, SparseAdam):  # The layer may look rows up without an nn.Embedding.
             sparse = {p for _, p in named if p.ndim}
-        trainables = [Trainable(full_name, p, rows=len(p) + 1 if p in sparse else 0) for full_name, p in named]
+        # Apart from SparseAdam, those of PyTorch's optimizers that take sparse gradients treat them like dense ones.
+        may_be_lazy = optimizer is not None and (isinstance(optimizer, SparseAdam) or not is_stock(optimizer))
+        trainables = []
+        for full_name, p in named:
+            dims = self.sparse_dims.get(full_name, int(p in sparse))
+            rows = p.shape[:dims].numel() + 1 if dims else 0
+            trainables.append(Trainable(full_name, p, rows, layout_matters=may_be_lazy and self.device.revision >= 2))
         scheduler = self.make_scheduler(name, optimizer)
         return LayerState(name, parameters, dict, trainables, optimizer, scheduler=scheduler, device=self.device)
 

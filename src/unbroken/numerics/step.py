@@ -18,15 +18,16 @@ from torch import Tensor
 
 from unbroken.device.interface import Mark
 from unbroken.numerics import fixed_point, split_backward
-from unbroken.numerics.accumulator import Bucket, ParameterView
+from unbroken.numerics.accumulator import Bucket, ParameterView, UnexpectedlySparse
 from unbroken.numerics.batches import Batch, data_order, load_batch
+from unbroken.numerics.digests import keyed
 from unbroken.numerics.model import Model, describe_state
 from unbroken.numerics.outputs import checked_loss, checked_outputs, sum_unless_finite
 from unbroken.numerics.related_inputs import Watch, guard_of
 from unbroken.numerics.relations import UNRELATED, RelatedInputs, split_relations
 from unbroken.numerics.samples import Recording, Sampler
 from unbroken.numerics.step_result import Losses, NonFinite, StepResult, StepStats
-from unbroken.numerics.tensors import Tensors, dense
+from unbroken.numerics.tensors import Tensors, dense, in_memory
 from unbroken.torch_private import hooks_registered
 
 _RANGE_EVERY = 128
@@ -228,6 +229,7 @@ class Step:
 
     def _forward(self, layer: _Layer, micro_batch: int, inputs: Tensors, batch: Batch | None) -> Tensors:
         index, guard, relations, watch = layer.index, layer.guard, UNRELATED, None
+        self._model.evaluated_at.pop(index, None)
         if guard and len(inputs) > 1:
             inputs, relations = split_relations(inputs)
         # The leaves cut the graph, and collect the inputs' gradients. The layer gets copies, which it may overwrite.
@@ -280,9 +282,9 @@ class Step:
             layer.backward.run(micro_batch, split_backward.backward, (roots, incoming))
         self._add_gradients(layer, micro_batch, returned)
         if returned is None:
-            results = tuple([None if leaf is None else leaf.grad for leaf in leaves])
+            results = tuple([None if leaf is None else in_memory(leaf.grad) for leaf in leaves])
         else:
-            results = tuple([None if leaf is None else returned.get(id(leaf)) for leaf in leaves])
+            results = tuple([None if leaf is None else in_memory(returned.get(id(leaf))) for leaf in leaves])
         if recording:
             recording.backward(() if layer.index == self._last else gradients, results)
         return results
@@ -304,9 +306,15 @@ class Step:
                     gradients.append((sums[key], gradient))
         else:
             gradients = [(sums[key], gradient) for key, gradient in returned.items() if key in sums]
-        if micro_batch == 0 and self._checks_range:
-            for total, gradient in gradients:
-                self._views[id(total.parameter)].take_sample(gradient)
+        # Steps 1 and 2 are timed for the planner, which ignores one slow micro-batch.
+        samples = self._checks_range and (micro_batch == 0 or self.number > 2)
+        for total, gradient in gradients:
+            if gradient.is_sparse and not total.keeps_sparse(gradient):
+                trainable = self._views[id(total.parameter)].trainable
+                if trainable.layout_matters:
+                    raise UnexpectedlySparse(trainable.name, gradient.sparse_dim(), layer.backward.where(micro_batch))
+            if samples:
+                self._views[id(total.parameter)].take_sample(gradient, keyed(self.number, micro_batch))
         device.add_gradients(gradients, layer.index, micro_batch)
         self._summing_times.append((start, device.mark()))
 

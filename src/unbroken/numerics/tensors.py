@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+import torch
 from torch import Tensor
 
 Tensors = tuple[Tensor | None, ...]
@@ -24,3 +25,10 @@ def dense(tensor: Tensor) -> Tensor:
     if tensor.is_conj() or tensor.is_neg():
         tensor = tensor.resolve_conj().resolve_neg()
     return tensor if tensor.is_contiguous() or is_dense(tensor.shape, tensor.stride()) else tensor.clone()
+
+
+def in_memory(gradient: Tensor | None) -> Tensor | None:
+    """An input's gradient with its elements in memory. Autograd may give a sparse one, or zeros that have none."""
+    if gradient is None or gradient.is_sparse:
+        return gradient if gradient is None else gradient.to_dense()
+    return torch.zeros_like(gradient) if type(gradient) is Tensor and not gradient.data_ptr() else gradient

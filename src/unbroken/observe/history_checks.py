@@ -60,7 +60,7 @@ def check_evaluations(terms: Sequence[Term], last: int, held_out: HeldOut | None
         return
     found, due = evaluations(terms), set(range(0, last, held_out.every))
     for term in terms:
-        due |= {e.step for e in term if isinstance(e, Finished)} & {e.step for e in term if isinstance(e, Saved)}
+        due |= {e.step for e in term if isinstance(e, Finished)}
     for step in sorted(due - found.keys()):
         yield Promise.EXACT, f"the history lacks the evaluation of step {step}"
     yield from compare_evaluations(terms, found, "another report of it")

@@ -89,7 +89,9 @@ def _load_model(store: Store, run: RunRecord, file: JobFile, last: int, start: i
         *(bits_differences(bits, preflight.bits) if bits else ()),
     ]:
         raise Refused(f"The run cannot be replayed with {file.path} here: {differences[0]}.")
-    build_whole(model := empty_model(dataclasses.replace(job, steps=last)))
+    model = empty_model(dataclasses.replace(job, steps=last))
+    model.sparse_dims = preflight.profile.sparse_dims
+    build_whole(model)
     if start:
         manifest = read_manifest(store, start)
         for name, state in read_layer_states(store, manifest, list(model.layer_states)):

@@ -75,6 +75,8 @@ class JobProfile(msgspec.Struct, frozen=True):
     held_out: HeldOut | None = None
     allowed_uses: dict[int, InputUses] = {}
     """By layer: the uses of related inputs that the preflight saw, and that gave the plain loop's results."""
+    sparse_dims: dict[str, int] = {}
+    """By parameter: the `sparse_dim` of gradients that the preflight found, where no `nn.Embedding` announced them."""
 
     def layer_states(self, layers: tuple[int, ...] | None = None) -> list[str]:
         """The names of the layer states that these layers need (default: all): one per layer and one per tied weight.

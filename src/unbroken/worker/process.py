@@ -80,6 +80,7 @@ def work(
     model = Model(job, Calls(job.seed, device, training.announce_call), device)
     model.calls.retries_loads, model.allowed_uses = False, profile.allowed_uses
     model.hasher.hashed, model.rates = preflight.hashed, preflight.rates
+    model.sparse_dims = profile.sparse_dims
     store = open_registered(settings.directory, credentials.run)
     writer = Writer(store, name, lambda writing: inbox.post(partial(protocol.wrote, writing)), deadline)
     spot_checks = SpotChecks(profile, transport, agent, inbox.post)

@@ -8,7 +8,7 @@ import gc
 import math
 import resource
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from itertools import islice
 from typing import Any
@@ -30,6 +30,7 @@ from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.checks import all_rates
 from unbroken.preflight.checks.comparison import allowed_uses, compare_with_probes, layer_groups
+from unbroken.preflight.checks.counters import check_counters
 from unbroken.preflight.checks.dataset import SAMPLING_SECONDS, check_examples, sample_examples
 from unbroken.preflight.checks.layers import check_no_modes
 from unbroken.preflight.checks.lr_schedules import check_learning_rate, check_rate_after_passes, learning_rates
@@ -41,6 +42,7 @@ _RUNTIME_BYTES = 40 << 20  # What a worker's sockets, threads and kernels add to
 _RESERVED_BYTES = 96 << 20  # The same plus the threads' stacks, which are mapped but hardly touched.
 _MAX_GROWTH = 0.125  # A process that has grown by this fraction of a worker's memory probes no further layer.
 _RECHECK_ONE_IN = 8  # A restarted worker reloads one in this many of the examples that the preflight hashed.
+_COUNTER_SECONDS, _COUNTER_PASSES = 20.0, 20  # Added up, the limit on a call while a layer's counters are tried.
 _WINDOW_DIVISOR = 3  # The plain loop holds as many layers at once as fit in a third of a worker's free memory.
 
 
@@ -60,11 +62,15 @@ def preflight(file: JobFile, call_timeout: float, memory: int) -> PreflightResul
     loop_check = PlainLoopCheck(empty_model(model.job), threads, call_timeout, 2 * memory + _RESERVED_BYTES)
     room = (memory - max(loaded.rss, _reserved(memory, loaded.data, loaded.vms))) // _WINDOW_DIVISOR
     probes: list[LayerProbe] = []
+    counting: dict[int, _Probed | None] = {}  # The layers that count, each with the probe that has its inputs.
     last, code, most_code, libraries = None, frozenset[Block](), 0, loaded.shared
     while len(probes) < len(model.job.layers):
         similar = partial(_probe_similar, model, probes, last, memory)
         try:
-            for last in in_child(lambda: f"layer {len(probes)}", similar, _Probed, threads, call_timeout, log):
+            for probed in in_child(lambda: f"layer {len(probes)}", similar, _Probed, threads, call_timeout, log):
+                if probed.probe.counts:
+                    counting[len(probes)] = last
+                last = probed
                 probes.append(last.probe)
                 libraries = max(libraries, last.libraries)
                 code, most_code = code | last.code, max(most_code, len(last.code))
@@ -77,6 +83,8 @@ def preflight(file: JobFile, call_timeout: float, memory: int) -> PreflightResul
     examples = _hash_examples(model, threads, log)
     plain = loop_check.compare(layer_groups(model.job, probes, room))
     compare_with_probes(model.job, probes, plain)
+    for index, before in counting.items():
+        _try_counters(model.job, probes[: index + 1], before, threads, memory)
     check_learning_rate(model, rates := learning_rates(model))
     check_rate_after_passes(rates, [record.rate for record in plain])
     resident = loaded.rss - loaded.shared + _RUNTIME_BYTES + libraries + (len(code) - most_code) * BLOCK
@@ -106,6 +114,22 @@ def _probe_similar(model: Model, probes: list[LayerProbe], before: _Probed | Non
         code = frozenset() if known else resident_code()
         yield _Probed(probe, samples, process.memory_info().shared, code)
         probes.append(probe)
+
+
+def _try_counters(job: Job, probes: list[LayerProbe], before: _Probed | None, threads: int, memory: int) -> None:
+    """Checks the last of `probes`. A hang or a crash changes no result, so it is left for training to deal with."""
+
+    def check() -> Iterator[None]:
+        limit_growth(2 * memory + _RESERVED_BYTES)
+        model = empty_model(job, log.announce)
+        model.sparse_dims = probes[-1].sparse_dims
+        inputs = frames.unpack(*before.samples[0], model.device.torch_device) if before else ()
+        check_counters(model, len(probes) - 1, inputs)
+        yield None
+
+    timeout = _COUNTER_SECONDS + _COUNTER_PASSES * probes[-1].profile.seconds
+    with closing(CallLog()) as log, suppress(JobFailed):
+        list(in_child(lambda: f"layer {len(probes) - 1}", check, Any, threads, timeout, log))
 
 
 def _hash_examples(model: Model, threads: int, log: CallLog) -> dict[int, str]:

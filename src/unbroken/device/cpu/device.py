@@ -9,7 +9,8 @@ from pathlib import Path
 import psutil
 from torch import Tensor
 
-from unbroken.device.cpu import fused, kernels, seeds
+from unbroken.device.arithmetic import Arithmetic
+from unbroken.device.cpu import fused, kernels, least_squares, seeds
 from unbroken.device.host import tensor_digest
 from unbroken.device.interface import Device
 
@@ -18,12 +19,16 @@ _WORTH_TRIMMING = 32 << 20
 
 
 class CpuDevice(Device):
-    configure = staticmethod(kernels.configure)
     probe_kernels = staticmethod(kernels.probe_kernels)
     new_sum = staticmethod(fused.FusedSum)
     add_gradients = staticmethod(fused.add_gradients)
     is_known_finite = staticmethod(fused.is_known_finite)
     mark = staticmethod(time.perf_counter)
+
+    def configure(self, arithmetic: Arithmetic) -> None:
+        kernels.configure(arithmetic)
+        if self.revision >= 2:
+            least_squares.install()
 
     def describe(self) -> tuple[str, str]:
         return kernels.library(), kernels.processor()

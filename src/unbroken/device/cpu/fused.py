@@ -36,7 +36,7 @@ class FusedSum(GradientSum):
     def __init__(self, parameter: Tensor, elements: Tensor, totals: Tensor, rows: int) -> None:
         super().__init__(parameter, elements, totals, rows)
         self._array = self.values.numpy() if kernel is not None and self.precision == torch.float32 else None
-        self._is_float32 = kernel is not None and parameter.dtype == torch.float32
+        self._is_float32 = kernel is not None and parameter.dtype == self.dtype == torch.float32
         self._wide = totals.dtype is torch.int64
         self._target = _Target(
             self.values.data_ptr(), self.size, self.row_counts[-1:].data_ptr() if rows else None, 0, -1

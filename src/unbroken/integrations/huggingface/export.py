@@ -1,6 +1,7 @@
 """Exports a run's newest checkpoint for `from_pretrained`, without holding the entire model in memory."""
 
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 from torch import Tensor
@@ -25,7 +26,11 @@ def export(directory: str, out: str, source: Source) -> int:
     written = [Path(out, name) for name in ("config.json", *(file.name for file in copied))]
     if not safetensors_export.earlier_export(Path(out)) and (taken := list(filter(Path.exists, written))):
         raise Refused(f"{taken[0]} is not from an earlier export, and would be lost. Move it, or export elsewhere.")
-    if len(open_run(directory)[1].layer_states) != len(model.layers) + len(model.tied):
+    layer_states = open_run(directory)[1].layer_states
+    if model.tied and len(layer_states) == len(model.layers):  # The folder's weights may have untied the head.
+        with suppress(Refused):
+            model = CausalLM(source)
+    if len(layer_states) != len(model.layers) + len(model.tied):
         raise Refused(f"The run's list of layers and tied weights {_MISMATCH}")
     config, weights = model.skeleton.config, model.skeleton.state_dict()
 

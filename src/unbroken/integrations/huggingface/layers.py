@@ -22,17 +22,20 @@ class Embed(nn.Module):
 
 
 class Block(nn.Module):
-    def __init__(self, block: nn.Module, rotary: nn.Module | None = None, window: int | None = None) -> None:
+    def __init__(
+        self, block: nn.Module, rotary: nn.Module | None = None, window: int | None = None, causal: bool = True
+    ) -> None:
         super().__init__()
-        self.block, self.rotary, self.window = block, rotary, window
+        self.block, self.rotary, self.window, self.causal = block, rotary, window, causal
 
     def forward(self, x: Tensor) -> Any:
-        positions, mask = _position_ids(x), None  # With no mask, attention is causal.
+        positions, mask = _position_ids(x), None  # With no mask, `is_causal` decides.
         if self.window and x.shape[1] > self.window:
             distance = positions.T - positions
-            mask = ((distance >= 0) & (distance < self.window))[None, None]
+            seen = (distance >= 0) & (distance < self.window) if self.causal else distance.abs() <= self.window
+            mask = seen[None, None]
         angles = {"position_embeddings": self.rotary(x, positions)} if self.rotary else {}
-        return self.block(x, attention_mask=mask, **angles)
+        return self.block(x, attention_mask=mask, is_causal=self.causal, **angles)
 
 
 class Head(nn.Module):
@@ -56,31 +59,32 @@ class Recipe:
     modules: dict[str, str]  # From each argument (and attribute) of `kind` to a module's path in the model.
 
 
-def recipes(config: Any) -> list[Recipe]:
+def recipes(config: Any, causal: bool) -> list[Recipe]:
     if config.model_type == "gpt2":
-        return _gpt2(config)
+        return _gpt2(config, causal)
     if config.model_type in ("llama", "mistral", "qwen2", "qwen3"):
-        return _llama(config)
+        return _llama(config, causal)
     raise Refused(
         f"unbroken.huggingface supports llama, mistral, qwen2, qwen3 and gpt2, but not {config.model_type}. "
         "Write its layers yourself, as docs/your-model.md shows."
     )
 
 
-def _gpt2(config: Any) -> list[Recipe]:
+def _gpt2(config: Any, causal: bool) -> list[Recipe]:
+    block = partial(Block, causal=causal)
     return [
         Recipe(Embed, {"tokens": "transformer.wte", "positions": "transformer.wpe", "drop": "transformer.drop"}),
-        *(Recipe(Block, {"block": f"transformer.h.{index}"}) for index in range(config.num_hidden_layers)),
+        *(Recipe(block, {"block": f"transformer.h.{index}"}) for index in range(config.num_hidden_layers)),
         Recipe(Head, {"norm": "transformer.ln_f", "logits": "lm_head"}),
     ]
 
 
-def _llama(config: Any) -> list[Recipe]:
+def _llama(config: Any, causal: bool) -> list[Recipe]:
     if "dynamic" in config.rope_parameters["rope_type"]:
         raise Refused("Dynamic RoPE depends on earlier inputs, so it cannot be made exact. Choose another rope_type.")
     kinds = getattr(config, "layer_types", None) or ["sliding_attention"] * config.num_hidden_layers
     window = getattr(config, "sliding_window", None) if config.model_type != "llama" else None
-    blocks = (partial(Block, window=window if kind == "sliding_attention" else None) for kind in kinds)
+    blocks = (partial(Block, window=window if kind == "sliding_attention" else None, causal=causal) for kind in kinds)
     return [
         Recipe(Embed, {"tokens": "model.embed_tokens"}),
         *(

@@ -12,12 +12,14 @@ from safetensors import SafetensorError, safe_open
 from torch import Tensor, nn
 from transformers import AutoConfig, AutoModelForCausalLM
 
+from unbroken.device.interface import default_device
 from unbroken.errors import Refused
 from unbroken.integrations.huggingface.layers import recipes
 
 Source = Any  # A transformers configuration, or the path of a local folder with config.json.
 
 _IGNORED = -100
+_ROWS_AT_A_TIME = 1024
 
 
 def token_loss(logits: Tensor, target: Tensor) -> tuple[Tensor, Tensor]:
@@ -33,7 +35,10 @@ class CausalLM:
         """With `pretrained`, the default for a folder, the initial weights come from the folder's safetensors files."""
         self.folder = Path(source).absolute() if isinstance(source, str | os.PathLike) else None
         config = _read_config(self.folder) if self.folder else copy.deepcopy(source)
-        self._recipes = recipes(config)
+        revised = default_device().revision >= 2
+        self._recipes = recipes(config, causal=not revised or getattr(config, "is_causal", None) in (None, True))
+        if revised and self.folder and pretrained is not False and config.tie_word_embeddings:
+            config.tie_word_embeddings = not _has_own_head(self.folder, dtype)
         with torch.device("meta"):
             self.skeleton = AutoModelForCausalLM.from_config(config, dtype=dtype, attn_implementation="sdpa")
         self.layers = [partial(self._build, index) for index in range(len(self._recipes))]
@@ -87,6 +92,19 @@ def _read_config(folder: Path) -> Any:
     if getattr(config, "quantization_config", None):
         raise Refused(f"The model in {folder} is quantized. Give one with floating-point weights.")
     return config
+
+
+def _has_own_head(folder: Path, dtype: torch.dtype) -> bool:
+    """Whether the files have a head that is not the embedding. transformers then unties the two."""
+    listed, head = _list_tensors(folder), "lm_head.weight"
+    embedding = next((key for key in listed if key.endswith(("embed_tokens.weight", "wte.weight"))), None)
+    if head not in listed or embedding is None:
+        return False
+    with safe_open(listed[head][0], "pt") as heads, safe_open(listed[embedding][0], "pt") as embeddings:
+        first, second, rows = heads.get_slice(head), embeddings.get_slice(embedding), listed[head][1][0]
+        blocks = (slice(row, min(row + _ROWS_AT_A_TIME, rows)) for row in range(0, rows, _ROWS_AT_A_TIME))
+        same_shape = listed[head][1] == listed[embedding][1]
+        return not (same_shape and all(torch.equal(first[part].to(dtype), second[part].to(dtype)) for part in blocks))
 
 
 def _list_tensors(folder: Path) -> dict[str, tuple[Path, list[int]]]:

@@ -72,6 +72,12 @@ def compare(job: Job, plain: GroupResult, isolated: GroupResult, perturbed: Iter
         differences = [difference for difference in differences if not _is_rounding(difference, plain, repeat)]
     if differences:
         raise differences[0].refusal
+    if plain.bypassing:
+        raise Refused(
+            f"{layer_name(last := max(plain.kinds), plain.kinds[last])} cannot be made exact: it, or a layer or the "
+            f"loss near it, gives {plain.bypassing[0]} a gradient that does not pass through the layers' outputs. "
+            f"{_USE_OUTPUTS}"
+        )
 
 
 def compare_with_probes(job: Job, probes: Sequence[LayerProbe], plain: Sequence[GroupResult]) -> None:

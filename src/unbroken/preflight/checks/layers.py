@@ -12,13 +12,11 @@ from torch import Tensor, nn
 from unbroken.device.host import tensor_digest
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.batches import data_order, load_batch
-from unbroken.numerics.evaluation import eval_mode
 from unbroken.numerics.model import Model
 from unbroken.numerics.outputs import checked_loss
 from unbroken.numerics.state import EXTRA
 from unbroken.numerics.tensors import Tensors
-from unbroken.preflight.checks.sketches import outputs_digest
-from unbroken.preflight.profiling.passes import LayerRunner, build_layer, forward_second_micro_batch
+from unbroken.preflight.profiling.passes import build_layer, forward_second_micro_batch
 from unbroken.torch_private import active_modes, tracks_statistics, tree_leaves, tree_map_only
 
 _LOSS_CALLS, _LOSS_SECONDS = 1024, 0.1
@@ -101,36 +99,6 @@ def check_loss(model: Model, index: int, inputs: Tensors) -> None:
                 )
             if time.monotonic() > end:
                 return
-
-
-def check_evaluation(model: Model, index: int, inputs: Tensors) -> None:
-    """An evaluation must not depend on an earlier evaluation, which a worker that has resumed did not run."""
-
-    def evaluate() -> Tensors:
-        arguments = inputs if index else load_batch(model, data_order(model.job), 1, 0).inputs
-        name, layer = f"the forward pass of {model.name(index)}", model.layers[index]
-        with model.calls(name, "in an evaluation", "evaluate", index, 0), eval_mode(layer):
-            output = layer(*tree_map_only(Tensor, Tensor.clone, arguments))
-        return tuple(t for t in tree_leaves(output) if isinstance(t, Tensor) and t.layout == torch.strided)
-
-    def hash_after_a_step(evaluated_before: bool) -> str:
-        model.keep(())
-        gc.collect()
-        build_layer(model, index)
-        if evaluated_before:
-            evaluate()
-        runner = LayerRunner(model, index, inputs)
-        runner.update(runner.first().step)
-        for trainable in (trainable for state in model.layer_states.values() for trainable in state.trainables):
-            trainable.parameter.detach().mul_(0.5)  # The first learning rate may be 0.
-        return outputs_digest(evaluate(), {})
-
-    with suppress(JobFailed):  # The layer need not cope with training inputs in eval mode.
-        if hash_after_a_step(evaluated_before=True) != hash_after_a_step(evaluated_before=False):
-            raise Refused(
-                f"{model.name(index)} cannot be made exact: in eval mode its output depends on earlier evaluations, "
-                "as with a cached copy of a weight. Compute that in each forward pass, or drop it in a training pass."
-            )
 
 
 def process_settings() -> dict[str, object]:

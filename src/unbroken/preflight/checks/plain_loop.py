@@ -10,29 +10,30 @@ That reveals stale copies of a weight, and whatever a branch that is initialized
 
 import gc
 import math
-import random
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any, cast
+from weakref import WeakValueDictionary
 
 import msgspec
-import numpy
 import torch
 from torch import Tensor, nn
 
 from unbroken.errors import JobFailed
-from unbroken.numerics.batches import Batch, data_order, load_batch
+from unbroken.numerics.batches import Batch, data_order
 from unbroken.numerics.input_use import InputUse
 from unbroken.numerics.model import Model
 from unbroken.numerics.related_inputs import Watch
-from unbroken.numerics.relations import OUTSIDE, UNRELATED, RelatedInputs, output_relations, state_storages
+from unbroken.numerics.relations import OUTSIDE, UNRELATED, RelatedInputs, edges_below, output_relations, state_storages
 from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import Losses
 from unbroken.numerics.tensors import Tensors, dense
 from unbroken.preflight.checks import single_graph
+from unbroken.preflight.checks.backward import next_draws
 from unbroken.preflight.checks.hooks import check_hooks
 from unbroken.preflight.checks.lr_schedules import check_against_one_optimizer, rate_at
 from unbroken.preflight.checks.optimizers import describe_optimizer, rehearse_update
+from unbroken.preflight.checks.plain_batch import plain_batch
 from unbroken.preflight.checks.shared_storage import StorageWatcher
 from unbroken.preflight.checks.single_graph import fake_update, first_uses, random_gradients, ties_of
 from unbroken.preflight.checks.sketches import Sketch, outputs_digest, sketch, total
@@ -70,6 +71,8 @@ class GroupResult(msgspec.Struct):
     uses: dict[int, set[tuple[int, InputUse]]] = {}
     """What each layer did to its related inputs. If the comparison passes, training allows these uses. Only
     `run_isolated` can tell which inputs were read, since two inputs may be one tensor in the plain loop."""
+    bypassing: list[str] = []
+    """The parameters of earlier groups that would get a gradient which does not pass through the layers' outputs."""
     rate: float | None = None
     """What `learning_rate(0)` gave between the iterations."""
     failure: tuple[int, str] | None = None
@@ -92,12 +95,14 @@ def run_plain_loop(
     watcher = StorageWatcher(model.job)
     model = Model(watcher.watched_job, model.calls, model.device)
     activations: list[Tensors] = [(), ()]
+    earlier = WeakValueDictionary[str, nn.Parameter]()
     for group in groups:
+        earlier.update(_trained(model))
         model.keep(())
         watcher.release()
         gc.collect()
         _build_together(model, group)
-        loop = _PlainLoop(model, group, variant)
+        loop = _PlainLoop(model, group, variant, earlier)
         activations[0] = loop.run(0, activations[0])
         loop.result.rate = rate_at(model, 0)
         with _updated(model, watcher.aliases(model)):
@@ -128,12 +133,14 @@ def _updated(model: Model, aliases: Sequence[Tensor]) -> Iterator[None]:
 class _PlainLoop:
     """The plain loop over one group of layers."""
 
-    def __init__(self, model: Model, group: LayerGroup, variant: Variant) -> None:
+    def __init__(self, model: Model, group: LayerGroup, variant: Variant, earlier: Mapping[str, nn.Parameter]) -> None:
+        """`earlier` has those parameters of earlier groups that something still refers to."""
         self.inputs: Inputs = {}
         self.result = GroupResult(kinds={index: type(model.layers[index]).__name__ for index in group})
         for index in group:
             self.result.optimizers |= _tie_optimizers(model, index)
         self._model, self._group, self._variant = model, group, variant
+        self._earlier = earlier
         self._loss_scale = 1.0
         self._relations = UNRELATED
         """Among the next layer's inputs."""
@@ -145,7 +152,7 @@ class _PlainLoop:
         for parameter in _trained(model).values() if rounding else ():
             single_graph.perturb_last_bits(parameter.data, rounding + iteration)
         needs_batch = group[0] == 0 or has_loss
-        batch = load_batch(model, data_order(model.job), 1, micro_batch, keep_aliases=True) if needs_batch else None
+        batch = plain_batch(model, data_order(model.job), 1, micro_batch) if needs_batch else None
         tensors = _detached(tensors, new_graph=True)
         self._relations = output_relations(tensors)
         if batch and group[0] == 0:
@@ -156,6 +163,7 @@ class _PlainLoop:
             if self._variant.copy_inputs:
                 tensors = tuple(None if t is None else t.clone() for t in tensors)
             tensors = self._forward(index, iteration, tensors, batch)
+        self._find_bypasses(tensors)
         outputs = _detached(tensors, new_graph=False)
         if rounding and iteration == 0:
             self._loss_scale = single_graph.perturbed_loss_scale(rounding, single_graph.coarsest_precision(tensors))
@@ -173,6 +181,12 @@ class _PlainLoop:
                 self.result.gradients[name] = sketch(parameter.grad, 1 / self._loss_scale)
                 parameter.grad = None
         return self.result
+
+    def _find_bypasses(self, outputs: Tensors) -> None:
+        """The graph was cut before this group. If it still leads to an earlier group, a tensor came another way."""
+        roots = [(t.grad_fn, t.output_nr) for t in outputs if t is not None and t.grad_fn is not None]
+        leaves = {id(getattr(node, "variable", None)) for node, _ in edges_below(*roots)} if self._earlier else ()
+        self.result.bypassing += [name for name, parameter in self._earlier.items() if id(parameter) in leaves]
 
     def _forward(self, index: int, iteration: int, inputs: Tensors, batch: Batch | None) -> Tensors:
         model, micro_batch = self._model, _micro_batch(self._model, iteration)
@@ -218,19 +232,15 @@ def run_isolated(model: Model, group: LayerGroup, inputs: Inputs) -> GroupResult
 
 def _backward_alone(model: Model, step: Step, index: int, iteration: int, gradients: dict[int, Tensors]) -> bool:
     """Returns whether the gradients are comparable. Random ones are not: a plain loop cannot seed each layer's pass."""
-
-    def draw() -> tuple[float, ...]:
-        return torch.rand(()).item(), random.random(), numpy.random.random()
-
     micro_batch = _micro_batch(model, iteration)
     with model.calls("", "", "backward", index, 1, micro_batch):
-        first_draw = draw()
+        first_draws = next_draws()
     try:
         with model.calls("", "", "backward", index, 1, micro_batch):
             gradients[iteration] = step.backward(range(index, index + 1), micro_batch, gradients[iteration])
     except JobFailed:  # Random gradients may ask for a derivative that does not exist. A real error recurs in step 1.
         return False
-    return draw() == first_draw
+    return next_draws() == first_draws
 
 
 def _iterations_in_reverse(model: Model) -> Iterator[int]:

@@ -13,7 +13,6 @@ from unbroken.numerics.batches import Batch
 from unbroken.numerics.model import Model, tie_names
 from unbroken.numerics.outputs import checked_loss, checked_outputs
 from unbroken.numerics.relations import edges_below
-from unbroken.numerics.split_backward import backward
 from unbroken.numerics.tensors import Tensors, dense, is_dense
 from unbroken.preflight.checks.sketches import sketch
 from unbroken.torch_private import gradient_dtypes, tree_leaves
@@ -44,7 +43,21 @@ def backward_in_graph(model: Model, outputs: Tensors, is_loss: bool, scale: floa
     roots = [(t, g) for t, g in zip(outputs, random_gradients(outputs), strict=True) if t is not None and g is not None]
     gradients = [(torch.ones_like(t) if is_loss else gradient) * scale for t, gradient in roots]
     with model.calls("the backward pass", f"at step {step}", "backward", step, micro_batch):
-        backward([t for t, _ in roots], gradients)
+        if roots:
+            _GraphEnd.apply(gradients, *[t for t, _ in roots]).backward()  # type: ignore[no-untyped-call]
+
+
+class _GraphEnd(torch.autograd.Function):
+    """Gives tensors their gradients. Passing those to `backward` itself would import SymPy, which takes 0.25 s."""
+
+    @staticmethod
+    def forward(context: Any, gradients: list[Tensor], *tensors: Tensor) -> Tensor:
+        context.gradients = gradients
+        return torch.zeros(())
+
+    @staticmethod
+    def backward(context: Any, _: Tensor) -> tuple[Tensor | None, ...]:
+        return None, *context.gradients
 
 
 def copies(tensors: Tensors) -> Tensors:

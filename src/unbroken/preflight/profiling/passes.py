@@ -1,6 +1,7 @@
 """Runs one layer by itself, with random gradients for its outputs. Each pass is timed, measured and hashed."""
 
 import re
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -59,6 +60,13 @@ class LayerRunner:
     def again(self) -> PassMeasurement:
         return self._run(self._no_gradient)
 
+    def overlapped(self, second_inputs: Tensors, passes: int) -> PassMeasurement:
+        """A pass with this many forward passes of the second micro-batch between its two halves."""
+        return self._run(self._no_gradient, between=[second_inputs] * passes)
+
+    def forward_only(self, second_inputs: Tensors) -> None:
+        Step(self._model, [], 1).forward(self._layers, 1, second_inputs)
+
     def split(self, repeats: int) -> PassMeasurement | None:
         """The quickest of `repeats` passes that defer their weight gradients. None if the layer fails that way."""
         try:
@@ -99,15 +107,17 @@ class LayerRunner:
                 return None
             raise
 
-    def _run(self, no_gradient: set[int], split: bool = False) -> PassMeasurement:
+    def _run(self, no_gradient: set[int], split: bool = False, between: Sequence[Tensors] = ()) -> PassMeasurement:
         model, layers = self._model, self._layers
         step, start = Step(model, [self._bucket], 1), self._clock()
-        if split:  # The hooks that measure activations would prevent the split.
+        if split or between:  # The hooks that measure activations prevent a split, and hide overwritten tensors.
             outputs, saved = step.forward(layers, 0, self._inputs), dict[int, int]()
         else:
             outputs, saved = _forward_with_saved_bytes(step, layers, self._inputs)
         forward = self._clock() - start
         kept = copies(outputs)
+        for inputs in between:
+            self.forward_only(inputs)
         model.device.seed(self._index)
         gradients = tuple(
             _noise(t) if t is not None and t.requires_grad and position not in no_gradient else None

@@ -8,12 +8,18 @@ from types import FunctionType
 import msgspec
 from torch import Tensor, nn
 
+from unbroken.errors import JobFailed
+from unbroken.numerics.accumulator import UnexpectedlySparse
 from unbroken.numerics.digests import combine, digest
 from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.model import Model
+from unbroken.numerics.state import SCALARS
 from unbroken.numerics.tensors import Tensors
+from unbroken.preflight.checks import counters
 from unbroken.preflight.checks import layers as checks
 from unbroken.preflight.checks.all_rates import scheduler_hashes
+from unbroken.preflight.checks.backward import check_no_injected_gradient, check_overlap
+from unbroken.preflight.checks.evaluation import check_evaluation
 from unbroken.preflight.checks.lr_schedules import check_scheduler, initial_rates, scheduled_rates, summed_rates
 from unbroken.preflight.checks.optimizers import check_optimizer, describe_optimizer
 from unbroken.preflight.checks.sketches import outputs_digest
@@ -24,6 +30,8 @@ FULL_PROBES = 3
 """This many layers with one signature are timed and checked for exactness. Further ones are only hashed."""
 _LONG_PASS_SECONDS = 0.05
 """A layer that takes longer than this is timed with two passes instead of three."""
+_RING_SIZE = 8
+"""A layer that counts may take turns among several buffers, so this many micro-batches are put in flight after one."""
 _MIN_DEFERRED_SHARE = 0.1
 """The share of a backward pass that a split must defer. The split itself costs 0.03 to 0.1 of that pass."""
 
@@ -36,7 +44,7 @@ class LayerProbe(msgspec.Struct, frozen=True):
 
     profile: LayerProfile
     signature: str
-    """Equal for layers with the same builder, the same types of inputs and weights, and the same optimizer."""
+    """Equal for layers with the same builder, modules and settings, types of inputs and weights, and optimizer."""
     digest: str
     """The hash of the initial state, the first pass, and the state after an update."""
     outputs: str
@@ -55,6 +63,10 @@ class LayerProbe(msgspec.Struct, frozen=True):
     """Samples of `lr_scheduler` by step, summed over the layer's parameter groups."""
     schedules: dict[str, bytes] = {}
     """The `scheduler_hashes` that no earlier layer had."""
+    sparse_dims: dict[str, int] = {}
+    """`JobProfile.sparse_dims`, for this layer and all earlier ones."""
+    counts: bool = False
+    """Whether a pass changes a number that it can reach. If so, `check_counters` must be run."""
 
 
 def probe_layer(
@@ -64,9 +76,18 @@ def probe_layer(
 
     If enough `earlier` layers had the same signature, this layer gets only the pass and the update that its hash needs.
     """
-    probe, outputs = _probe(model, index, *inputs, earlier)
+    model.sparse_dims = earlier[-1].sparse_dims if earlier else {}
+    while True:
+        try:
+            probe, outputs = _probe(model, index, *inputs, earlier)
+            break
+        except UnexpectedlySparse as found:
+            if model.sparse_dims.get(found.parameter, 0) >= found.sparse_dim:
+                raise
+            model.sparse_dims = {**model.sparse_dims, found.parameter: found.sparse_dim}
+        model.keep(())
     if model.job.eval_dataset is not None and sum(p.signature == probe.signature for p in earlier) < FULL_PROBES:
-        checks.check_evaluation(model, index, inputs[0])
+        check_evaluation(model, index, *inputs)
     return probe, outputs
 
 
@@ -130,8 +151,23 @@ def _probe(
         initial_rates=rates,
         scheduled_rates=summed_rates([scheduled_rates(model, state) for state in states]),
         schedules=scheduler_hashes(model, states, known={kind for probe in earlier for kind in probe.schedules}),
+        sparse_dims=dict(model.sparse_dims),
+        counts=not typical and _check_updated(model, index, runner, (inputs, second_inputs)),
     )
     return probe, (first.outputs, second_outputs)
+
+
+def _check_updated(model: Model, index: int, runner: LayerRunner, inputs: Activations) -> bool:
+    """The checks that follow the update, which opens any gate that starts at zero. Returns `LayerProbe.counts`."""
+    before = counters.numbers(model, index)
+    try:
+        expected = runner.again().digest
+    except JobFailed:  # The update was made from random gradients.
+        return False
+    counts = bool(counters.changed(before, counters.numbers(model, index)))
+    check_overlap(model, index, runner, inputs[1], expected, _RING_SIZE if counts else 1)
+    check_no_injected_gradient(model, index, inputs[0])
+    return counts
 
 
 def _deferrable(split: PassMeasurement | None, unsplit: list[PassMeasurement]) -> float:
@@ -154,7 +190,11 @@ def _signature(model: Model, index: int, inputs: Tensors) -> str:
     builder, at_ends = builder_signature(model.job.layers[index]), (index == 0, index == len(model.job.layers) - 1)
     states = list(model.layer_states.values())
     weights = [[_type(t) for t in (state.parameters | state.buffers()).values()] for state in states]
-    return digest(repr((builder, at_ends, _types(inputs), weights, describe_optimizer(states))).encode())
+    modules = [  # One builder may make different layers, by a random draw for example.
+        (type(module), [item for item in vars(module).items() if type(item[1]) in SCALARS])
+        for module in model.layers[index].modules()
+    ]
+    return digest(repr((builder, modules, at_ends, _types(inputs), weights, describe_optimizer(states))).encode())
 
 
 def _types(tensors: Tensors) -> list[tuple[str, bool] | None]:

@@ -21,6 +21,7 @@ from unbroken.numerics.relations import OUTSIDE, Relations, output_relations, st
 from unbroken.numerics.samples import PassSample
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight.checks import single_graph
+from unbroken.preflight.checks.plain_batch import plain_batch
 from unbroken.preflight.checks.sketches import NOISE_FACTOR, ROUNDING_ULPS, Sketch, distance, outputs_digest, sketch
 from unbroken.torch_private import has_user_attributes, hooks_registered, version_of
 
@@ -125,7 +126,7 @@ class ChainCheck:
         while True:
             if index in (0, self._last) and (batch is None or separate):
                 key = self._sample.step, self._sample.micro_batch
-                batch = load_batch(self._model, data_order(self._model.job), *key, keep_aliases=not separate)
+                batch = (load_batch if separate else plain_batch)(self._model, data_order(self._model.job), *key)
             tensors = self._forward(run, index, _separated(tensors) if separate else tensors, batch)
             exposed = tensors if index == self._sample.layer else exposed
             if self._end is None and not self._continues(index, tensors, exposed, to_the_loss):

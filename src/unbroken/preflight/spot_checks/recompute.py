@@ -56,6 +56,7 @@ class Recomputer:
         self._model, self._profile, self._memory = model, profile, memory
         # Use the libraries' own seeding, so that the workers' faster seeding is checked too.
         model.calls.seed_generators = model.device.seed
+        model.sparse_dims = profile.sparse_dims
         self._shared: dict[int, SharedState] = {}
         self._lifetimes: dict[int, float] = {}
         """Seconds of samples that each layer may still compute before it is rebuilt."""
@@ -179,6 +180,7 @@ class Recomputer:
         With `twin`, each parameter group also gets a copy of a parameter, whose gradient has that value everywhere.
         """
         model = Model(self._model.job, self._model.calls, self._model.device)
+        model.sparse_dims = self._profile.sparse_dims
         model.build(int(sample.layer_state.partition(".")[0]), at_start=False)
         layer_state = model.layer_states[sample.layer_state]
         layer_state.load(_state(tensors))

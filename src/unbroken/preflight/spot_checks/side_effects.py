@@ -7,7 +7,7 @@ harmless counters and caches. So a write only triggers the real test, `later_res
 
 import sys
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from types import CellType, FunctionType, MethodType, ModuleType
@@ -35,20 +35,10 @@ class SharedState:
     def __init__(self, layer: nn.Module, builder: object) -> None:
         modules = list(layer.modules())
         hooks = [hook for module in modules for hook in forward_hooks(module)]
-        pending = deque((root, 0) for root in (builder, *map(type, modules), *hooks))
-        seen, self._watched = {id(module) for module in modules}, list[object]()
-        while pending and len(self._watched) < _MAX_OBJECTS:
-            found, depth = pending.popleft()
-            if id(found) in seen or isinstance(found, _SCALARS) or _is_library(found):
-                continue
-            seen.add(id(found))
-            if not isinstance(found, FunctionType | MethodType | partial | tuple):
-                self._watched.append(found)
-            if depth < _MAX_DEPTH:
-                pending += ((item, depth + 1) for item in _reachable(found))
+        self._watched = list(reachable_state([builder, *map(type, modules), *hooks], ignored=modules))
 
     def snapshot(self) -> Snapshot:
-        return [[(key, type(item), _identity(item)) for key, item in _items(found)] for found in self._watched]
+        return [[(key, type(item), _identity(item)) for key, item in items_of(found)] for found in self._watched]
 
     def changes(self, before: Snapshot) -> set[str]:
         """Where something was written, and of what type. Values are left out, so a counter is one change."""
@@ -58,6 +48,21 @@ class SharedState:
             if old != new
             for key, kind, _ in [item for item in new if item not in old] or [("", type(None), None)]
         }
+
+
+def reachable_state(roots: Sequence[object], ignored: Sequence[object] = (), filled: bool = False) -> Iterator[object]:
+    """The objects that can hold state, nearest to `roots` first. With `filled`, only those that hold something now."""
+    pending, seen, count = deque((root, 0) for root in roots), {id(one): one for one in ignored}, 0
+    while pending and count < _MAX_OBJECTS:
+        found, depth = pending.popleft()
+        if id(found) in seen or isinstance(found, _SCALARS) or _is_library(found):
+            continue
+        seen[id(found)] = found
+        if not isinstance(found, FunctionType | MethodType | partial | tuple) and (not filled or items_of(found)):
+            count += 1
+            yield found
+        if depth < _MAX_DEPTH:
+            pending += ((item, depth + 1) for item in _reachable(found))
 
 
 def later_results(model: Model, index: int, step: int, micro_batch: int, outputs: Tensors) -> dict[str, object]:
@@ -99,11 +104,11 @@ def _reachable(found: object) -> Iterator[object]:
         case dict() if "__builtins__" in found:
             pass  # A module's globals are watched, but only the names that a function uses are followed.
         case _:
-            yield from (item for _, item in _items(found))
+            yield from (item for _, item in items_of(found))
             yield from found.__bases__ if isinstance(found, type) else [type(found)]
 
 
-def _items(found: object) -> list[tuple[object, object]]:
+def items_of(found: object) -> list[tuple[object, object]]:
     match found:
         case Tensor():
             return [("version", 0 if found.is_inference() else version_of(found))]

@@ -1,0 +1,16 @@
+# A layer that acted on every 256th call trained on, with other bits after a resume
+
+Severity: wrong answer. Status: fixed.
+
+**How it showed.** A resumed run of 40 steps finished with other weights than the reference, and no spot check had sampled a wrong micro-batch.
+
+**Cause.** The preflight makes only a few calls, and each process has its own count.
+
+**Fix.** The preflight finds the numbers that a pass changes: in attributes, containers, closures, globals, tensors of one element and `itertools.count`, of the layer,
+the data set, `collate` and the loss. It puts a stand-in in each place to learn what the number is compared with or divided by, and runs the pass at those values and at a
+large round one. If a result changes, the job is refused. A count that is only kept, or that decides when to log, is allowed. The trials have a process of their own,
+since a job may hang or crash at some count. A count that acts only together with a rare input, or that Python cannot reach, is left to the spot checks.
+
+**Test.** `tests/preflight/test_hidden_state.py::test_each_is_refused_with_the_layer_and_the_reason`, `tests/preflight/test_hidden_state.py::test_their_sound_twins_are_accepted`
+
+**Cost.** A layer that counts takes one more process and about ten passes for each counter in the preflight, and whatever it logs at such a count is logged then.

@@ -1,0 +1,17 @@
+# A layer that acts on the clock or on a changing file, rarely or only later, is not exact and may go unnoticed
+
+Severity: wrong answer. Status: cannot be fixed.
+
+**How it showed.** It is a documented limit. A layer that doubles its output at one instant in a million passes the preflight, and a spot check samples that micro-batch only by chance.
+
+**Cause.** Such a layer is no function of the job and the step, so no run of it can be exact, and the only remedy is to find it. Until it acts, it cannot be told from a
+sound layer that times itself or logs. Whether a program will ever act on what it reads is undecidable, and the same goes for hidden state that acts only on a rare input.
+
+**Fix.** None. Shifting `time.time` by 32 powers of two, as the check of counters does with counts, found one of four such layers: it missed `from time import time`,
+`datetime.now` and the instant in a million. It would also write false times into a sound job's logs. Refusing every layer that reads a clock would refuse those sound jobs.
+Computing every micro-batch twice would double the cost, and still miss a date or a file on which both copies agree. What remains is the
+[spot checks](../../docs/spot-checks.md), which find a layer that acts often.
+
+**Test.** `tests/preflight/test_hidden_state.py::test_a_layer_that_will_act_on_the_clock_is_refused`, which is expected to fail.
+
+**Cost.** None.

@@ -1,0 +1,97 @@
+"""Refuses a layer whose backward pass is right only in a loop that runs one whole batch at a time."""
+
+import math
+import random
+from contextlib import suppress
+from functools import partial
+
+import numpy
+import torch
+from torch import Tensor
+from torch.autograd.function import BackwardCFunction
+
+from unbroken.errors import JobFailed, Refused
+from unbroken.numerics.batches import data_order, load_batch
+from unbroken.numerics.model import Model
+from unbroken.numerics.relations import edges_below
+from unbroken.numerics.tensors import Tensors
+from unbroken.preflight.checks.layers import check_repeatable
+from unbroken.preflight.checks.single_graph import backward_in_graph, copies, forward_in_graph
+from unbroken.preflight.checks.sketches import sketch
+from unbroken.preflight.profiling.passes import LayerRunner
+
+
+def check_overlap(
+    model: Model, index: int, runner: LayerRunner, second_inputs: Tensors, expected: str, passes: int
+) -> None:
+    """Puts up to `passes` forward passes between a pass's halves, as a pipeline does. Its hash must stay `expected`."""
+    if not (passes := min(passes, data_order(model.job).micro_batches - 1)):
+        return
+    try:
+        if runner.overlapped(second_inputs, passes).digest == expected:
+            return
+        error = ""
+    except JobFailed as raised:
+        try:
+            runner.forward_only(second_inputs)
+        except JobFailed:  # The second micro-batch fails by itself, which step 1 will report.
+            return
+        error = f"\n{raised}"
+    with suppress(JobFailed):  # The overlap need not be to blame.
+        check_repeatable(model, index, {expected, runner.again().digest})
+    raise Refused(
+        f"{model.name(index)} cannot be made exact: its backward pass gives other results if the next micro-batch's "
+        "forward pass comes first, as it does in a pipeline. It, or the loss after it, keeps something for the "
+        "backward pass in an attribute or a buffer that the next call overwrites. Keep that in a local variable of "
+        f"`forward`, which a hook can read, or in `ctx.save_for_backward`.{error}"
+    )
+
+
+def check_no_injected_gradient(model: Model, index: int, inputs: Tensors) -> None:
+    """Gradients of zero must stay zero. What a function adds of its own would be divided by the step's count too."""
+    culprits: list[str] = []
+    leaves = copies(inputs)
+
+    def note(name: str, results: Tensors, incoming: Tensors) -> None:
+        if all(sketch(t).norm == 0 for t in incoming) and any(map(_is_nonzero, results)):
+            culprits.append(name)
+
+    with suppress(JobFailed):
+        at_an_end = index in (0, len(model.job.layers) - 1)
+        batch = load_batch(model, data_order(model.job), 1, 0) if at_an_end else None
+        arguments = batch.inputs if batch and index == 0 else [t if t is None else t.clone() for t in leaves]
+        outputs, _ = forward_in_graph(model, index, arguments, batch, 1, 0)
+        roots = [(t.grad_fn, t.output_nr) for t in outputs if t is not None and t.grad_fn is not None]
+        custom = {node for node, _ in edges_below(*roots) if isinstance(node, BackwardCFunction)}
+        for node in custom:
+            node.register_hook(partial(note, node.name().removesuffix("Backward")))
+        if custom and _backward_draws(model, outputs):
+            culprits.clear()  # It adds noise, and no loss.
+    # An auxiliary loss with the weight 0 reaches nothing.
+    arrives = any(_is_nonzero(t.grad) for t in (*leaves, *model.layers[index].parameters()) if t is not None)
+    model.layers[index].zero_grad()
+    if culprits and arrives:
+        raise Refused(
+            f"{model.name(index)} would not train as in a plain PyTorch loop: the backward pass of {culprits[0]} adds "
+            "a gradient of its own, as for an auxiliary loss. The backward pass starts from the summed loss, and all "
+            "gradients are then divided by the count, which would weaken that one. Return the auxiliary loss in the "
+            "tuple of outputs, and add it, times the count, to the sum in `loss`."
+        )
+
+
+def _is_nonzero(gradient: Tensor | None) -> bool:
+    """Zero times an infinite derivative is not finite, and proves nothing."""
+    return 0 < sketch(gradient).norm < math.inf
+
+
+def _backward_draws(model: Model, outputs: Tensors) -> bool:
+    """Runs a backward pass from gradients of zero, and returns whether it drew random numbers."""
+    with model.calls("", "", "backward", 1, 0):
+        first = next_draws()
+    backward_in_graph(model, outputs, is_loss=True, scale=0.0, step=1, micro_batch=0)
+    return next_draws() != first
+
+
+def next_draws() -> tuple[float, ...]:
+    """One number from each global generator."""
+    return torch.rand(()).item(), random.random(), numpy.random.random()

@@ -1,0 +1,135 @@
+"""Refuses a layer that acts on a count of its calls, without waiting for the call on which it would.
+
+Each process has its own count, which starts again at a resume. So a pass is run with other values of every number that
+a pass changes. A count that is only kept, or that decides when to log, changes no result and is allowed.
+"""
+
+import itertools
+import math
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from types import CellType
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from unbroken.errors import JobFailed, Refused
+from unbroken.numerics.model import Model
+from unbroken.numerics.tensors import Tensors
+from unbroken.preflight.profiling.passes import LayerRunner, build_layer
+from unbroken.preflight.spot_checks.side_effects import items_of, reachable_state
+from unbroken.torch_private import backward_hooks
+
+_MOST_COUNTERS, _MOST_OPERANDS = 16, 16
+_ROUND = 2**10 * 3**2 * 5**4
+"""A number of calls that most periods divide, and that is beyond most warm-ups."""
+
+
+@dataclass(frozen=True)
+class _Number:
+    """A place that holds a number."""
+
+    name: str
+    value: float
+    write: Callable[[Any], object]
+
+
+def numbers(model: Model, index: int) -> dict[tuple[int, object], _Number]:
+    """The numbers that a layer's pass can reach, with those of the data set and the loss if it calls them."""
+    job, found = model.job, {}
+    roots: list[object] = [*model.layers[index].modules(), job.layers[index]]
+    roots += map(backward_hooks, model.layers[index].parameters())
+    roots += [job.dataset, job.collate, job.loss] if index in (0, len(job.layers) - 1) else []
+    with suppress(Exception):  # Any object of the job's may object to being looked at. The nearest come first.
+        for holder in reachable_state(roots, filled=True):
+            for key, item in items_of(holder):
+                if isinstance(item, int | float | Tensor | itertools.count) and (number := _number(holder, key, item)):
+                    found[id(holder), key] = number
+    return found
+
+
+def changed(before: dict[tuple[int, object], _Number], after: dict[tuple[int, object], _Number]) -> list[Any]:
+    """The keys of the numbers that differ."""
+    return [key for key, number in after.items() if key in before and abs(number.value - before[key].value) > 0]
+
+
+def check_counters(model: Model, index: int, inputs: Tensors) -> None:
+    """Takes an empty model. Run it in a process of its own, since it leaves the counters changed."""
+    build_layer(model, index)
+    runner = LayerRunner(model, index, inputs)
+    runner.update(runner.first().step)  # A gate that starts at zero could hide the effect.
+    before, expected = numbers(model, index), runner.again().digest
+    after = numbers(model, index)
+    for key in changed(before, after)[:_MOST_COUNTERS]:
+        counter = after[key]
+        for value in _telling_values(counter, counter.value - before[key].value, runner):
+            with suppress(JobFailed, OverflowError, RuntimeError):  # The value may be out of its range.
+                counter.write(value)
+                if runner.again().digest != expected:
+                    raise _acts_on(model, index, counter.name, value)
+        counter.write(counter.value)
+
+
+def _telling_values(counter: _Number, increment: float, runner: LayerRunner) -> list[float]:
+    """Values from which one pass reaches each number that the layer compares the counter with, or divides it by."""
+    operands: set[float] = set()
+    with suppress(JobFailed):
+        counter.write(_spy(counter.value, operands))
+        runner.again()
+    targets = [*sorted(operands - {increment}, key=abs)[-_MOST_OPERANDS:], 0, _ROUND * increment]
+    values = [target + offset for target in targets for offset in (-increment, 0, increment)]
+    return [type(counter.value)(value) for value in dict.fromkeys(values) if math.isfinite(value)]
+
+
+def _spy(value: float, operands: set[float]) -> float:
+    """A number that adds to `operands` whatever it, or a number computed from it, is combined with."""
+
+    def noting(name: str) -> Callable[[Any, Any], Any]:
+        def method(self: Any, other: Any) -> Any:
+            operands.update([other] if type(other) in (int, float) else [])
+            result = getattr(kind, name)(self, other)
+            return spying(result) if type(result) is kind else result
+
+        return method
+
+    kind = type(value)
+    names = (f"__{name}__" for name in ("eq", "ne", "lt", "le", "gt", "ge", "add", "sub", "mod", "floordiv", "truediv"))
+    spying = type(kind.__name__, (kind,), {name: noting(name) for name in names} | {"__hash__": kind.__hash__})
+    return spying(value)  # type: ignore[no-any-return]
+
+
+def _number(holder: Any, key: Any, item: object) -> _Number | None:
+    name = key if isinstance(key, str) and not isinstance(holder, CellType) else "a variable"
+    if (write := _writer(holder, key)) is None:
+        return None
+    if type(item) is Tensor and item.numel() == 1 and not (item.requires_grad or item.is_complex()):
+        with suppress(RuntimeError):  # It has no plain memory.
+            return _Number(name, item.item() + 0, lambda value: write(torch.full_like(item, value)))
+    if type(item) is itertools.count and (text := repr(item)[len("count(") : -1]).isdecimal():
+        return _Number(name, int(text), lambda value: write(map(type(value), itertools.count(value))))
+    return _Number(name, item, write) if type(item) is int or (type(item) is float and math.isfinite(item)) else None
+
+
+def _writer(holder: Any, key: Any) -> Callable[[Any], object] | None:
+    match holder:
+        case CellType():
+            return partial(setattr, holder, "cell_contents")
+        case dict() if key in holder:
+            return partial(holder.__setitem__, key)
+        case list() if isinstance(key, int):
+            return partial(holder.__setitem__, key)
+        case type():
+            return partial(setattr, holder, key)
+    attributes = getattr(holder, "__dict__", None)
+    return partial(attributes.__setitem__, key) if isinstance(attributes, dict) and key in attributes else None
+
+
+def _acts_on(model: Model, index: int, name: str, value: float) -> Refused:
+    return Refused(
+        f"{model.name(index)} cannot be made exact: each call changes {name}, and when that is {value} the layer, or "
+        "the data set or loss next to it, gives other results. Each worker keeps its own count, which starts again at "
+        "a resume. Decide by the input, or draw from the global generators, which are seeded for every call."
+    )

@@ -1,0 +1,86 @@
+"""Refuses a layer whose evaluation depends on its earlier calls, or changes how it trains.
+
+A worker runs only some of the micro-batches, and one that has just resumed has run none.
+"""
+
+import gc
+from contextlib import suppress
+
+import torch
+from torch import Tensor
+
+from unbroken.errors import JobFailed, Refused
+from unbroken.numerics.batches import data_order, load_batch
+from unbroken.numerics.evaluation import eval_mode
+from unbroken.numerics.model import Model
+from unbroken.numerics.tensors import Tensors
+from unbroken.preflight.checks.sketches import outputs_digest
+from unbroken.preflight.profiling.passes import LayerRunner, build_layer
+from unbroken.torch_private import tree_leaves, tree_map_only
+
+
+def check_evaluation(model: Model, index: int, inputs: Tensors, second_inputs: Tensors) -> None:
+    def refuse_unless(equal: bool, reason: str) -> None:
+        if not equal:
+            raise Refused(f"{model.name(index)} cannot be made exact: {reason}")
+
+    with suppress(JobFailed):  # The layer need not cope with training inputs in eval mode.
+        _rebuild(model, index)
+        training = _train(model, index, inputs)
+        weights = {name: t.clone() for state in model.layer_states.values() for name, t in state.weights().items()}
+        expected = _evaluate(model, index, inputs)
+
+        _rebuild(model, index)
+        for state in model.layer_states.values():
+            state.load_weights(weights)
+        del weights
+        refuse_unless(
+            _evaluate(model, index, inputs) == expected,
+            "in eval mode its output depends on earlier training passes, as with running statistics. Each worker sees "
+            "other micro-batches. Compute the output from the input and the parameters alone.",
+        )
+        if data_order(model.job).micro_batches > 1:
+            _evaluate(model, index, second_inputs, micro_batch=1)
+        refuse_unless(
+            _evaluate(model, index, inputs) == expected,
+            "in eval mode its output depends on earlier micro-batches, as with a state that is carried along. "
+            "Each worker evaluates other micro-batches, so start afresh in each.",
+        )
+
+        _rebuild(model, index)
+        _evaluate(model, index, inputs)
+        refuse_unless(
+            _train(model, index, inputs) == training,
+            "it trains differently after an evaluation, which a worker that has resumed did not run. Change nothing in "
+            "eval mode that a training pass reads.",
+        )
+        refuse_unless(
+            _evaluate(model, index, inputs) == expected,
+            "in eval mode its output depends on earlier evaluations, as with a cached copy of a weight. Compute that "
+            "in each forward pass, or drop it in a training pass.",
+        )
+
+
+def _rebuild(model: Model, index: int) -> None:
+    model.keep(())
+    gc.collect()
+    build_layer(model, index)
+
+
+def _train(model: Model, index: int, inputs: Tensors) -> str:
+    """Runs one pass and an update, and returns the hash of the pass."""
+    runner = LayerRunner(model, index, inputs)
+    runner.update((first := runner.first()).step)
+    for trainable in (trainable for state in model.layer_states.values() for trainable in state.trainables):
+        trainable.parameter.detach().mul_(0.5)  # The first learning rate may be 0.
+    return first.digest
+
+
+def _evaluate(model: Model, index: int, inputs: Tensors, micro_batch: int = 0) -> str:
+    """The hash of the layer's outputs in eval mode."""
+    arguments = inputs if index else load_batch(model, data_order(model.job), 1, micro_batch).inputs
+    name, layer = f"the forward pass of {model.name(index)}", model.layers[index]
+    with model.calls(name, "in an evaluation", "evaluate", index, micro_batch), eval_mode(layer):
+        output = layer(*tree_map_only(Tensor, Tensor.clone, arguments))
+    tensors = tuple(t for t in tree_leaves(output) if isinstance(t, Tensor) and t.layout == torch.strided)
+    return outputs_digest(tensors, {})

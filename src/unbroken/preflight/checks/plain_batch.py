@@ -1,0 +1,42 @@
+"""Loads a micro-batch for the plain loop.
+
+This shares no code with numerics/batches.py on purpose: a mistake that both made would pass the comparison.
+"""
+
+from typing import Any
+
+from torch import Tensor
+from torch.utils.data import default_collate
+
+from unbroken.numerics.batches import Batch
+from unbroken.numerics.data_order import DataOrder
+from unbroken.numerics.model import Model
+from unbroken.numerics.relations import batch_relations
+from unbroken.torch_private import tree_leaves, tree_map_only
+
+
+def plain_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> Batch:
+    """What a DataLoader would give, with a worker's seeds. A tensor that occurs twice stays one tensor."""
+    job, when = model.job, f"at step {step}"
+    indices, examples = [], []
+    for position in order.positions(step, micro_batch):
+        indices.append(index := order.example(position))
+        with model.calls("the data set", f"{when}, on example {index}", "example", position):
+            examples.append(job.dataset[index])
+    with model.calls("collate", f"{when}, on examples {indices}", "collate", step, micro_batch):
+        inputs, target = (job.collate or default_collate)(examples)
+    copies = {id(t): _transfer(model, t) for t in tree_leaves((inputs, target)) if isinstance(t, Tensor)}
+    inputs, target = tree_map_only(Tensor, lambda t: copies[id(t)], (inputs, target))
+    relations = batch_relations([t for t in tree_leaves((inputs, target)) if isinstance(t, Tensor)], inputs)
+    arguments: tuple[Any, ...] = (inputs,)
+    if isinstance(inputs, tuple | list) and any(isinstance(item, Tensor) for item in inputs):
+        arguments = tuple(inputs)
+    return Batch(arguments, target, tuple(indices), relations=relations)
+
+
+def _transfer(model: Model, tensor: Tensor) -> Tensor:
+    """The tensor's copy on the device. Its graph is the data set's own affair, and may serve other batches too."""
+    source = tensor.detach().requires_grad_(tensor.requires_grad and model.device.revision >= 2)
+    copy = source.to(model.device.torch_device, copy=True)
+    vars(copy).update(vars(tensor))
+    return copy

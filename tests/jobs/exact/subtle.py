@@ -1,0 +1,300 @@
+"""Jobs that train in a plain loop, in ways that are easy to get wrong. Some cannot be exact, and must be refused."""
+
+import itertools
+import os
+import time
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import numpy
+import torch
+from torch import Tensor, nn
+from torch.nn import functional
+from torch.utils.checkpoint import checkpoint
+from torch.utils.data import default_collate
+
+from unbroken import Job
+from unbroken.numerics.digests import keyed
+
+WIDTH, CALLS, PENALTIES = 4, 0, []
+Forward = Callable[["Layer", Tensor], Any]
+
+
+class Layer(nn.Linear):
+    """Passes its output through `then`."""
+
+    def __init__(self, then: Forward | None = None) -> None:
+        torch.manual_seed(1)
+        super().__init__(WIDTH, WIDTH)
+        self.then, self.calls, self.kept = then, 0, None
+        self.ticks, self.ring = itertools.count(1), [None, None]
+        self.register_buffer("number", torch.ones(()), persistent=False)
+
+    def forward(self, x: Tensor, *rest: Tensor) -> Any:
+        h = super().forward(x).tanh()
+        return self.then(self, h, *rest) if self.then else h
+
+
+# Gradients
+
+
+class Checkpointed(Layer):
+    def forward(self, x: Tensor) -> Any:
+        return checkpoint(super().forward, x, use_reentrant=True)
+
+
+def collate_with_gradient(examples: list[Any]) -> Any:
+    inputs, targets = default_collate(examples)
+    return inputs.requires_grad_(), targets
+
+
+class Table(nn.Module):
+    """Looks up rows or single elements, by the signs of its input. It has no dense gradient from `sparse_from` on."""
+
+    def __init__(self, elements: bool, sparse_from: float = -100) -> None:
+        super().__init__()
+        torch.manual_seed(2)
+        self.weight, self.elements, self.sparse_from = nn.Parameter(torch.randn(16, WIDTH)), elements, sparse_from
+
+    def forward(self, x: Tensor) -> Tensor:
+        ids, sparse = (x * 5).long() % 16, bool(x.max() > self.sparse_from)
+        if self.elements:
+            return self.weight.gather(0, ids, sparse_grad=sparse)
+        return functional.embedding(ids[:, 0], self.weight, sparse=sparse)
+
+
+class Lazy(torch.optim.SGD):
+    """Decays only the rows that a sparse gradient has."""
+
+    def step(self) -> None:
+        for parameter in self.param_groups[0]["params"]:
+            parameter.data[parameter.grad.coalesce().indices()[0] if parameter.grad.is_sparse else ...] *= 0.9
+        super().step()
+
+
+def wide_gradients(dtype: torch.dtype) -> nn.Module:
+    layer = Layer()
+    layer.weight.grad_dtype = dtype
+    return layer
+
+
+def by_hand(named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
+    def check(*_: object) -> None:
+        assert all(p.grad is None or p.grad.dtype == p.grad_dtype for _, p in named)
+
+    optimizer = torch.optim.SGD([p for _, p in named], lr=0.1)
+    optimizer.register_step_pre_hook(check)
+    return optimizer
+
+
+class Injects(torch.autograd.Function):
+    @staticmethod
+    def forward(context: Any, h: Tensor, loss: Tensor) -> Tensor:
+        return h.clone()
+
+    @staticmethod
+    def backward(context: Any, gradient: Tensor) -> tuple[Tensor, Tensor]:
+        return gradient, torch.ones(())
+
+
+class Noisy(torch.autograd.Function):
+    @staticmethod
+    def forward(context: Any, h: Tensor) -> Tensor:
+        return h.clone()
+
+    @staticmethod
+    def backward(context: Any, gradient: Tensor) -> Tensor:
+        return gradient + 0.01 * torch.randn_like(gradient)
+
+
+def injects(layer: Layer, h: Tensor) -> Tensor:
+    return Injects.apply(h, h.square().mean())
+
+
+# What a forward pass keeps for its backward pass
+
+
+def keeps_in_attribute(layer: Layer, h: Tensor) -> Tensor:
+    layer.kept = h.detach().abs().mean()
+    h.register_hook(lambda gradient: gradient * layer.kept)
+    return h
+
+
+def keeps_in_variable(layer: Layer, h: Tensor) -> Tensor:
+    layer.kept = kept = h.detach().abs().mean()
+    h.register_hook(lambda gradient: gradient * kept)
+    return h
+
+
+def keeps_in_buffer(layer: Layer, h: Tensor) -> Tensor:
+    return h * layer.number.copy_(h.detach().mean())
+
+
+def keeps_through_numpy(layer: Layer, h: Tensor) -> Tensor:
+    numpy.copyto(layer.number.numpy(), h.mean().item())
+    return h * layer.number
+
+
+def keeps_in_ring(layer: Layer, h: Tensor) -> Tensor:
+    slot = layer.calls = 1 - layer.calls
+    layer.ring[slot] = h.detach().abs().mean()
+    h.register_hook(lambda gradient: gradient * layer.ring[slot])
+    return h
+
+
+# Counters
+
+
+def counting(acts: Callable[[Any], Any], count: Callable[[Layer], Any] | None = None) -> Forward:
+    def forward(layer: Layer, h: Tensor) -> Tensor:
+        layer.calls += 1
+        return h * 2 if acts(count(layer) if count else layer.calls) else h
+
+    return forward
+
+
+def count_globally(layer: object) -> int:
+    global CALLS
+    CALLS += 1
+    return CALLS
+
+
+def only_in_background(calls: int) -> bool:
+    """Logs now and then, and crashes once. Neither changes a result."""
+    if calls % 100 == 0:
+        print(calls, file=open(os.devnull, "w"))  # noqa: SIM115
+    if calls == 12345:
+        os._exit(1)
+    return False
+
+
+class Curriculum(list[Any]):
+    def __getitem__(self, index: Any) -> Any:
+        x, y = super().__getitem__(index)
+        return x * (2 if count_globally(None) > 10**5 else 1), y
+
+
+# Others
+
+
+def sometimes_injects() -> nn.Module:
+    """The builder's seed decides, and makes the fifth such layer of a model the first that injects."""
+    chosen = torch.initial_seed() == keyed(0, "build", 5)
+    layer = Layer(lambda layer, h: injects(layer, h) if layer.chosen else h)
+    layer.chosen = chosen
+    return layer
+
+
+def sends_gradient(layer: Layer, h: Tensor) -> Tensor:
+    """Leaves an auxiliary loss whose value is 0, so that only its gradient shows."""
+    PENALTIES.append(h.sum() - h.sum().detach())
+    return h
+
+
+def takes_gradient(layer: Layer, h: Tensor) -> Tensor:
+    return h + (PENALTIES.pop() if PENALTIES else 0)
+
+
+def solves(layer: Layer, h: Tensor) -> Tensor:
+    matrix = torch.randn(40, 20)
+    return h * torch.linalg.lstsq(matrix, matrix.sum(1, keepdim=True) + h.mean()).solution.mean()
+
+
+# Evaluations
+
+
+def running_scale(layer: Layer, h: Tensor) -> Tensor:
+    if layer.training:
+        layer.number.lerp_(h.detach().abs().mean(), 0.1)
+    return h if layer.training else h / layer.number
+
+
+def carries(layer: Layer, h: Tensor) -> Tensor:
+    layer.kept = None if layer.training else h.mean() + (layer.kept or 0)
+    return h + (layer.kept or 0)
+
+
+def remembers_evaluation(layer: Layer, h: Tensor) -> Tensor:
+    layer.kept = layer.kept or not layer.training
+    return h / 2 if layer.kept and layer.training else h
+
+
+def caches(layer: Layer, h: Tensor) -> Tensor:
+    if layer.training or layer.kept is None:
+        layer.kept = None if layer.training else layer.bias.clone()
+    return h + (layer.bias if layer.training else layer.kept)
+
+
+def around(then: Forward, **changes: Any) -> dict[str, Any]:
+    return {"layers": [Layer, partial(Layer, then), Layer], **changes}
+
+
+def examples() -> list[tuple[Tensor, Tensor]]:
+    x = torch.randn(32, WIDTH, generator=torch.Generator().manual_seed(0))
+    x[20, 1] = 50
+    return list(zip(x, x.roll(1, 1).sin(), strict=True))
+
+
+def two_outputs(dtype: torch.dtype, use: Callable[[Tensor], Tensor]) -> dict[str, Any]:
+    first = partial(Layer, lambda _, h: (h, (2 * h).to(dtype)))
+    return {"layers": [first, partial(Layer, lambda _, h, other: h + use(other))]}
+
+
+EVALUATED = {"eval_dataset": examples()[:8], "eval_every": 1}
+LAZY = {"optimizer": lambda named: Lazy([p for _, p in named], lr=0.1)}
+TRAINED: dict[str, dict[str, Any]] = {
+    "a batch that requires a gradient": {"layers": [Checkpointed] * 2 + [Layer], "collate": collate_with_gradient},
+    "sparse rows": {"layers": [partial(Table, elements=False), Layer], **LAZY},
+    "sparse elements": {
+        "layers": [partial(Table, elements=True)],
+        "optimizer": lambda named: torch.optim.SparseAdam([p for _, p in named], lr=0.1),
+    },
+    "a wider type of gradient": {"layers": [partial(wide_gradients, torch.float64), Layer], "optimizer": by_hand},
+    "a sparse gradient of an input": two_outputs(
+        torch.float32, lambda t: t.gather(1, torch.zeros(len(t), 1, dtype=torch.long), sparse_grad=True)
+    ),
+    "a gradient with no memory": two_outputs(torch.bfloat16, lambda t: t.sgn().float()),
+    "a value kept in a variable": around(keeps_in_variable),
+}
+ACCEPTED = TRAINED | {
+    "noise in a backward pass": around(lambda _, h: Noisy.apply(h)),
+    "an injected loss with the weight 0": around(lambda _, h: Injects.apply(h, 0 * h.mean())),
+    "least squares": around(solves),
+    "a count that changes no result": around(counting(only_in_background)),
+    "a cache that training drops": around(caches, **EVALUATED),
+}
+REFUSED = {
+    "an injected loss": around(injects),
+    "an injected loss in the last layer": {"layers": [Layer, partial(Layer, injects)]},
+    "an injected loss in one of many like layers": {"layers": [sometimes_injects] * 8},
+    "a value kept in an attribute": around(keeps_in_attribute),
+    "a value kept in a buffer": around(keeps_in_buffer),
+    "a value kept through NumPy": around(keeps_through_numpy),
+    "a value kept in a ring": around(keeps_in_ring),
+    "a count with a period": around(counting(lambda calls: calls % 257 == 131)),
+    "a count with one special value": around(counting(lambda calls: calls == 777_777)),
+    "a count with a threshold": around(counting(lambda calls: calls // 1000 > 50)),
+    "a count in a global": around(counting(lambda calls: 5000 < calls < 5100, count_globally)),
+    "a count in a tensor": around(counting(lambda calls: calls % 500 == 0, lambda layer: layer.number.add_(1))),
+    "a count in an iterator": around(counting(lambda calls: calls == 4321, lambda layer: next(layer.ticks))),
+    "a count in the data set": {"layers": [Layer], "dataset": Curriculum(examples())},
+    "an evaluation with running statistics": around(running_scale, **EVALUATED),
+    "an evaluation that carries a state": around(carries, **EVALUATED),
+    "an evaluation that changes training": around(remembers_evaluation, **EVALUATED),
+}
+OTHERS = {
+    "a gradient that turns sparse": {"layers": [partial(Table, False, sparse_from=10), Layer], **LAZY},
+    "a rare look at the clock": around(lambda _, h: h * 2 if time.time_ns() % 10**12 == 123 else h),
+    "a gradient through a global": {"layers": [partial(Layer, sends_gradient), Layer, partial(Layer, takes_gradient)]},
+}
+
+
+def job(case: str, steps: int = 6) -> Job:
+    usual = {
+        "dataset": examples(),
+        "loss": lambda output, target: ((output - target).square().sum(), len(target)),
+        "optimizer": lambda named: torch.optim.SGD([p for _, p in named], lr=0.1),
+    }
+    chosen = (ACCEPTED | REFUSED | OTHERS)[case]
+    return Job(**usual | chosen, global_batch=8, micro_batch=2, steps=steps, shuffle=False)

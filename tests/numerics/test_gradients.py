@@ -1,0 +1,80 @@
+"""Unusual gradients reach the optimizer as in a plain loop, and those that the integer sum loses get a warning."""
+
+import dataclasses
+import runpy
+from pathlib import Path
+
+import pytest
+import torch
+from torch import nn
+
+from tests.numerics.test_meaning import assert_plain
+from tests.support import plain_loop
+from tests.support.harness import sets, unbroken
+from tests.support.inprocess import load, path, train
+from unbroken import Job
+from unbroken.device.interface import default_device
+from unbroken.errors import JobFailed, Refused
+from unbroken.numerics import batches, reference
+from unbroken.numerics.model import empty_model
+from unbroken.preflight.checks.comparison import compare
+from unbroken.preflight.checks.plain_loop import Variant, run_isolated, run_plain_loop
+
+
+@pytest.mark.parametrize("case", runpy.run_path(str(path("subtle")))["TRAINED"])
+def test_it_trains_as_the_plain_loop_does(case: str) -> None:
+    assert_plain(load("subtle", case=case))
+
+
+@pytest.mark.filterwarnings("ignore:None of the inputs have requires_grad")
+@pytest.mark.parametrize("case", ["a batch that requires a gradient", "sparse rows", "sparse elements"])
+def test_a_run_of_the_first_revision_keeps_its_arithmetic(case: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(default_device(), "revision", 1)
+    job = load("subtle", case=case)
+    assert plain_loop.disagreements(train(job)[0], plain_loop.train(job)) != []
+
+
+def test_a_gradient_that_turns_sparse_later_stops_the_run_unless_the_optimizer_cannot_tell() -> None:
+    job = load("subtle", case="a gradient that turns sparse")
+    with pytest.raises(JobFailed, match=r"at step 3, on micro-batch 2: 0\.weight of layer 0 got a kind of sparse"):
+        train(job)
+    assert_plain(dataclasses.replace(job, optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.1)))
+
+
+def test_workers_spot_checks_and_replay_keep_a_gradient_sparse_too(tmp_path: Path) -> None:
+    job = path("subtle"), *sets(case="sparse rows", steps=20), "--json"
+    run = unbroken("run", *job, "--dir", tmp_path, "--workers", 2, "--max-stages", 1)
+    curve = [bits[:3] for bits in run.bits().values()]
+    assert plain_loop.disagreements(curve, plain_loop.train(load("subtle", case="sparse rows", steps=20))) == []
+    unbroken("replay", tmp_path, "--step", 3, "--from-save", 0)
+
+
+@pytest.mark.filterwarnings("ignore:None of the inputs have requires_grad")
+def test_the_plain_loop_does_not_share_a_mistake_in_loading_a_batch(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(batches, "_copy", lambda tensor, device: tensor.detach().clone())
+    job, layers = load("subtle", case="a batch that requires a gradient"), range(3)
+    ((plain, inputs),) = run_plain_loop(empty_model(job), [layers], Variant())
+    with pytest.raises(Refused, match="got another gradient"):
+        compare(job, plain, run_isolated(empty_model(job), layers, inputs), ())
+
+
+@pytest.mark.parametrize(
+    ("rows", "columns", "micro_batch", "small_from"),
+    [(1024, 3, 1024, 0), (2048, 4, 64, 0), (256, 4, 64, 192)],
+    ids=["whole columns", "few rows in a micro-batch", "only in the last micro-batch"],
+)
+def test_lost_elements_get_a_warning(rows: int, columns: int, micro_batch: int, small_from: int) -> None:
+    weights = torch.ones(rows, columns)
+    weights[small_from:, 1:] = 1e-18
+    job = Job(
+        layers=[lambda: nn.Embedding(rows * 8, columns)],
+        dataset=list(enumerate(weights)),
+        loss=lambda output, target: ((output * target).sum(), len(target)),
+        optimizer=lambda named: torch.optim.Adam(named, eps=1e-30),
+        global_batch=rows,
+        micro_batch=micro_batch,
+        steps=4,
+        shuffle=False,
+    )
+    *_, last = (step.beyond_range() for step, *_ in reference.train(empty_model(job)))
+    assert int(last.split("%")[0].split()[-1]) == pytest.approx(100 * (weights < 1).float().mean().item(), abs=5)

@@ -1,0 +1,45 @@
+"""A layer that is right only in a loop with one process and one batch at a time is refused, and its twin is not."""
+
+import re
+import runpy
+
+import pytest
+
+from tests.support.inprocess import load, path, probe
+from tests.support.preflight import outcomes
+from unbroken.errors import Refused
+
+SUBTLE = runpy.run_path(str(path("subtle")))
+REASONS = {
+    "an injected loss": r"layer [15] \(Layer\) .* Injects adds a gradient of its own.*tuple of outputs",
+    "a value kept": r"layer 1 \(Layer\) .* if the next micro-batch's forward pass comes first.*local variable",
+    "a count": r"layer \d \(Layer\) .* each call changes (calls|CALLS|number|ticks), and when that is",
+    "an evaluation with running": r"layer 1 \(Layer\) .* depends on earlier training passes",
+    "an evaluation that carries": r"layer 1 \(Layer\) .* depends on earlier micro-batches",
+    "an evaluation that changes": r"layer 1 \(Layer\) .* trains differently after an evaluation",
+}
+
+
+def test_each_is_refused_with_the_layer_and_the_reason() -> None:
+    def is_right(case: str, status: int, message: str) -> bool:
+        (reason,) = (reason for start, reason in REASONS.items() if case.startswith(start))
+        return status == 2 and bool(re.search(reason, message, re.DOTALL))
+
+    found = outcomes(path("subtle"), {case: {"case": case} for case in SUBTLE["REFUSED"]})
+    assert {case: one for case, one in found.items() if not is_right(case, *one)} == {}
+
+
+def test_a_gradient_through_a_global_is_found_in_a_model_that_no_process_can_hold() -> None:
+    ((status, message),) = outcomes(path("subtle"), {"": {"case": "a gradient through a global"}}, 1 << 20).values()
+    assert status == 2 and re.search(r"layer 2 \(Layer\) .* gives 0\.\w+ a gradient that does not pass", message)
+
+
+@pytest.mark.xfail(reason="No check can find it: see journal/bugs/layer-reads-the-clock.md.", strict=True)
+def test_a_layer_that_will_act_on_the_clock_is_refused() -> None:
+    with pytest.raises(Refused):
+        probe(load("subtle", case="a rare look at the clock"))
+
+
+def test_their_sound_twins_are_accepted() -> None:
+    found = outcomes(path("subtle"), {case: {"case": case} for case in SUBTLE["ACCEPTED"]})
+    assert {case: one for case, one in found.items() if one != (0, "")} == {}
