@@ -660,3 +660,9 @@ argument `timed`, since every step is now timed.
 |---|---|
 | `tests/jobs/flaky.py` does not raise for the start-up check of the data, as it already did not for the preflight's sample | That check now loads the whole first epoch, and would use up the errors that the steps are meant to meet. The test's assertions are the same. |
 | `test_edited_resume.py` deletes `fingerprints/` in the case "held-out 2", and in the test without hashes of the data | Those edits are now refused before the run starts (`tests/agent/test_data_check.py`). Without the folder, as in an older run, they reach the check of recomputed steps, with the same assertions. |
+
+## An optimizer's attributes are saved
+
+Three optimizers of the tests counted their updates in a plain attribute, to stand for state that a checkpoint loses: `Forgetful` and `LooksAhead` in
+`tests/jobs/exact/faulty.py`, and `Forgetful` in `tests/jobs/late.py`. Such a count is now saved, so those jobs became exact. They now count in a global,
+with the same periods, and the tests' assertions are unchanged. `train` in `tests/support/inprocess.py` now also makes the preflight's comparison with the whole model's optimizer.

@@ -21,6 +21,9 @@ the optimizer is tried on miniature copies of its parameters (`preflight/checks/
 gradients change an update, or if a copy that was saved and loaded continues differently. `tests/numerics/test_meaning.py` compares every
 optimizer of `torch.optim` but LBFGS with a single optimizer in a plain loop.
 
+That missed what depends on which other parameters there are. So the layers' optimizers are now also compared with one for the whole model
+(`preflight/checks/whole_optimizer.py`), and are cut out of that one if their settings differ (`numerics/planned_optimizer.py`).
+
 We save `state` and `param_groups` ourselves. `Optimizer.load_state_dict` casts state to its parameter's type, which
 loses bits, and `state_dict` numbers the parameters where we need names.
 
@@ -48,7 +51,7 @@ A separate process also returns all its memory when it ends, and can be given a 
 | Two updates, a checkpoint and a third update find state that a checkpoint loses. | Lookahead with its count in an attribute, and a `StepLR` behind a hook, passed, and had other bits after a resume. | Any optimizer but PyTorch's own without hooks also gets 53 updates on each side of a checkpoint. |
 | Every key of `state` is a parameter. | An optimizer with a count in `state["k"]` was refused, and told to keep it in `state`. | Other keys are saved too. |
 | A dictionary in an optimizer's state can be saved with its keys sorted. | An optimizer that takes the oldest entry first continues differently if the keys come back sorted. | Keys keep their order (`27e7ea0`). Only a parameter group's settings are sorted. |
-| The order of `state` itself does not matter. | It is the order of the parameters' first gradients. An optimizer that drew noise in that order, with one parameter that got its first gradient late, had other bits after a resume. | For any optimizer but PyTorch's own, the order is saved if it differs from that of the parameter groups. We first compared it with the layer's order. A review found that groups made from sets then gave replicas different hashes. They still do if a parameter also gets its first gradient late. |
+| The order of `state` itself does not matter. | It is the order of the parameters' first gradients. An optimizer that drew noise in that order, with one parameter that got its first gradient late, had other bits after a resume. | For any optimizer but PyTorch's own, the order is saved if it differs from that of the parameter groups. We first compared it with the layer's order. A review found that groups made from sets then gave replicas different hashes. So what is saved is now in which update each key arrived. |
 | A layer's state is its parameters and buffers. | An export lacked what `get_extra_state` returns, and did not load with `strict=True`. | Extra state is hashed and saved like a buffer (`numerics/extra_state.py`). |
 | Layers of the same form can share everything that was measured of them. | A block with noise on its gradients, among blocks without, was found to give other bits when its backward pass is split. It then took over the other blocks' times, was split all the same, and the run differed from its reference. | That finding stays with the layer. The gradient of a weight with a hook is never deferred. |
 | A layer changes nothing outside itself. | Found by reading: a builder that sets the default dtype or a precision would affect only the layers that share its process. | Nine such settings are compared before and after. |

@@ -40,8 +40,9 @@ class Job:
         and gradient are the sum over the global batch divided by the total count (or by 1, if that is 0).
         Example: `lambda output, target: (cross_entropy(output, target, reduction="sum"), len(target))`
     optimizer: `(list of (name, parameter)) -> Optimizer`
-        Called once for each layer and each tied weight that has trainable parameters. They are named as in
-        `nn.Sequential(*layers)`. A parameter that got no gradient is skipped, as in PyTorch.
+        Called for each layer and each tied weight that has trainable parameters. They are named as in
+        `nn.Sequential(*layers)`. Where that gives other settings than one call for the whole model, the list also
+        has stand-ins for all other parameters. A parameter that got no gradient is skipped, as in PyTorch.
         Example: `lambda named: torch.optim.AdamW([p for _, p in named], lr=1e-3)`
     global_batch: int
         Examples per optimizer step, over all workers together. It does not change when workers join or fail.

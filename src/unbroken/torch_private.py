@@ -82,6 +82,10 @@ def is_persistent(module: nn.Module, buffer: str) -> bool:
     return buffer not in module._non_persistent_buffers_set
 
 
+OPTIMIZER_FLAGS = ("_opt_called", "_need_device_dtype_check_for_fused", "_warned_capturable_if_run_uncaptured")
+"""Attributes that PyTorch itself changes in an optimizer's first update. They only decide on checks and warnings."""
+
+
 def tracks_statistics(module: nn.Module) -> bool:
     """Whether the module is a batch or instance norm that updates running statistics."""
     return isinstance(module, batchnorm._NormBase) and module.training and module.track_running_stats

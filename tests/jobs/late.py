@@ -68,14 +68,15 @@ class Mixer(nn.Linear):
         return y
 
 
-class Forgetful(torch.optim.SGD):
-    """It counts its updates in an attribute that no checkpoint has."""
+UPDATES: dict[torch.optim.Optimizer, int] = {}
 
-    updates = 0
+
+class Forgetful(torch.optim.SGD):
+    """It counts its updates in a global, which no checkpoint has."""
 
     def step(self) -> None:
-        self.updates += 1
-        for parameter in self.param_groups[0]["params"] if self.updates > 120 else ():
+        UPDATES[self] = UPDATES.get(self, 0) + 1
+        for parameter in self.param_groups[0]["params"] if UPDATES[self] > 120 else ():
             parameter.grad.mul_(0.5)
         super().step()
 

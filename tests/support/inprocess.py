@@ -7,6 +7,9 @@ from tests.support.plain_loop import Curve
 from unbroken.job import Job, load_job
 from unbroken.numerics import reference
 from unbroken.numerics.model import Model, empty_model
+from unbroken.numerics.optimizer_plan import OptimizerPlan
+from unbroken.numerics.planned_optimizer import with_plan
+from unbroken.preflight.checks.whole_optimizer import check_whole_optimizer
 from unbroken.preflight.profiling.probe import Activations, LayerProbe, probe_layer
 
 
@@ -27,7 +30,20 @@ def probe(job: Job, thorough: bool = False) -> list[LayerProbe]:
     return probes
 
 
+def _preflight(job: Job) -> tuple[Job, list[LayerProbe]]:
+    probes = probe(job)
+    if whole_model := check_whole_optimizer(empty_model(job), [one.parameters for one in probes]):
+        probes = probe(with_plan(job, OptimizerPlan(whole_model)))
+    return with_plan(job, OptimizerPlan(whole_model, probes[-1].unsaved_attributes)), probes
+
+
+def planned(job: Job) -> Job:
+    """Probes the job, and returns it with the optimizers that the preflight would give it."""
+    return _preflight(job)[0]
+
+
 def train(job: Job) -> tuple[Curve, Model]:
-    probes, model = probe(job), empty_model(job)
+    job, probes = _preflight(job)
+    model = empty_model(job)
     model.sparse_dims = probes[-1].sparse_dims
     return [(v.loss, v.grad_norm, v.count) for *_, v in reference.train(model)], model

@@ -10,9 +10,12 @@ from unbroken.checkpoint.catalog import read_shard
 from unbroken.checkpoint.manifest import Manifest, damaged
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import Shard
+from unbroken.device.host import tensor_digest
 from unbroken.device.interface import get_device
+from unbroken.errors import Refused
 from unbroken.numerics.digests import digest
-from unbroken.numerics.state import State
+from unbroken.numerics.names import describe_state
+from unbroken.numerics.state import DTYPES, EXTRA, State
 from unbroken.numerics.tensors import dense
 
 SHARD_BYTES = 16 << 20
@@ -73,12 +76,45 @@ def write_shard(store: Store, path: str, data: bytes, contents: Contents) -> Sha
 def read_tensors(store: Store, shard: Shard) -> dict[str, torch.Tensor]:
     data = read_shard(store, shard)
     try:
-        tensors = safetensors.torch.load(data)
+        tensors = _decode(data)
     except (safetensors.SafetensorError, KeyError, RuntimeError, ValueError):
         raise damaged(shard.path, "is not a safetensors file") from None
     if set(tensors) != {name for names in shard.tensors.values() for name in names}:
         raise damaged(shard.path, "does not hold the tensors that the manifest lists")
     return tensors
+
+
+def _decode(data: bytes) -> State:
+    """`safetensors.torch.load` knows fewer types than `save` writes."""
+    tensors = {}
+    for name, entry in safetensors.deserialize(data):
+        dtype, shape = DTYPES[entry["dtype"]], entry["shape"]
+        if dtype == torch.float4_e2m1fn_x2:  # The file counts numbers, and PyTorch counts pairs of them.
+            shape = [*shape[:-1], *(size // 2 for size in shape[-1:])]
+        flat = torch.frombuffer(entry["data"], dtype=dtype) if entry["data"] else torch.empty(0, dtype=dtype)
+        tensors[name] = flat.reshape(shape)
+    return tensors
+
+
+def check_round_trip(states: Mapping[str, State]) -> None:
+    """Takes each tensor through a shard in memory, and refuses the job if one does not come back as it was."""
+    for owner, state in states.items():
+        for name, tensor in state.items():
+            sample = tensor[:1] if tensor.nbytes > SHARD_BYTES else tensor
+            try:
+                ((data, _),) = serialise({owner: {name: sample}})
+                intact = _form(_decode(data)[name]) == _form(sample)
+            except (safetensors.SafetensorError, KeyError, RuntimeError, TypeError, ValueError):
+                intact = False
+            if not intact:
+                raise Refused(
+                    f"A checkpoint cannot hold {name.removeprefix(EXTRA)} of {describe_state(owner)}, which is a "
+                    f"{type(tensor).__name__} of {tensor.dtype}. Keep its contents in plain tensors."
+                )
+
+
+def _form(tensor: torch.Tensor) -> object:
+    return tensor.dtype, tensor.shape, tensor_digest(tensor)
 
 
 def read_layer_states(store: Store, manifest: Manifest, layer_states: Collection[str]) -> Iterator[tuple[str, State]]:

@@ -16,6 +16,8 @@ alters any job's bits needs a new revision, and must leave the older ones as the
    Gradients of float64 parameters below about 1e-292 keep their bits, and do not become 0.
    A batch keeps its `requires_grad`, and any sparse gradient stays sparse for an optimizer that can tell.
    A Hugging Face model keeps a head of its own, and obeys `is_causal`. `linalg.lstsq` is repeatable.
+   An optimizer's state includes its changed attributes and its containers' types. It gets a tied weight under the name
+   in its earliest layer, and is a part of the whole model's optimizer where that makes a difference.
 """
 
 

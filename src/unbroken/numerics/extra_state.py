@@ -11,7 +11,7 @@ from torch import Tensor, nn
 from unbroken.device.host import tensor_digest
 from unbroken.errors import Refused
 from unbroken.numerics.calls import Calls
-from unbroken.numerics.state import EXTRA, State, flatten, read_json, unflatten, write_json
+from unbroken.numerics.state import EXTRA, State, flatten, read_json, storable, unflatten, write_json
 from unbroken.numerics.tensors import dense
 
 KEY = "_extra_state"
@@ -47,7 +47,7 @@ class ExtraState:
         with self._call("get_extra_state"):
             value = self._owners[name].get_extra_state()
         if isinstance(value, Tensor) and value.layout == torch.strided and value.dtype != torch.complex128:
-            return {name: dense(value)}
+            return {name: dense(storable(value, name))}
         tensors: State = {}
         try:
             flat = flatten([value], EXTRA + name, tensors)  # In a list, so that no tensor takes the JSON's name.

@@ -3,11 +3,12 @@
 Layer states are the same in every layout, so no optimizer can tell how the model was cut into stages.
 """
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Container
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from typing import Any
 
-from torch import Tensor, nn
+from torch import nn
 from torch.optim import Optimizer
 
 from unbroken.device.host import tensor_digest
@@ -15,8 +16,9 @@ from unbroken.device.interface import Device, default_device
 from unbroken.numerics import fixed_point
 from unbroken.numerics.digests import Digests, combine
 from unbroken.numerics.extra_state import ExtraState
+from unbroken.numerics.optimizer_state import OptimizerState
 from unbroken.numerics.scheduler_state import SchedulerState
-from unbroken.numerics.state import EXTRA, State, flatten, nested, read_json, savable, storable, unflatten, write_json
+from unbroken.numerics.state import EXTRA, State, read_json, storable, write_json
 
 _SCALES = "grids"
 """The key of the scales in a checkpoint. It is part of the state hash, so it cannot be renamed."""
@@ -57,6 +59,28 @@ class LayerState:
     extra_state: ExtraState | None = None
     scheduler: SchedulerState | None = None
     device: Device = field(default_factory=default_device)
+    unsaved_attributes: Container[str] = frozenset()
+    """See `OptimizerPlan`."""
+    optimizer_state: OptimizerState | None = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.use_optimizer(self.optimizer)
+
+    def use_optimizer(self, optimizer: Optimizer | None) -> None:
+        """Takes an optimizer that has made no update yet."""
+        self.optimizer, self.optimizer_state = optimizer, None
+        if optimizer is not None:
+            trained, revision = {t.name: t.parameter for t in self.trainables}, self.device.revision
+            self.optimizer_state = OptimizerState(self.name, optimizer, trained, self.unsaved_attributes, revision)
+
+    def updating(self) -> AbstractContextManager[None]:
+        """Wraps an update, to learn what it changes in the optimizer."""
+        return self.optimizer_state.updating() if self.optimizer_state else nullcontext()
+
+    @property
+    def has_own_optimizer(self) -> bool:
+        """Whether an update runs the user's code, other than a scheduler."""
+        return self.optimizer_state is not None and self.optimizer_state.attributes is not None
 
     @property
     def _json_name(self) -> str:
@@ -67,8 +91,7 @@ class LayerState:
         """The state as named tensors. These are the live tensors, not copies."""
         tensors = self.extra_state.state() if self.extra_state else {}
         record: dict[str, Any] = {_SCALES: [trainable.scale for trainable in self.trainables]}
-        optimizers = optimizers_within(self.optimizer)
-        record["optimizers"] = [self._record(one, "#" * n, tensors) for n, one in enumerate(optimizers)]
+        record |= self.optimizer_state.record(tensors) if self.optimizer_state else {"optimizers": []}
         if self.scheduler:
             record["scheduler"] = self.scheduler.record(f"{self._json_name}.scheduler", tensors)
         tensors[self._json_name] = write_json(record)
@@ -92,60 +115,16 @@ class LayerState:
         record = read_json(state[self._json_name])
         for trainable, value in zip(self.trainables, record[_SCALES], strict=True):
             trainable.scale = value
-        for optimizer, saved in zip(optimizers_within(self.optimizer), record["optimizers"], strict=True):
-            self._restore(optimizer, saved, state)
+        if self.optimizer_state:
+            self.optimizer_state.restore(record, state)
         if self.scheduler:
             self.scheduler.restore(record["scheduler"], state, self.trainables[0].parameter.device)
 
     def digests(self) -> Digests:
         return hash_states([self], self.device)[0]
 
-    def _record(self, optimizer: Optimizer, suffix: str, tensors: State) -> dict[str, Any]:
-        """An optimizer as JSON, with its tensors moved into `tensors`. `suffix` tells nested optimizers apart."""
-        kept = {f"{EXTRA}{t.name}{suffix}": optimizer.state.get(t.parameter) or None for t in self.trainables}
-        groups = [savable({k: v for k, v in group.items() if k != "params"}) for group in optimizer.param_groups]
-        record = {
-            "state": [flatten(value, name, tensors) for name, value in kept.items()],
-            "groups": flatten(groups, f"{self._json_name}{suffix}.groups", tensors),
-        }
-        # State that belongs to no parameter, such as a count of steps.
-        if common := {key: value for key, value in optimizer.state.items() if not isinstance(key, Tensor)}:
-            record["common"] = flatten(common, f"{self._json_name}{suffix}.common", tensors)
-        # A user's optimizer may iterate over `state`, which is in the order of the parameters' first gradients.
-        if not is_stock(self.optimizer):
-            places = self._places(common)
-            order = [places[key] for key in optimizer.state if key in places]
-            if order != self._usual_order(optimizer, common):
-                record["order"] = order
-        return record
-
-    def _restore(self, optimizer: Optimizer, record: dict[str, Any], tensors: State) -> None:
-        # Optimizer.load_state_dict would cast the state to the parameter's type, which loses bits.
-        device = self.trainables[0].parameter.device
-        optimizer.state.clear()
-        optimizer.state.update(common := unflatten(record.get("common", {}), tensors, device))
-        for trainable, value in zip(self.trainables, record["state"], strict=True):
-            if value is not None:
-                optimizer.state[trainable.parameter] = unflatten(value, tensors, device)
-        keys = list(self._places(common))
-        for place in record.get("order", self._usual_order(optimizer, common)):
-            optimizer.state[keys[place]] = optimizer.state.pop(keys[place], {})
-        for group, values in zip(optimizer.param_groups, unflatten(record["groups"], tensors, device), strict=True):
-            group.update(values)
-
-    def _places(self, common: Mapping[Any, object]) -> dict[Any, int]:
-        """Numbers all keys that an optimizer's `state` may have, in the order in which they are recorded."""
-        return {key: place for place, key in enumerate([*common, *(t.parameter for t in self.trainables)])}
-
-    def _usual_order(self, optimizer: Optimizer, common: Mapping[Any, object]) -> list[int]:
-        """The order of the parameter groups. It is never recorded, since groups made from sets differ by worker."""
-        places = self._places(common)
-        grouped = [parameter for group in optimizer.param_groups for parameter in group["params"]]
-        keys = dict.fromkeys([*common, *grouped, *places])
-        return [places[key] for key in keys if key in common or (key in places and optimizer.state.get(key))]
-
     def _weights(self) -> State:
-        return {name: storable(tensor) for name, tensor in (*self.parameters.items(), *self.buffers().items())}
+        return {name: storable(tensor, name) for name, tensor in (*self.parameters.items(), *self.buffers().items())}
 
 
 def hash_states(layer_states: Collection[LayerState], device: Device) -> list[Digests]:
@@ -157,14 +136,3 @@ def hash_states(layer_states: Collection[LayerState], device: Device) -> list[Di
         Digests(weights=combine({name: own[name] for name in layer_state.parameters}), state=combine(own))
         for layer_state, own in zip(layer_states, hashes, strict=True)
     ]
-
-
-def is_stock(optimizer: object) -> bool:
-    """Whether this is one of PyTorch's own optimizers, with no hook and no scheduler that wraps its `step`."""
-    added = any(name == "step" or (name.endswith("hooks") and value) for name, value in vars(optimizer).items())
-    return type(optimizer).__module__.startswith("torch.optim.") and not added
-
-
-def optimizers_within(optimizer: Optimizer | None) -> list[Optimizer]:
-    """An optimizer and those that it holds, as when Muon takes a layer's matrices and AdamW the rest."""
-    return [] if optimizer is None else nested(optimizer, Optimizer)

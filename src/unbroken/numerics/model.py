@@ -15,8 +15,11 @@ from unbroken.numerics.calls import Calls
 from unbroken.numerics.digests import Digests
 from unbroken.numerics.extra_state import ExtraState
 from unbroken.numerics.input_use import InputUses
-from unbroken.numerics.layer_state import LayerState, Trainable, hash_states, is_stock
+from unbroken.numerics.layer_state import LayerState, Trainable, hash_states
 from unbroken.numerics.names import BUILDING, layer_name
+from unbroken.numerics.names import describe_state as describe_state
+from unbroken.numerics.optimizer_state import is_stock
+from unbroken.numerics.planned_optimizer import NO_PARAMETERS, plan_of
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.numerics.scheduler_state import SchedulerState
 from unbroken.numerics.state import State
@@ -26,6 +29,12 @@ from unbroken.torch_private import is_persistent
 def tie_names(job: Job) -> dict[tuple[int, str], str]:
     """For each use of a tied weight, the name of its layer state: the full name of its first use."""
     return {(i, name): f"{group[0][0]}.{group[0][1]}" for group in job.tied for i, name in group}
+
+
+def plain_names(job: Job) -> dict[str, str]:
+    """For each tied weight's layer state, the name that `named_parameters` gives it: that in its earliest layer."""
+    earliest = {f"{group[0][0]}.{group[0][1]}": min(group, key=lambda use: use[0]) for group in job.tied if group}
+    return {tie: f"{index}.{name}" for tie, (index, name) in earliest.items()}
 
 
 class Model:
@@ -46,7 +55,10 @@ class Model:
         """`JobProfile.sparse_dims`. Set it before building a layer whose gradients will be summed."""
         self.evaluated_at: dict[int, int] = {}
         """The layers whose latest call was an evaluation, with the step that it evaluated."""
+        self.unsaved_attributes = set(plan_of(job).unsaved_attributes)
+        """See `OptimizerPlan`. The preflight adds those that it finds."""
         self._ties = tie_names(job)
+        self._plain_names = plain_names(job) if device.revision >= 2 else {}
 
     def name(self, index: int) -> str:
         return layer_name(index, type(self.layers[index]).__name__)
@@ -79,10 +91,11 @@ class Model:
     def make_optimizer(self, name: str, named: list[tuple[str, nn.Parameter]]) -> Optimizer | None:
         with self.calls(f"{BUILDING} the optimizer for {describe_state(name)}", "at set-up", "optimizer", name):
             try:
-                optimizer = self.job.optimizer(named)
+                optimizer = self.job.optimizer([(self._plain_names.get(full, full), p) for full, p in named])
             except ValueError as error:
                 # The user's function may pick among the parameters, and find none that it wants in this layer state.
-                if "empty parameter list" in str(error):
+                # The preflight makes sure that the whole model's optimizer has none of them either.
+                if NO_PARAMETERS in str(error):
                     return None
                 raise
         if not isinstance(optimizer, Optimizer):
@@ -119,6 +132,20 @@ class Model:
             )
         return SchedulerState(scheduler, optimizer)
 
+    def layer_state_of(
+        self,
+        name: str,
+        parameters: dict[str, nn.Parameter],
+        trainables: list[Trainable],
+        optimizer: Optimizer | None,
+        scheduled: bool,
+    ) -> LayerState:
+        """A layer state with no buffers and one use, which the model does not hold. It takes a new optimizer."""
+        device, unsaved = self.device, self.unsaved_attributes
+        state = LayerState(name, parameters, dict, trainables, optimizer, device=device, unsaved_attributes=unsaved)
+        state.scheduler = self.make_scheduler(name, optimizer) if scheduled else None
+        return state
+
     def step_scheduler(self, layer_state: LayerState, step: int) -> None:
         """Call it after the update of this step."""
         if scheduler := layer_state.scheduler:
@@ -153,6 +180,8 @@ class Model:
         if tie not in self.layer_states:
             built.data = built.data.contiguous()
             self._add_tie(tie, built)
+            if self.layer_states[tie].has_own_optimizer:
+                self._start_from_first_use(tie, built, index)
         kept = self.layer_states[tie].parameters[tie]
         if (kept.shape, kept.dtype) != (built.shape, built.dtype):
             raise Refused(f"The tied weights {tie} and {index}.{name} differ in shape or type.")
@@ -167,13 +196,22 @@ class Model:
                     setattr(owner, attribute, kept)
         return kept
 
+    def _start_from_first_use(self, tie: str, weight: nn.Parameter, built_in: int) -> None:
+        """An optimizer may keep the initial value as a constant, as L2-SP does, which no later load would correct."""
+        first, _, name = tie.partition(".")
+        if int(first) != built_in:
+            initial = dict(self._module(int(first)).named_parameters(remove_duplicate=False)).get(name)
+            if initial is not None and initial.shape == weight.shape:  # If not, the preflight refuses the job.
+                weight.data.copy_(initial.data)
+                self._add_tie(tie, weight)
+
     def _add_tie(self, tie: str, weight: nn.Parameter) -> None:
         # Its other uses may be on other workers, so any matrix may turn out to get only sparse gradients.
         self.layer_states[tie] = self._layer_state(tie, {tie: weight}, sparse={weight} if weight.ndim == 2 else ())
         self.layer_states[tie].uses = sum(other == tie for other in self._ties.values())
 
     def _layer_state(self, name: str, parameters: dict[str, nn.Parameter], sparse: Collection[Tensor]) -> LayerState:
-        """A layer state with no buffers and one use. `sparse` has the parameters whose gradients may be sparse."""
+        """`sparse` has the parameters whose gradients may be sparse."""
         named = [(full_name, p) for full_name, p in parameters.items() if p.requires_grad]
         optimizer = self.make_optimizer(name, list(named)) if named else None
         if isinstance(optimizer, SparseAdam):  # The layer may look rows up without an nn.Embedding.
@@ -185,19 +223,13 @@ class Model:
             dims = self.sparse_dims.get(full_name, int(p in sparse))
             rows = p.shape[:dims].numel() + 1 if dims else 0
             trainables.append(Trainable(full_name, p, rows, layout_matters=may_be_lazy and self.device.revision >= 2))
-        scheduler = self.make_scheduler(name, optimizer)
-        return LayerState(name, parameters, dict, trainables, optimizer, scheduler=scheduler, device=self.device)
+        return self.layer_state_of(name, parameters, trainables, optimizer, scheduled=True)
 
 
 def empty_model(job: Job, announce: Callable[[str], None] | None = None) -> Model:
     """A model that holds no layer yet. `announce` is as in `Calls`."""
     device = default_device()
     return Model(job, Calls(job.seed, device, announce), device)
-
-
-def describe_state(name: str) -> str:
-    """How messages name a layer state."""
-    return f"layer {name}" if name.isdigit() else f"the tied weight {name}"
 
 
 def _buffers(module: nn.Module, index: int) -> State:

@@ -6,3 +6,8 @@ BUILDING = "the builder of"
 
 def layer_name(index: int, kind: str) -> str:
     return f"layer {index} ({kind})"
+
+
+def describe_state(name: str) -> str:
+    """How messages name a layer state."""
+    return f"layer {name}" if name.isdigit() else f"the tied weight {name}"

@@ -19,12 +19,37 @@ State = dict[str, Tensor]
 """Tensors that `nn.Sequential(*layers)` loads have its names for them. Every other name starts with `EXTRA`."""
 EXTRA = "@"
 SCALARS = frozenset([type(None), bool, int, float, str])
+DTYPES = {
+    "BOOL": torch.bool,
+    **{f"I{bits}": getattr(torch, f"int{bits}") for bits in (8, 16, 32, 64)},
+    **{f"U{bits}": getattr(torch, f"uint{bits}") for bits in (8, 16, 32, 64)},
+    **{f"F{bits}": getattr(torch, f"float{bits}") for bits in (16, 32, 64)},
+    "BF16": torch.bfloat16,
+    "C64": torch.complex64,
+    "F8_E4M3": torch.float8_e4m3fn,
+    "F8_E4M3FNUZ": torch.float8_e4m3fnuz,
+    "F8_E5M2": torch.float8_e5m2,
+    "F8_E5M2FNUZ": torch.float8_e5m2fnuz,
+    "F8_E8M0": torch.float8_e8m0fnu,
+    "F4": torch.float4_e2m1fn_x2,
+}
+"""The types that a checkpoint can hold, by their names in a safetensors file."""
+_STORED_DTYPES = frozenset(DTYPES.values())
 _T = TypeVar("_T")
 
 
-def storable(tensor: Tensor) -> Tensor:
-    """safetensors has no complex128, so such a tensor is kept as pairs of float64."""
-    return torch.view_as_real(tensor.detach()) if tensor.dtype == torch.complex128 else tensor.detach()
+def storable(tensor: Tensor, name: str) -> Tensor:
+    """The tensor as a checkpoint holds it. safetensors has no complex128, so that is kept as pairs of float64."""
+    if tensor.dtype == torch.complex128:
+        return torch.view_as_real(tensor.detach())
+    if tensor.dtype not in _STORED_DTYPES or (tensor.dtype == torch.float4_e2m1fn_x2 and not tensor.ndim):
+        owner = name.removeprefix(EXTRA)
+        raise Refused(
+            f"Layer {owner.partition('.')[0]} keeps {owner} as {tensor.dtype}{list(tensor.shape)}, which a checkpoint "
+            "cannot hold. Keep it in a plain type, such as int8 with its scale beside it. If it is a constant, you can "
+            "also register it with persistent=False."
+        )
+    return tensor.detach()
 
 
 def write_json(value: Any) -> Tensor:
@@ -55,9 +80,9 @@ def flatten(value: object, name: str, tensors: State) -> Any:
             pieces = flatten(sparse_pieces(value), name, tensors)
             return {"sparse": pieces, "shape": value.shape, "coalesced": value.is_coalesced()}
         case Tensor(dtype=torch.complex128):
-            return {"complex": flatten(storable(value), name, tensors)}
+            return {"complex": flatten(storable(value, name), name, tensors)}
         case Tensor() if value.layout == torch.strided:
-            tensors[name] = dense(value)
+            tensors[name] = dense(storable(value, name))
             return {"tensor": name, "strides": tensors[name].stride(), "cpu": value.is_cpu}
         case list() | tuple():
             items = [flatten(item, f"{name}.{i}", tensors) for i, item in enumerate(value)]
@@ -97,10 +122,10 @@ def unflatten(value: Any, tensors: State, device: torch.device) -> Any:
 
 def savable(values: Mapping[str, Any]) -> dict[str, Any]:
     """The items that can be flattened, sorted. Others, such as functions, are constants that the job sets again."""
-    return dict(sorted(item for item in values.items() if type(item[1]) in SCALARS or _can_flatten(item[1])))
+    return dict(sorted(item for item in values.items() if type(item[1]) in SCALARS or can_flatten(item[1])))
 
 
-def _can_flatten(value: object) -> bool:
+def can_flatten(value: object) -> bool:
     try:
         flatten(value, "", {})
     except Refused:

@@ -11,6 +11,7 @@ from unbroken.checkpoint.shards import read_tensors
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import Shard
 from unbroken.device.host import tensor_digest
+from unbroken.errors import Refused
 from unbroken.numerics.state import State, storable
 
 
@@ -32,7 +33,7 @@ def _fits(tensor: Tensor, recorded: str) -> bool:
     """`recorded` is like "float32[3, 4] frozen". It is empty for an optimizer's tensors, which have no record."""
     dtype, bracket, shape = recorded.removesuffix(" frozen").partition("[")
     try:
-        expected = storable(torch.empty(json.loads(bracket + shape), dtype=getattr(torch, dtype), device="meta"))
-    except (AttributeError, RuntimeError, TypeError, ValueError):
+        expected = storable(torch.empty(json.loads(bracket + shape), dtype=getattr(torch, dtype), device="meta"), "")
+    except (AttributeError, Refused, RuntimeError, TypeError, ValueError):
         return True
     return (tensor.dtype, tensor.shape) == (expected.dtype, expected.shape)

@@ -18,6 +18,7 @@ from unbroken.numerics.calls import open_job
 from unbroken.numerics.digests import Digests, model_hash
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, describe_state, empty_model
+from unbroken.numerics.planned_optimizer import with_plan
 from unbroken.numerics.reference import build_whole, train
 from unbroken.numerics.step import Step
 from unbroken.observe import history_checks
@@ -83,7 +84,7 @@ def _choose_start(checkpoints: list[int], number: int, from_save: int | None, on
 def _load_model(store: Store, run: RunRecord, file: JobFile, last: int, start: int) -> Model:
     """Loads the model as of step `start`. Refuses a changed job or processor, which would look like corruption."""
     preflight, bits = preflight_in_child(file), read_bits(store)
-    job = open_job(file)
+    job = with_plan(open_job(file), preflight.optimizers)
     if differences := [
         *job_differences(run.job, preflight.job),
         *(bits_differences(bits, preflight.bits) if bits else ()),

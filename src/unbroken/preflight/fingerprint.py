@@ -11,6 +11,7 @@ import msgspec
 from unbroken.device.arithmetic import Arithmetic
 from unbroken.numerics.data_order import DataOrder, Hashed, HeldOut
 from unbroken.numerics.job_file import JobFile
+from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.profile import CallTimes, JobProfile
 
@@ -60,6 +61,8 @@ class PreflightResult(msgspec.Struct, frozen=True):
     rates: RateHashes = RateHashes()
     hashed: Hashed = Hashed.BATCH
     """What the run hashes of a batch. The agent takes it from the run's directory."""
+    optimizers: OptimizerPlan = OptimizerPlan()
+    """Whoever trains the job must first pass it to `with_plan`."""
 
 
 def job_differences(run: JobIdentity, here: JobIdentity) -> Iterator[str]:

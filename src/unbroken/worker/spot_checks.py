@@ -27,8 +27,8 @@ from unbroken.comm.transport import Abandoned, Key, Message, Transport
 from unbroken.device.host import memory_of
 from unbroken.device.interface import get_device
 from unbroken.numerics.digests import keyed
-from unbroken.numerics.layer_state import is_stock
 from unbroken.numerics.names import layer_name
+from unbroken.numerics.optimizer_state import is_stock
 from unbroken.numerics.samples import Named, PassSample, Sample, Sampler, UpdateSample, chosen_micro_batch
 from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import StepResult

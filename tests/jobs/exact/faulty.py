@@ -78,24 +78,24 @@ class Normalised(torch.optim.SGD):
         super().step()
 
 
-class Forgetful(torch.optim.SGD):
-    steps = 0
+UPDATES: dict[torch.optim.Optimizer, int] = {}
+"""Counts that no checkpoint has."""
 
+
+class Forgetful(torch.optim.SGD):
     def step(self) -> None:
-        self.steps += 1
+        UPDATES[self] = UPDATES.get(self, 0) + 1
         for parameter in self.param_groups[0]["params"]:
-            parameter.data -= parameter.grad / self.steps
+            parameter.data -= parameter.grad / UPDATES[self]
 
 
 class LooksAhead(torch.optim.SGD):
     """A checkpoint loses this optimizer's count, which has an effect only in every sixth step."""
 
-    steps = 0
-
     def step(self) -> None:
         super().step()
-        self.steps += 1
-        for parameter in self.param_groups[0]["params"] if self.steps % 6 == 0 else ():
+        UPDATES[self] = UPDATES.get(self, 0) + 1
+        for parameter in self.param_groups[0]["params"] if UPDATES[self] % 6 == 0 else ():
             slow = self.state[parameter].setdefault("slow", parameter.data.clone())
             parameter.data.copy_(slow.lerp_(parameter.data, 0.5))
 

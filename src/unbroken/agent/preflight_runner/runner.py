@@ -20,6 +20,7 @@ from unbroken.agent.fork_client import DataNotReproducible
 from unbroken.agent.preflight_runner.code_pages import BLOCK, Block, map_code, resident_code
 from unbroken.agent.preflight_runner.plain_loop_check import PlainLoopCheck
 from unbroken.agent.preflight_runner.subprocesses import CallLog, NoAnswer, in_child, limit_growth
+from unbroken.checkpoint.shards import check_round_trip
 from unbroken.comm import frames
 from unbroken.errors import JobFailed, Refused
 from unbroken.job import Job
@@ -27,6 +28,8 @@ from unbroken.numerics.batches import data_order, held_out
 from unbroken.numerics.calls import open_job
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, empty_model
+from unbroken.numerics.optimizer_plan import OptimizerPlan, ParameterSpec
+from unbroken.numerics.planned_optimizer import plan_of, with_plan
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.checks import all_rates
 from unbroken.preflight.checks.comparison import allowed_uses, compare_with_probes, layer_groups
@@ -34,6 +37,7 @@ from unbroken.preflight.checks.counters import check_counters
 from unbroken.preflight.checks.dataset import SAMPLING_SECONDS, check_examples, sample_examples
 from unbroken.preflight.checks.layers import check_no_modes
 from unbroken.preflight.checks.lr_schedules import check_learning_rate, check_rate_after_passes, learning_rates
+from unbroken.preflight.checks.whole_optimizer import check_whole_optimizer
 from unbroken.preflight.fingerprint import PreflightResult, bits_differences, example_of, job_differences
 from unbroken.preflight.profiling.assembly import assemble, source_digest
 from unbroken.preflight.profiling.probe import LayerProbe, builder_signature, probe_layer
@@ -55,8 +59,12 @@ class _Probed(msgspec.Struct, frozen=True):
 
 def preflight(file: JobFile, call_timeout: float, memory: int) -> PreflightResult:
     """Profiles and checks a job. `call_timeout` is in seconds, and `memory` is one worker's limit in bytes."""
+    return _preflight(open_job(file, threads=False), file, call_timeout, memory)
+
+
+def _preflight(job: Job, file: JobFile, call_timeout: float, memory: int) -> PreflightResult:
     log, threads = CallLog(), file.arithmetic.threads
-    model = empty_model(open_job(file, threads=False), log.announce)
+    model = empty_model(job, log.announce)
     check_no_modes()
     loaded = psutil.Process().memory_info()
     loop_check = PlainLoopCheck(empty_model(model.job), threads, call_timeout, 2 * memory + _RESERVED_BYTES)
@@ -79,6 +87,10 @@ def preflight(file: JobFile, call_timeout: float, memory: int) -> PreflightResul
                 *others, final = layer_groups(model.job, probes, room)  # The layer that failed has no size yet.
                 loop_check.compare([*others, [*final, len(probes)]])
             raise
+    whole_model = plan_of(job).whole_model or _check_whole_optimizer(job, probes, threads, call_timeout)
+    if whole_model != plan_of(job).whole_model:  # The probes had other optimizers than the run will have.
+        log.close()
+        return _preflight(with_plan(job, OptimizerPlan(whole_model)), file, call_timeout, memory)
     (kernels,) = in_child(lambda: "PyTorch", lambda: [model.device.probe_kernels()], Any, threads, call_timeout, log)
     examples = _hash_examples(model, threads, log)
     plain = loop_check.compare(layer_groups(model.job, probes, room))
@@ -92,7 +104,20 @@ def preflight(file: JobFile, call_timeout: float, memory: int) -> PreflightResul
     profiled = assemble(model, file, probes, kernels, examples, rates, footprint)
     profile = msgspec.structs.replace(profiled.profile, allowed_uses=allowed_uses(probes, plain))
     hashes = _hash_rates(model, probes, threads)
-    return msgspec.structs.replace(profiled, profile=profile, code=code, call_times=log.close(), rates=hashes)
+    plan = OptimizerPlan(whole_model, probes[-1].unsaved_attributes)
+    return msgspec.structs.replace(
+        profiled, profile=profile, code=code, call_times=log.close(), rates=hashes, optimizers=plan
+    )
+
+
+def _check_whole_optimizer(
+    job: Job, probes: list[LayerProbe], threads: int, call_timeout: float
+) -> tuple[ParameterSpec, ...]:
+    with closing(CallLog()) as log:  # A log of its own, since these calls are unlike a step's.
+        check = partial(check_whole_optimizer, empty_model(job, log.announce), [probe.parameters for probe in probes])
+        kind, timeout = tuple[ParameterSpec, ...], call_timeout * len(probes)
+        (whole_model,) = in_child(lambda: "the whole model's optimizer", lambda: [check()], kind, threads, timeout, log)
+    return tuple(whole_model)
 
 
 def _probe_similar(model: Model, probes: list[LayerProbe], before: _Probed | None, memory: int) -> Iterator[_Probed]:
@@ -112,6 +137,8 @@ def _probe_similar(model: Model, probes: list[LayerProbe], before: _Probed | Non
         samples = [(forms, [bytes(frame) for frame in data]) for forms, data in map(frames.pack, (first, second))]
         known = any(other.signature == probe.signature for other in probes)
         code = frozenset() if known else resident_code()
+        if not known:
+            check_round_trip({name: state.state() for name, state in model.layer_states.items()})
         yield _Probed(probe, samples, process.memory_info().shared, code)
         probes.append(probe)
 
@@ -173,7 +200,7 @@ def open_profiled(file: JobFile, profiled: PreflightResult, call_timeout: float,
             differences.append(f"the learning rate of step {step} is another")
         if differences:
             raise Refused(f"A worker cannot start, because the job's files have changed: {differences[0]}.")
-    job = open_job(file)
+    job = with_plan(open_job(file), profiled.optimizers)
     if (data_order(job), held_out(job)) != (profiled.profile.order, profiled.profile.held_out):
         raise Refused("A worker cannot start, because the data set is no longer as long as it was.")
     known = profiled.bits.examples

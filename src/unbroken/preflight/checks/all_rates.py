@@ -13,6 +13,7 @@ from unbroken.errors import JobFailed
 from unbroken.numerics.digests import keyed
 from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.model import Model
+from unbroken.numerics.planned_optimizer import plan_of
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.checks.optimizers import miniature
 
@@ -38,7 +39,8 @@ def learning_rate_hashes(model: Model) -> Iterator[bytes]:
 
 def scheduler_hashes(model: Model, states: Iterable[LayerState], known: Collection[str]) -> dict[str, bytes]:
     """The hash of each step's settings, for each kind of scheduled optimizer that is not `known` yet."""
-    kinds = {_kind(state): state for state in states if state.scheduler}
+    same_groups = bool(plan_of(model.job).whole_model)  # Then every layer has all groups, most of them empty.
+    kinds = {"" if same_groups else _kind(state): state for state in states if state.scheduler}
     return {kind: _scheduled(model, state) for kind, state in kinds.items() if kind not in known}
 
 

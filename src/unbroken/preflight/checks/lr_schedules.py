@@ -12,9 +12,16 @@ import torch
 from torch import nn
 
 from unbroken.errors import JobFailed, Refused
-from unbroken.numerics.layer_state import LayerState, optimizers_within
+from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.model import Model, describe_state
-from unbroken.preflight.checks.optimizers import miniature, with_new_optimizer
+from unbroken.numerics.optimizer_state import optimizers_within
+from unbroken.preflight.checks.optimizers import (
+    cannot_be_exact,
+    kinds_of_gradient,
+    miniature,
+    trial_update,
+    with_new_optimizer,
+)
 
 _DENSE_STEPS = 256
 """Schedules are sampled at every step below this, and at ever wider intervals after it."""
@@ -80,12 +87,47 @@ def check_rate_after_passes(rates: Mapping[int, float], after_passes: Iterable[f
 def check_one_rate(groups: Sequence[tuple[str, float]]) -> None:
     """With `learning_rate`, all parameter `groups` must start at one rate. Each is given as a name and its rate."""
     for name, rate in groups:
-        if not math.isclose(rate, groups[0][1], rel_tol=1e-6):  # One may be a float32 tensor.
+        if not _are_one([groups[0][1], rate]):
             raise Refused(
                 "learning_rate gives every parameter group the same rate, but they start with different ones: "
                 f"{groups[0][1]:g} for {groups[0][0]}, and {rate:g} for {name}. To keep each group's own rate, use "
                 "`lr_scheduler` instead, such as lambda optimizer: LambdaLR(optimizer, factor)."
             )
+
+
+def unreached_by_rate(model: Model, state: LayerState) -> str:
+    """Why the job must be refused, if `learning_rate` does not reach a group of an optimizer that this one holds."""
+
+    def trained_at(rate: float | None, sparse: bool) -> list[torch.Tensor]:
+        trial = miniature(model, state)
+        for step in range(2) if rate and trial.optimizer else ():
+            for group in optimizers_within(trial.optimizer)[0].param_groups:
+                group["lr"] = rate
+            trial_update(model, trial, step, sparse)
+        return [trainable.parameter for trainable in trial.trainables]
+
+    if model.job.learning_rate is None or state.optimizer is None:
+        return ""
+    own = set(map(id, state.optimizer.param_groups))
+    held = [group for one in optimizers_within(state.optimizer)[1:] for group in one.param_groups]
+    apart = {p for group in held if id(group) not in own and group.get("lr") is not None for p in group["params"]}
+    if not apart or _are_one([*initial_rates(state).values(), *learning_rates(model).values()]):
+        return ""  # A constant rate need not reach anything.
+    for sparse in kinds_of_gradient(state):
+        with suppress(JobFailed):  # The optimizer may pass the rate on in its `step`, so only an update can tell.
+            results = [trained_at(rate, sparse) for rate in (None, 0.01, 0.2)]
+            for trainable, start, slow, fast in zip(state.trainables, *results, strict=True):
+                if trainable.parameter in apart and torch.equal(slow, fast) and not torch.equal(slow, start):
+                    return (
+                        f"{cannot_be_exact(state)}: learning_rate sets the rates in its `param_groups`, but it leaves "
+                        f"{trainable.name} to an optimizer with other groups, whose rate would never change. Make "
+                        "`param_groups` the list of the groups of the optimizers that it holds."
+                    )
+    return ""
+
+
+def _are_one(rates: Sequence[float]) -> bool:
+    return all(math.isclose(rate, rates[0], rel_tol=1e-6) for rate in rates)  # One may be a float32 tensor.
 
 
 def scheduled_rates(model: Model, state: LayerState) -> dict[int, float]:
@@ -169,7 +211,7 @@ def _advance(model: Model, state: LayerState, step: int) -> None:
 def _settings(state: LayerState) -> dict[nn.Parameter, str]:
     """For each parameter, the numeric hyperparameters of its group, as text."""
     groups = state.optimizer.param_groups if state.optimizer else []
-    texts = {p: text for group in groups for text in [_numbers(group)] for p in group["params"]}
+    texts = {p: text for group in groups if group["params"] for text in [_numbers(group)] for p in group["params"]}
     return {t.parameter: texts[t.parameter] for t in state.trainables if t.parameter in texts}
 
 

@@ -1,30 +1,38 @@
-"""Checks that an optimizer gives the same result however the model is cut, and wherever the run is resumed."""
+"""Checks that one layer's optimizer updates each parameter by itself, in trials on miniatures of its parameters.
+
+optimizer_resume.py checks that it can be resumed, and whole_optimizer.py compares it with the whole model's.
+"""
 
 import inspect
-import math
 import time
 from collections.abc import Sequence
 from contextlib import suppress
 
 import torch
-from torch import nn
+from torch import Tensor, nn
 
 from unbroken.device.host import tensor_digest
 from unbroken.errors import JobFailed, Refused
-from unbroken.numerics.layer_state import LayerState, Trainable, is_stock
+from unbroken.numerics.layer_state import LayerState, Trainable
 from unbroken.numerics.model import Model, describe_state
+from unbroken.numerics.optimizer_state import optimizers_within
 
-_MINIATURE_SIZE = 4
-_LONG_TRIAL_STEPS = 53
-"""Updates before and after a resume, for an optimizer that may act only now and then. No period divides a prime."""
-_LONG_TRIAL_SECONDS = 1.0
-"""A long trial is given up if its first third takes longer, so that a slow optimizer does not delay the start."""
+MINIATURE_SIZE = 4
+LONG_TRIAL_STEPS = 53
+"""Updates in a trial of an optimizer that may act only now and then. No period divides a prime."""
+LONG_TRIAL_SECONDS = 1.0
+"""A long trial is given up if one part of it takes longer, so that a slow optimizer does not delay the start."""
+HUGE = 1e5
+"""Gradients of this size reach any bound that is meant to clip them."""
+_HUGE_FLOAT16 = 100.0
+"""Its square is still finite. A run never updates with a gradient that is not."""
+_TRIAL_RATE = 0.01
 
 
 def describe_optimizer(states: Sequence[LayerState]) -> str:
     """The class and the hyperparameters of each parameter group. This text is part of the job's fingerprint."""
     return "; ".join(
-        f"{type(state.optimizer).__name__}({', '.join(f'{k}={v}' for k, v in group.items() if _is_plain(v))})"
+        f"{type(state.optimizer).__name__}({', '.join(f'{k}={v}' for k, v in group.items() if is_plain(v))})"
         for state in states
         if state.optimizer is not None
         for group in state.optimizer.param_groups
@@ -32,10 +40,15 @@ def describe_optimizer(states: Sequence[LayerState]) -> str:
     )
 
 
+def cannot_be_exact(state: LayerState) -> str:
+    """How a refusal of this layer state's optimizer begins."""
+    return f"The optimizer {type(state.optimizer).__name__} of {describe_state(state.name)} cannot be made exact"
+
+
 def check_optimizer(model: Model, state: LayerState) -> None:
     if (optimizer := state.optimizer) is None:
         return
-    problem = f"The optimizer {type(optimizer).__name__} of {describe_state(state.name)} cannot be made exact"
+    problem = cannot_be_exact(state)
     closure = inspect.signature(optimizer.step).parameters.get("closure")
     if closure is not None and closure.default is inspect.Parameter.empty:
         raise Refused(f"{problem}: it needs a closure over the whole model. Use a per-parameter optimizer.")
@@ -45,21 +58,22 @@ def check_optimizer(model: Model, state: LayerState) -> None:
             f"{problem}: it trains a parameter that it was not given, which no checkpoint or other worker would "
             "have. Make that parameter part of a layer, such as the last."
         )
-    # An optimizer may take only dense gradients, or only sparse ones, or only its parameters' real sizes. So an error
-    # here proves nothing, and a real error comes again in the first update.
-    for sparse in (False, True) if any(trainable.rows for trainable in state.trainables) else (False,):
+    for sparse in kinds_of_gradient(state):
         with suppress(JobFailed):
             if _couples_parameters(model, state, sparse):
                 raise Refused(
                     f"{problem}: its update of one parameter depends on the others, which may be on other workers. "
                     "Use a per-parameter optimizer, and clip_norm for clipping."
                 )
-        with suppress(JobFailed):
-            if _has_hidden_state(model, state, sparse):
-                raise Refused(
-                    f"{problem}: it keeps state outside `state` and `param_groups`, which a checkpoint would lose. "
-                    "Keep it there, and put a schedule in learning_rate or lr_scheduler."
-                )
+
+
+def kinds_of_gradient(state: LayerState) -> tuple[bool, ...]:
+    """The values of `sparse` to make a trial with.
+
+    An optimizer may take only dense gradients, or only sparse ones, or only its parameters' real sizes. So an error in
+    a trial proves nothing, and a real error comes again in the first update.
+    """
+    return (False, True) if any(trainable.rows for trainable in state.trainables) else (False,)
 
 
 def rehearse_update(model: Model, state: LayerState) -> None:
@@ -67,68 +81,63 @@ def rehearse_update(model: Model, state: LayerState) -> None:
     if state.optimizer is not None:
         with suppress(JobFailed):
             small = miniature(model, state, scheduled=True)
-            _update(model, small, step=0, sparse=False)
+            trial_update(model, small, step=0, sparse=False)
             model.step_scheduler(small, 1)
 
 
-def miniature(model: Model, state: LayerState, copies: int = 1, scheduled: bool = False) -> LayerState:
+def miniature(model: Model, state: LayerState, twins: bool = False, scheduled: bool = False) -> LayerState:
     """A layer state with a tiny corner of each trained parameter, and a new optimizer, for cheap trial updates."""
     trainables = []
-    for real in state.trainables * copies:
-        corner = real.parameter.detach()[(slice(_MINIATURE_SIZE),) * real.parameter.ndim]
-        parameter = nn.Parameter(corner.clone(memory_format=torch.contiguous_format))
-        vars(parameter).update(vars(real.parameter))
-        trainables.append(Trainable(real.name, parameter, real.rows))
-    return with_new_optimizer(model, state.name, trainables, scheduled)
+    for infix in (".", ".twin.") if twins else (".",):  # With one name, a dictionary would keep only the twin.
+        for real in state.trainables:
+            corner = real.parameter.detach()[(slice(MINIATURE_SIZE),) * real.parameter.ndim]
+            parameter = nn.Parameter(corner.clone(memory_format=torch.contiguous_format))
+            vars(parameter).update(vars(real.parameter))
+            trainables.append(Trainable(real.name.replace(".", infix, 1), parameter, real.rows))
+    trial = with_new_optimizer(model, state.name, trainables, scheduled)
+    return trial if scheduled else with_trial_rates(trial)
 
 
 def with_new_optimizer(model: Model, name: str, trainables: list[Trainable], scheduled: bool = False) -> LayerState:
     named = [(trainable.name, trainable.parameter) for trainable in trainables]
-    optimizer = model.make_optimizer(name, named)
-    scheduler = model.make_scheduler(name, optimizer) if scheduled else None
-    return LayerState(name, dict(named), dict, trainables, optimizer, scheduler=scheduler)
+    return model.layer_state_of(name, dict(named), trainables, model.make_optimizer(name, named), scheduled)
 
 
-def _is_plain(value: object) -> bool:
-    return all(map(_is_plain, value)) if isinstance(value, tuple) else isinstance(value, int | float | str)
+def with_trial_rates(trial: LayerState) -> LayerState:
+    """Raises rates that would hide an update. A job may start with 0, and leave the rate to its schedule."""
+    for optimizer in optimizers_within(trial.optimizer):
+        for group in optimizer.param_groups:
+            if isinstance(rate := group.get("lr"), int | float | Tensor) and float(rate) < _TRIAL_RATE:
+                group["lr"] = torch.full_like(rate, _TRIAL_RATE) if isinstance(rate, Tensor) else _TRIAL_RATE
+    return trial
+
+
+def trial_update(model: Model, state: LayerState, step: int, sparse: bool, scales: Sequence[float] = ()) -> None:
+    """One optimizer step on random gradients, which depend only on `step`. `scales` multiply them."""
+    with model.calls(f"the update of {describe_state(state.name)}", "at step 1", "check", step):
+        for trainable, scale in zip(state.trainables, scales or [1.0] * len(state.trainables), strict=True):
+            set_gradient(trainable, torch.rand_like(trainable.parameter), scale, sparse)
+        if state.optimizer is not None:
+            with state.updating():
+                state.optimizer.step()
+
+
+def set_gradient(trainable: Trainable, values: Tensor, scale: float, sparse: bool) -> None:
+    gradient = values * (min(scale, _HUGE_FLOAT16) if values.dtype == torch.float16 else scale)
+    trainable.parameter.grad = gradient.to_sparse(1) if sparse and trainable.rows else gradient
+
+
+def is_plain(value: object) -> bool:
+    return all(map(is_plain, value)) if isinstance(value, tuple) else isinstance(value, int | float | str)
 
 
 def _couples_parameters(model: Model, state: LayerState, sparse: bool) -> bool:
     """Gives each parameter a twin, so that even a lone parameter has others, and varies only the twins' gradients."""
-    count, end = len(state.trainables), time.monotonic() + _LONG_TRIAL_SECONDS / 2
-    trials = {twin_scale: miniature(model, state, copies=2) for twin_scale in (1.0, -30.0)}
-    for step in range(3 if is_stock(trials[1.0].optimizer) else _LONG_TRIAL_STEPS):
+    count, end = len(state.trainables), time.monotonic() + LONG_TRIAL_SECONDS / 2
+    trials = {twin_scale: miniature(model, state, twins=True) for twin_scale in (1.0, -30.0, HUGE)}
+    for step in range(LONG_TRIAL_STEPS if state.has_own_optimizer else 3):
         for twin_scale, trial in trials.items():
-            _update(model, trial, step, sparse, [1.0] * count + [twin_scale] * count)
+            trial_update(model, trial, step, sparse, [1.0] * count + [twin_scale] * count)
         if step >= 2 and time.monotonic() > end:
             break
     return len({tuple(tensor_digest(t.parameter) for t in trial.trainables[:count]) for trial in trials.values()}) > 1
-
-
-def _has_hidden_state(model: Model, state: LayerState, sparse: bool) -> bool:
-    def resume_differs(steps_before: int, steps_after: int, timeout: float = math.inf) -> bool:
-        uninterrupted, resumed, end = miniature(model, state), miniature(model, state), time.monotonic() + timeout
-        for step in range(steps_before):
-            if time.monotonic() > end:
-                return False
-            _update(model, uninterrupted, step, sparse)
-        resumed.load(uninterrupted.state())
-        for trial in (uninterrupted, resumed):
-            for step in range(steps_before, steps_before + steps_after):
-                _update(model, trial, step, sparse)
-        return uninterrupted.digests() != resumed.digests()
-
-    if resume_differs(2, 1):
-        return True
-    stock = is_stock(miniature(model, state).optimizer if state.scheduler else state.optimizer)
-    return not stock and resume_differs(_LONG_TRIAL_STEPS, _LONG_TRIAL_STEPS, _LONG_TRIAL_SECONDS)
-
-
-def _update(model: Model, state: LayerState, step: int, sparse: bool, scales: Sequence[float] = ()) -> None:
-    """One optimizer step on random gradients, which depend only on `step`. `scales` multiply them."""
-    with model.calls(f"the update of {describe_state(state.name)}", "at step 1", "check", step):
-        for trainable, scale in zip(state.trainables, scales or [1.0] * len(state.trainables), strict=True):
-            gradient = torch.rand_like(trainable.parameter) * scale
-            trainable.parameter.grad = gradient.to_sparse(1) if sparse and trainable.rows else gradient
-        if state.optimizer is not None:
-            state.optimizer.step()

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 
+from unbroken.errors import Refused
 from unbroken.job import Job
 from unbroken.numerics.batches import data_order, held_out
 from unbroken.numerics.digests import digest
@@ -37,6 +38,8 @@ def assemble(
         rates = summed_rates([probe.scheduled_rates for probe in probes])
     else:
         check_one_rate([(f"{g} of {name}", rate) for name, p in by_name.items() for g, rate in p.initial_rates.items()])
+        for reason in (reason for probe in probes for reason in probe.unreached_by_rate):
+            raise Refused(reason)
     aliases = {alias: name for probe in probes for alias, name in probe.aliases.items()}
     layers, ties, held = layer_profiles(probes, job.layers), _ties(job, probes), held_out(job)
     profile = JobProfile(layers, ties, data_order(job), job.steps, job.clip_norm, aliases, footprint, held)

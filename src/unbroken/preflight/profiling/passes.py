@@ -86,7 +86,7 @@ class LayerRunner:
                     continue
                 # This use of a tied weight may give a sparse gradient, or none, where all uses together give a dense
                 # one. Try that with a new optimizer, since the old one may have kept some of the failed update.
-                state.optimizer = model.make_optimizer(name, list(state.parameters.items()))
+                state.use_optimizer(model.make_optimizer(name, list(state.parameters.items())))
                 for view in step.views_of(name):
                     view.sum.add(torch.zeros_like(view.trainable.parameter), self._index, 0)
             step.apply(_UNCLIPPED, only=[name])

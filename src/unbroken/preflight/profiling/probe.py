@@ -13,6 +13,7 @@ from unbroken.numerics.accumulator import UnexpectedlySparse
 from unbroken.numerics.digests import combine, digest
 from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.model import Model
+from unbroken.numerics.optimizer_plan import ParameterSpec
 from unbroken.numerics.state import SCALARS
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight.checks import counters
@@ -20,9 +21,17 @@ from unbroken.preflight.checks import layers as checks
 from unbroken.preflight.checks.all_rates import scheduler_hashes
 from unbroken.preflight.checks.backward import check_no_injected_gradient, check_overlap
 from unbroken.preflight.checks.evaluation import check_evaluation
-from unbroken.preflight.checks.lr_schedules import check_scheduler, initial_rates, scheduled_rates, summed_rates
+from unbroken.preflight.checks.lr_schedules import (
+    check_scheduler,
+    initial_rates,
+    scheduled_rates,
+    summed_rates,
+    unreached_by_rate,
+)
+from unbroken.preflight.checks.optimizer_resume import check_miniature_resume, check_real_resume
 from unbroken.preflight.checks.optimizers import check_optimizer, describe_optimizer
 from unbroken.preflight.checks.sketches import outputs_digest
+from unbroken.preflight.checks.whole_optimizer import parameter_specs
 from unbroken.preflight.profile import Cost, LayerProfile
 from unbroken.preflight.profiling.passes import LayerRunner, PassMeasurement, build_layer, forward_second_micro_batch
 
@@ -61,6 +70,11 @@ class LayerProbe(msgspec.Struct, frozen=True):
     """The learning rate that each parameter group starts with."""
     scheduled_rates: dict[int, float]
     """Samples of `lr_scheduler` by step, summed over the layer's parameter groups."""
+    unreached_by_rate: list[str]
+    """Reasons to refuse `learning_rate`, unless the groups' different rates are a plainer one."""
+    parameters: list[ParameterSpec]
+    unsaved_attributes: frozenset[str]
+    """As in `OptimizerPlan`, for this layer and all before it."""
     schedules: dict[str, bytes] = {}
     """The `scheduler_hashes` that no earlier layer had."""
     sparse_dims: dict[str, int] = {}
@@ -76,6 +90,7 @@ def probe_layer(
 
     If enough `earlier` layers had the same signature, this layer gets only the pass and the update that its hash needs.
     """
+    model.unsaved_attributes |= earlier[-1].unsaved_attributes if earlier else set()
     model.sparse_dims = earlier[-1].sparse_dims if earlier else {}
     while True:
         try:
@@ -86,8 +101,10 @@ def probe_layer(
                 raise
             model.sparse_dims = {**model.sparse_dims, found.parameter: found.sparse_dim}
         model.keep(())
-    if model.job.eval_dataset is not None and sum(p.signature == probe.signature for p in earlier) < FULL_PROBES:
-        check_evaluation(model, index, *inputs)
+    if sum(p.signature == probe.signature for p in earlier) < FULL_PROBES:
+        check_real_resume(model, index)
+        if model.job.eval_dataset is not None:
+            check_evaluation(model, index, *inputs)
     return probe, outputs
 
 
@@ -103,10 +120,12 @@ def _probe(
         fresh_digest = checks.check_rebuild(model, index, second_inputs)
         for state in list(model.layer_states.values()):
             check_optimizer(model, state)
+            check_miniature_resume(model, state)
             check_scheduler(model, state)
     states = list(model.layer_states.values())
     optimizer, initial = describe_optimizer(states), checks.state_hashes(model)
     rates = {group: rate for state in states for group, rate in initial_rates(state).items()}
+    unreached = [] if typical else [reason for state in states if (reason := unreached_by_rate(model, state))]
 
     runner = LayerRunner(model, index, inputs)
     passes = [first := runner.first()]
@@ -150,6 +169,9 @@ def _probe(
         scheduler="; ".join(state.scheduler.describe() for state in states if state.scheduler),
         initial_rates=rates,
         scheduled_rates=summed_rates([scheduled_rates(model, state) for state in states]),
+        unreached_by_rate=unreached,
+        parameters=parameter_specs(model, index),
+        unsaved_attributes=frozenset(model.unsaved_attributes),
         schedules=scheduler_hashes(model, states, known={kind for probe in earlier for kind in probe.schedules}),
         sparse_dims=dict(model.sparse_dims),
         counts=not typical and _check_updated(model, index, runner, (inputs, second_inputs)),

@@ -164,7 +164,7 @@ class Recomputer:
         what = f"the update of {describe_state(sample.layer_state)} by the optimizer {kind}"
         if layer_state.digests().state != sample.after:
             return f"{what} and its learning rate, at step {sample.result.step}"
-        if type(layer_state.optimizer).__module__.startswith("torch.optim."):
+        if not layer_state.has_own_optimizer:
             return ""
         with suppress(JobFailed):  # An optimizer need not cope with a parameter that is added behind its back.
             if len({_weights_hash(self._apply_update(sample, tensors, twin)) for twin in (1.0, -30.0)}) > 1:

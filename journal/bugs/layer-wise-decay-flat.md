@@ -1,0 +1,13 @@
+# Layer-wise decay gave every layer the full rate
+
+Severity: wrong answer. Status: fixed.
+
+**How it showed.** `optimizer` took the model's depth from its list. The losses were up to 60% from the plain loop's.
+
+**Cause.** Each layer's list had only that layer.
+
+**Fix.** As for [layers that were never trained](layers-never-trained.md). A function that chooses by layer on purpose is told apart, since for the whole model it loses a setting that some layer has. A rate that is computed from the widest parameter in the list looks the same, and is still computed for each layer.
+
+**Test.** `tests/preflight/test_whole_optimizer.py::test_a_recipe_trains_as_in_the_plain_loop`, `tests/preflight/test_whole_optimizer.py::test_an_earlier_run_that_trained_wrongly_is_refused`, `tests/preflight/test_whole_optimizer.py::test_an_optimizer_may_choose_by_its_layer`
+
+**Cost.** Each layer's optimizer keeps the whole model's groups, most of them empty, and hashes their settings.

@@ -1,0 +1,13 @@
+# A resume lost what an optimizer kept in plain attributes
+
+Severity: wrong answer. Status: fixed.
+
+**How it showed.** Lookahead with a period of 128, and a low-rank basis in a layer of 36 MiB, had other weights after a resume, with exit 0.
+
+**Cause.** Only `state` and `param_groups` were saved. The preflight's trials were too short and too small to notice, and spot checks skip large layers.
+
+**Fix.** Each real update is wrapped in fingerprints of the attributes, and whatever changes becomes part of the layer state (`numerics/optimizer_attributes.py`). The run stops if that cannot be saved. The preflight leaves out attributes that differ by worker and have no effect, and tries one resume at the real size.
+
+**Test.** `tests/checkpoint/test_optimizer_state.py::test_a_new_or_a_used_optimizer_resumes_with_the_same_bits`, `tests/checkpoint/test_optimizer_state.py::test_the_run_stops_at_the_update_that_first_changes_what_cannot_be_saved`, `tests/checkpoint/test_optimizer_state.py::test_an_earlier_run_whose_checkpoints_lack_state_is_refused`
+
+**Cost.** Constant attributes are hashed twice in each update. An earlier run is refused if such an attribute has an effect.

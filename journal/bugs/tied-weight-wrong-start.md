@@ -1,0 +1,13 @@
+# An optimizer that copied a tied weight saw another initial value on a later stage
+
+Severity: crash or hang. Status: fixed.
+
+**How it showed.** L2-SP failed at step 1 on two stages, with hashes that differed.
+
+**Cause.** The optimizer was made from the value that this stage's builder gave the weight.
+
+**Fix.** Unless the optimizer is PyTorch's own, the weight first gets its value from the layer of its first use.
+
+**Test.** `tests/preflight/test_whole_optimizer.py::test_the_optimizer_of_a_tied_weight_sees_its_initial_value_on_every_stage`
+
+**Cost.** Such a stage builds that layer once, and drops it again.

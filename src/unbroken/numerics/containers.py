@@ -1,0 +1,114 @@
+"""Turns the containers that `flatten` would reject, or would bring back as another type, into ones that it keeps.
+
+A named tuple that came back from a checkpoint as a plain tuple would fail the first update after every resume.
+"""
+
+from collections import Counter, OrderedDict, defaultdict, deque
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy
+import torch
+from torch import Tensor
+
+from unbroken.errors import Refused
+from unbroken.numerics.state import SCALARS
+
+_KIND = "@kind"
+_SEQUENCES: dict[str, Any] = {"set": set, "frozenset": frozenset, "Size": torch.Size}
+_MAPPINGS: dict[str, Any] = {"dict": dict, "OrderedDict": OrderedDict, "Counter": Counter}
+_FACTORIES: dict[str, Any] = {"None": None} | {kind.__name__: kind for kind in (int, float, list, dict, set, deque)}
+_MAX_DEPTH = 24
+"""A container that is nested deeper than this is taken to hold itself."""
+
+
+class Unsavable:
+    """Stands for a value that must not be saved. `flatten` refuses it."""
+
+
+def to_plain(value: Any, stand_ins: Mapping[int, object], depth: int = 0) -> Any:
+    """Tensors are not copied, and unknown objects stay as they are. `stand_ins` replaces objects, by their `id`."""
+
+    def each(items: Any) -> list[Any]:
+        return [to_plain(item, stand_ins, depth + 1) for item in items]
+
+    kind = type(value)
+    if kind in SCALARS:
+        return value
+    if id(value) in stand_ins or depth > _MAX_DEPTH:
+        return stand_ins.get(id(value), Unsavable())
+    match value:
+        case Tensor(is_meta=True):  # Made for a stand-in: see planned_optimizer.py.
+            return {_KIND: "meta", "of": list(value.shape), "dtype": value.dtype}
+        case numpy.ndarray() | numpy.generic() if value.dtype.kind in "biufc" and value.dtype.itemsize <= 8:
+            return {_KIND: "array" if isinstance(value, numpy.ndarray) else "number", "of": torch.tensor(value)}
+        case tuple() if hasattr(kind, "_fields"):
+            return {_KIND: "named tuple", "of": each(value), "name": _full_name(kind)}
+        case _ if kind in _SEQUENCES.values():
+            items = each(value)
+            return {_KIND: kind.__name__, "of": items if kind is torch.Size else sorted(items, key=repr)}
+        case list() | tuple():
+            return each(value) if isinstance(value, list) else tuple(each(value))
+        case deque():
+            return {_KIND: "deque", "of": each(value), "limit": value.maxlen}
+        case defaultdict() if value.default_factory in _FACTORIES.values():
+            factory = getattr(value.default_factory, "__name__", "None")
+            return {_KIND: "defaultdict", "of": each(value.items()), "factory": factory}
+        case dict() if kind in (OrderedDict, Counter) or _KIND in value or not set(map(type, value)) <= {str, int}:
+            return {_KIND: kind.__name__ if kind in _MAPPINGS.values() else "dict", "of": each(value.items())}
+        case dict():
+            return dict(zip(value, each(value.values()), strict=True))
+    return value
+
+
+def references_to(parameters: Sequence[Tensor]) -> dict[int, object]:
+    """Stand-ins with which a parameter, as a key or a value, comes back as itself and not as a copy."""
+    return {id(parameter): {_KIND: "parameter", "of": place} for place, parameter in enumerate(parameters)}
+
+
+def from_plain(value: Any, parameters: Sequence[Tensor]) -> Any:
+    """The inverse of `to_plain` with `references_to(parameters)`. It imports nothing, and runs no code of the job."""
+    match value:
+        case list() | tuple():
+            return type(value)(from_plain(item, parameters) for item in value)
+        case dict():
+            fields = {key: from_plain(item, parameters) for key, item in value.items()}
+            return _rebuild(fields, parameters) if _KIND in fields else fields
+    return value
+
+
+def _rebuild(fields: dict[str, Any], parameters: Sequence[Tensor]) -> Any:
+    content = fields["of"]
+    match fields[_KIND]:
+        case "parameter":
+            return parameters[content]
+        case "meta":
+            return torch.empty(content, dtype=fields["dtype"], device="meta")
+        case "array":
+            return content.numpy()
+        case "number":
+            return content.numpy()[()]
+        case "named tuple":
+            return tuple.__new__(_named_tuple(fields["name"]), content)
+        case "deque":
+            return deque(content, fields["limit"])
+        case "defaultdict":
+            return defaultdict(_FACTORIES[fields["factory"]], content)
+        case kind if kind in _MAPPINGS:
+            return _MAPPINGS[kind](dict(content))
+        case kind:
+            return _SEQUENCES[kind](content)
+
+
+def _named_tuple(name: str) -> Any:
+    kinds: list[type] = [tuple]
+    for kind in kinds:
+        kinds += type.__subclasses__(kind)
+    for kind in reversed(kinds):  # The newest first, since a job file may have been loaded twice.
+        if hasattr(kind, "_fields") and _full_name(kind) == name:
+            return kind
+    raise Refused(f"The optimizer's state holds a {name}, which the job does not define. Define it outside `step`.")
+
+
+def _full_name(kind: Any) -> str:
+    return f"{kind.__module__}.{kind.__qualname__}({', '.join(kind._fields)})"

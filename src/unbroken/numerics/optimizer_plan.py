@@ -1,0 +1,25 @@
+"""What the preflight has learnt about making the job's optimizers. planned_optimizer.py acts on it."""
+
+import msgspec
+
+
+class ParameterSpec(msgspec.Struct, frozen=True):
+    """All that the job's `optimizer` can see of a trainable parameter, apart from its values."""
+
+    name: str
+    """As in `nn.Sequential(*layers).named_parameters()`."""
+    layer_state: str
+    shape: tuple[int, ...]
+    dtype: str
+    attributes: dict[str, bool | int | float | str | None]
+    may_be_sparse: bool
+    """Whether its gradient may be sparse."""
+    has_optimizer: bool
+    """False if `optimizer`, given only this layer state, gave some optimizer an empty list."""
+
+
+class OptimizerPlan(msgspec.Struct, frozen=True):
+    whole_model: tuple[ParameterSpec, ...] = ()
+    """The model's parameters, if `optimizer` has to see them all to treat one layer's as the plain loop does."""
+    unsaved_attributes: frozenset[str] = frozenset()
+    """Attributes that updates change to no effect, and that cannot be saved or differ by worker, as a timer does."""

@@ -1,0 +1,293 @@
+"""Compares the optimizers of the layer states with the one optimizer that the plain loop has for the whole model.
+
+First their settings, on stand-ins with no memory. If those differ, each layer state is to get its part of the whole
+model's optimizer: see numerics/planned_optimizer.py. Then their updates, on miniatures. If those differ, the job is
+refused. A job whose `optimizer` chooses by layer has no meaning for the whole model, and is not compared.
+"""
+
+import math
+import random
+import time
+from collections.abc import Callable, Container, Mapping, Sequence
+from contextlib import suppress
+from typing import Any
+
+import msgspec
+import numpy
+import torch
+from torch import Tensor, nn
+
+from unbroken.errors import JobFailed, Refused
+from unbroken.numerics.layer_state import LayerState, Trainable
+from unbroken.numerics.model import Model, describe_state, plain_names
+from unbroken.numerics.optimizer_plan import OptimizerPlan, ParameterSpec
+from unbroken.numerics.optimizer_state import optimizers_within
+from unbroken.numerics.planned_optimizer import stand_in, with_plan
+from unbroken.numerics.state import SCALARS
+from unbroken.preflight.checks import optimizers as trials
+
+Specs = Sequence[ParameterSpec]
+_Settings = dict[str, dict[str, str]]
+"""By parameter: its optimizer's class, its group's hyperparameters and the numbers that its state starts with."""
+_Make = Callable[[ParameterSpec], nn.Parameter]
+
+_CLASS, _NO_OPTIMIZER = "the optimizer", "none"
+_TRIALS = ((1.0, trials.LONG_TRIAL_STEPS), (trials.HUGE / 10, 5), (1e-6, 5))
+"""The size of the gradients, and the number of updates. Each gradient is up to ten times larger or smaller."""
+_NOISE, _NOISE_FACTOR, _LEAST_DIFFERENCE = 1e-4, 10, 0.02
+"""Updating tensors together may round differently. So a difference counts only if it is `_NOISE_FACTOR` times that
+which changing the gradients by the share `_NOISE` makes, and more than `_LEAST_DIFFERENCE` of the distance moved."""
+
+
+def parameter_specs(model: Model, index: int) -> list[ParameterSpec]:
+    """A layer's trainable parameters, tied ones included, in the order of `named_parameters`."""
+    held = {t.parameter: (state, t) for state in model.layer_states.values() for t in state.trainables}
+    names, specs = plain_names(model.job), []
+    for parameter in (parameter for parameter in model.layers[index].parameters() if parameter in held):
+        state, trainable = held[parameter]
+        spec = ParameterSpec(
+            name=names.get(trainable.name, trainable.name),
+            layer_state=state.name,
+            shape=tuple(parameter.shape),
+            dtype=str(parameter.dtype).removeprefix("torch."),
+            attributes={key: value for key, value in vars(parameter).items() if type(value) in SCALARS},
+            may_be_sparse=trainable.rows > 0,
+            has_optimizer=state.optimizer is not None,
+        )
+        specs.append(spec)
+    return specs
+
+
+def check_whole_optimizer(model: Model, by_layer: Sequence[Specs]) -> tuple[ParameterSpec, ...]:
+    """Takes an empty model. Returns `OptimizerPlan.whole_model`, or refuses the job."""
+    specs = tuple({spec.name: spec for own in by_layer for spec in own}.values())
+    model = _planned(model, ())
+    for make in (stand_in, _miniature):  # `optimizer` may read the values, which a stand-in lacks.
+        with suppress(JobFailed):
+            own, whole = _settings(model, _parts(model, specs, make)), _whole_settings(model, specs, make)
+            break
+    else:
+        _check_none_is_forgotten(specs, None)
+        return ()
+    _check_old_names(model, specs, make, own)
+    difference = None if whole is None else _first_difference(own, whole)
+    if whole is None or (difference and _chooses_by_layer(specs, own, whole)):
+        _check_none_is_forgotten(specs, whole)
+        return ()
+    if difference and model.device.revision < 2:
+        raise _trained_wrongly(difference)
+    if difference and make is not stand_in:
+        raise Refused(
+            f"Each layer has an optimizer of its own, and that differs from the plain loop's: {difference}. Make "
+            "`optimizer` choose by each parameter's name and shape, and not by the values of parameters."
+        )
+    for sparse in (False, True) if any(spec.may_be_sparse for spec in specs) else (False,):
+        with suppress(JobFailed):  # As in `kinds_of_gradient`.
+            _compare_updates(model, specs, bool(difference), sparse)
+    return specs if difference else ()
+
+
+# Settings.
+
+
+def _planned(model: Model, whole_model: Specs) -> Model:
+    return Model(with_plan(model.job, OptimizerPlan(tuple(whole_model))), model.calls, model.device)
+
+
+def _miniature(spec: ParameterSpec) -> nn.Parameter:
+    values = _random(spec.name, [min(size, trials.MINIATURE_SIZE) for size in spec.shape]) / 8
+    parameter = nn.Parameter(values.to(getattr(torch, spec.dtype)))
+    vars(parameter).update(spec.attributes)
+    return parameter
+
+
+def _random(key: str, shape: Sequence[int]) -> Tensor:
+    seeded = random.Random(key)
+    return torch.tensor([seeded.gauss() for _ in range(math.prod(shape))]).reshape(tuple(shape))
+
+
+def _state(model: Model, name: str, specs: Specs, make: _Make) -> LayerState:
+    trainables = [Trainable(spec.name, make(spec), rows=int(spec.may_be_sparse)) for spec in specs]
+    return trials.with_new_optimizer(model, name, trainables)
+
+
+def _parts(model: Model, specs: Specs, make: _Make) -> list[LayerState]:
+    names = dict.fromkeys(spec.layer_state for spec in specs)
+    return [_state(model, name, [spec for spec in specs if spec.layer_state == name], make) for name in names]
+
+
+def _whole_settings(model: Model, specs: Specs, make: _Make) -> _Settings | None:
+    """Leaves out settings that are random. None if the job has no optimizer for the whole model."""
+    try:
+        states = [_state(model, seed, specs, make) for seed in "01" if specs]
+    except JobFailed:
+        if make is stand_in:
+            raise
+        return None
+    if not states or states[0].optimizer is None:
+        return None
+    first, second = (_settings(model, [state]) for state in states)
+    varying = {key for name, own in first.items() for key in own if own[key] != second[name].get(key)}
+    return {name: {key: value for key, value in own.items() if key not in varying} for name, own in first.items()}
+
+
+def _settings(model: Model, states: Sequence[LayerState]) -> _Settings:
+    found: _Settings = {}
+    for state in states:
+        names = {trainable.parameter: trainable.name for trainable in state.trainables}
+        found |= {name: {_CLASS: _NO_OPTIMIZER} if state.optimizer else {} for name in names.values()}
+        reads_any_key = state.has_own_optimizer or model.job.lr_scheduler is not None
+        for optimizer in optimizers_within(state.optimizer):  # One that is held comes later, and makes the update.
+            for group in optimizer.param_groups:
+                shared = _hyperparameters(group, getattr(optimizer, "defaults", {}), reads_any_key)
+                for parameter in (parameter for parameter in group["params"] if parameter in names):
+                    begun = optimizer.state.get(parameter)
+                    numbers = {k: v for k, v in begun.items() if trials.is_plain(v)} if isinstance(begun, dict) else {}
+                    own = {str(key): repr(value) for key, value in (shared | numbers).items()}
+                    found[names[parameter]] = {_CLASS: type(optimizer).__name__} | own
+    return found
+
+
+def _hyperparameters(group: Mapping[str, Any], known: Container[str], reads_any_key: bool) -> dict[str, Any]:
+    """A key that the optimizer does not know is only a label, unless it has a number that the job's code may read."""
+    values = {key: value.item() if _is_number(value) else value for key, value in group.items()}
+    return {
+        key: value
+        for key, value in values.items()
+        if trials.is_plain(value) and (key in known or (reads_any_key and not isinstance(value, str)))
+    }
+
+
+def _is_number(value: object) -> bool:
+    return isinstance(value, numpy.generic) or (isinstance(value, Tensor) and value.numel() == 1 and not value.is_meta)
+
+
+def _first_difference(own: _Settings, whole: _Settings) -> str | None:
+    for name, settings in whole.items():
+        for key, value in settings.items():
+            if (alone := own[name].get(key, _NO_OPTIMIZER)) != value:
+                return f"for {name}, {key} is {alone} if `optimizer` gets only its layer, and {value} if it gets all"
+    return None
+
+
+def _chooses_by_layer(specs: Specs, own: _Settings, whole: _Settings) -> bool:
+    """Whether `optimizer` tests which layer it got, as with `named[0]`, and so gives all one layer's settings.
+
+    Then the whole model's optimizer is right for that layer, and lacks a setting that another layer has.
+    """
+    keys = {key for settings in whole.values() for key in settings}
+    in_whole = {item for settings in whole.values() for item in settings.items()}
+    lost = any(item[0] in keys and item not in in_whole for settings in own.values() for item in settings.items())
+    wrong = {spec.layer_state for spec in specs if _first_difference(own, {spec.name: whole[spec.name]})}
+    return lost and any(spec.layer_state not in wrong for spec in specs)
+
+
+def _check_none_is_forgotten(specs: Specs, whole: _Settings | None) -> None:
+    """An empty list may be one share of a layer's parameters, so it does not show that the layer is frozen."""
+    for spec in specs:
+        if not spec.has_optimizer and (whole is None or whole[spec.name].get(_CLASS) != _NO_OPTIMIZER):
+            raise Refused(
+                f"{spec.name} would never be trained: for {describe_state(spec.layer_state)}, `optimizer` gives an "
+                "empty list of parameters to an optimizer. Leave such an optimizer out. To keep a parameter as it "
+                "is, set its requires_grad to False in the layer's builder."
+            )
+
+
+def _check_old_names(model: Model, specs: Specs, make: _Make, own: _Settings) -> None:
+    """Revision 1 gave `optimizer` a tied weight under the name of its first use, which is that of its layer state."""
+    for spec in specs if model.device.revision < 2 else ():
+        if not spec.layer_state.isdigit() and spec.layer_state != spec.name:
+            state = _state(model, spec.layer_state, [msgspec.structs.replace(spec, name=spec.layer_state)], make)
+            if _settings(model, [state])[spec.layer_state] != own[spec.name]:
+                raise _trained_wrongly(f"`optimizer` got the tied weight {spec.name} as {spec.layer_state}")
+
+
+def _trained_wrongly(reason: str) -> Refused:
+    return Refused(
+        f"This run was begun by a version of Unbroken that did not train it as the plain loop does: {reason}. "
+        "Begin a new run in another --dir, which trains it rightly. `unbroken export` gives this run's weights."
+    )
+
+
+# Updates.
+
+
+class _Trial:
+    """Optimizers over miniatures of all parameters, whose gradients depend only on their names and the step."""
+
+    def __init__(self, model: Model, states: Sequence[LayerState], noise: float = 0.0) -> None:
+        self._model, self._noise, self.states = model, noise, [trials.with_trial_rates(state) for state in states]
+        self.weights = {t.name: t.parameter.detach() for state in states for t in state.trainables}
+        self._start = {name: _wide(weight) for name, weight in self.weights.items()}
+        self.moves = 0
+        """How often an update has changed a parameter."""
+        self.is_random = False
+
+    def update(self, step: int, size: float, sparse: bool) -> None:
+        for state in (state for state in self.states if state.optimizer is not None):
+            before = {trainable.name: trainable.parameter.detach().clone() for trainable in state.trainables}
+            with self._model.calls("", "", "check", step, state.name):
+                untouched = _draws()
+            with self._model.calls(f"the update of {describe_state(state.name)}", "", "check", step, state.name):
+                for trainable in state.trainables:
+                    values = _random(key := f"{trainable.name} {step}", trainable.parameter.shape)
+                    values *= 1 + self._noise * values.mul(100).sin()
+                    scale = size * 10 ** random.Random(key).uniform(-1, 1)
+                    trials.set_gradient(trainable, values.to(trainable.parameter), scale, sparse)
+                state.optimizer.step()  # type: ignore[union-attr]
+                self.is_random |= _draws() != untouched
+            self.weights |= {trainable.name: trainable.parameter.detach() for trainable in state.trainables}
+            self.moves += sum(not torch.equal(self.weights[name], old) for name, old in before.items())
+
+    def distance(self, other: "_Trial") -> tuple[float, str]:
+        """The largest difference in a parameter, as a share of how far it moved, and that parameter's name."""
+        shares = []
+        for name, start in self._start.items():
+            ours, theirs = _wide(self.weights[name]), _wide(other.weights[name])
+            moved = max((ours - start).norm().item(), (theirs - start).norm().item())
+            share = (ours - theirs).norm().item() / moved if moved else 0.0
+            shares.append((share if math.isfinite(share) else 0.0, name))
+        return max(shares)
+
+
+def _wide(tensor: Tensor) -> Tensor:
+    return tensor.to(torch.complex128, copy=True)
+
+
+def _draws() -> tuple[float, ...]:
+    return torch.rand(()).item(), random.random(), numpy.random.random()
+
+
+def _compare_updates(model: Model, specs: Specs, from_whole: bool, sparse: bool) -> None:
+    if len({spec.layer_state for spec in specs}) < 2:
+        return
+    small = [msgspec.structs.replace(spec, shape=tuple(_miniature(spec).shape)) for spec in specs]
+    cut = _planned(model, small if from_whole else ())
+    for size, steps in _TRIALS:
+        whole, parts = _state(model, "0", specs, _miniature), _parts(cut, specs, _miniature)
+        if not any(state.has_own_optimizer for state in (whole, *parts)):
+            return  # PyTorch's own update each parameter by itself.
+        if _first_difference(_settings(model, parts), _whole_settings(model, specs, _miniature) or {}):
+            return  # `optimizer` chooses by size.
+        expected, got = _Trial(model, [whole]), _Trial(cut, parts)
+        done, end = 0, time.monotonic() + trials.LONG_TRIAL_SECONDS
+        while done < 3 or (done < steps and time.monotonic() < end):
+            for trial in (expected, got):
+                trial.update(done, size, sparse)
+            done += 1
+        share, name = expected.distance(got)
+        if expected.is_random or got.is_random:  # They draw other numbers, but must move as many parameters.
+            fewer, more = sorted((expected.moves, got.moves))
+            differs = more > 1.25 * fewer and more - fewer > 5 * math.sqrt(more)
+        elif differs := share > _LEAST_DIFFERENCE:
+            noisy = _Trial(model, [_state(model, "1", specs, _miniature)], _NOISE)
+            for step in range(done):
+                noisy.update(step, size, sparse)
+            differs = share > _NOISE_FACTOR * expected.distance(noisy)[0]
+        if differs:
+            state = next(state for state in parts if name in state.parameters)
+            raise Refused(
+                f"{trials.cannot_be_exact(state)}: it updates {name} differently than one optimizer for the whole "
+                "model does. The update depends on the others, or on their number or order, and they may be on other "
+                "workers. Use a per-parameter optimizer with its settings in `param_groups`, and clip_norm to clip."
+            )

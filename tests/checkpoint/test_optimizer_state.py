@@ -1,0 +1,125 @@
+"""Whatever an optimizer or a layer keeps comes back from a checkpoint as it was, or else the job is refused."""
+
+import dataclasses
+from itertools import islice
+from pathlib import Path
+from typing import Any
+
+import pytest
+import torch
+
+from tests.support.inprocess import load, planned
+from unbroken.checkpoint.shards import check_round_trip, read_tensors, serialise, write_shard
+from unbroken.checkpoint.store import open_store
+from unbroken.device.interface import default_device
+from unbroken.errors import Refused
+from unbroken.job import Job
+from unbroken.numerics import reference
+from unbroken.numerics.digests import Digests
+from unbroken.numerics.model import Model, empty_model
+from unbroken.numerics.state import DTYPES, State
+
+STEPS = 130
+SAVED = [
+    *("a count", "a count in a helper", "a count in a hook", "a count beside what cannot be saved"),
+    *("containers", "a basis", "unfreezing"),
+]
+
+
+def through_shards(states: dict[str, State], folder: Path) -> dict[str, State]:
+    store = open_store(str(folder), make=True)
+    shards = [write_shard(store, f"{n}.safetensors", *shard) for n, shard in enumerate(serialise(states))]
+    tensors = {name: tensor for shard in shards for name, tensor in read_tensors(store, shard).items()}
+    return {owner: {name: tensors[name] for name in state} for owner, state in states.items()}
+
+
+def hashes(model: Model, start: int, end: int) -> list[dict[str, Digests]]:
+    return [after for _, _, after, _ in islice(reference.train(model, start), end - start)]
+
+
+def checkpoint(model: Model, folder: Path) -> dict[str, State]:
+    return through_shards({name: state.state() for name, state in model.layer_states.items()}, folder)
+
+
+def restored(model: Model, states: dict[str, State]) -> Model:
+    reference.build_whole(model)
+    for name, state in states.items():
+        model.layer_states[name].load(state)
+    return model
+
+
+@pytest.mark.parametrize("optimizer", SAVED)
+def test_a_new_or_a_used_optimizer_resumes_with_the_same_bits(optimizer: str, tmp_path: Path) -> None:
+    model = empty_model(job := planned(load("recipes", optimizer=optimizer, steps=STEPS)))
+    reference.build_whole(model)
+    initial, first = checkpoint(model, tmp_path / "0"), hashes(model, 0, 120)
+    saved, expected = checkpoint(model, tmp_path / "120"), hashes(model, 120, STEPS)
+    assert hashes(restored(empty_model(job), saved), 120, STEPS) == expected
+    assert hashes(restored(model, initial), 0, 3) == first[:3]
+
+
+@pytest.mark.parametrize("optimizer", ["a container of its own", "a basis in a library's object"])
+def test_state_that_would_not_come_back_is_refused(optimizer: str) -> None:
+    with pytest.raises(Refused, match=r"of layer 0 .* a checkpoint would lose"):
+        planned(load("recipes", optimizer=optimizer))
+
+
+def test_the_run_stops_at_the_update_that_first_changes_what_cannot_be_saved() -> None:
+    model = empty_model(planned(load("recipes", optimizer="a generator", steps=STEPS)))
+    hashes(model, 0, 127)
+    with pytest.raises(Refused, match=r"layer 0 .* changes the attribute Shrinking.generator"):
+        hashes(model, 127, 128)
+
+
+@pytest.mark.parametrize("optimizer", ["a count", "a count in a hook", "a named tuple", "a basis"])
+def test_an_earlier_run_whose_checkpoints_lack_state_is_refused(optimizer: str, monkeypatch: Any) -> None:
+    monkeypatch.setattr(default_device(), "revision", 1)
+    with pytest.raises(Refused, match=r"of layer 0 .* the version of Unbroken that began the run"):
+        planned(load("recipes", optimizer=optimizer))
+
+
+def test_a_count_that_has_no_effect_leaves_an_earlier_run_as_it_was(monkeypatch: Any) -> None:
+    class Counting(torch.optim.SGD):
+        updates = 0
+
+        def step(self) -> None:
+            self.updates += 1
+            super().step()
+
+    def last_hashes(optimizer: Any) -> dict[str, Digests]:
+        return hashes(empty_model(planned(dataclasses.replace(load("recipes"), optimizer=optimizer))), 0, 3)[-1]
+
+    monkeypatch.setattr(default_device(), "revision", 1)
+    assert last_hashes(Counting) == last_hashes(torch.optim.SGD)
+
+
+def test_a_late_parameter_gives_the_same_hashes_in_any_order_of_the_groups(tmp_path: Path) -> None:
+    """Groups that are made from sets have another order in each process."""
+
+    class Own(torch.optim.SGD):
+        pass
+
+    def job(order: Any) -> Job:
+        late = load("edges", edge="an optimizer that goes through its state", steps=6)
+        return dataclasses.replace(late, optimizer=lambda named: Own([p for _, p in order(named)], 1e-5, 0.5))
+
+    expected = hashes(empty_model(job(list)), 0, 6)
+    assert hashes(model := empty_model(job(reversed)), 0, 3) == expected[:3]
+    assert hashes(restored(empty_model(job(list)), checkpoint(model, tmp_path)), 3, 6) == expected[3:]
+
+
+@pytest.mark.parametrize("dtype", DTYPES.values(), ids=str)
+def test_every_type_that_is_accepted_comes_back_from_a_shard(dtype: torch.dtype, tmp_path: Path) -> None:
+    data = torch.arange(48, dtype=torch.uint8).reshape(3, 16) % (2 if dtype == torch.bool else 255)
+    state = {"0.full": data.view(dtype), "0.empty": torch.empty(0, 2, dtype=dtype)}
+    check_round_trip({"0": state})
+    back = through_shards({"0": state}, tmp_path)["0"]
+    assert [(t.dtype, t.shape) for t in back.values()] == [(t.dtype, t.shape) for t in state.values()]
+    assert back["0.full"].view(torch.uint8).equal(data)
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+@pytest.mark.parametrize("dtype", ["qint8", "complex32"])
+def test_a_type_that_no_shard_can_hold_is_refused_by_name(dtype: str) -> None:
+    with pytest.raises(Refused, match=f"Layer 1 keeps 1.scales as torch.{dtype}"):
+        planned(load("recipes", buffer=dtype))

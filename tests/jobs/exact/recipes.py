@@ -1,0 +1,264 @@
+"""Optimizers whose part for one layer is easily not the whole model's, and optimizers with state in odd places."""
+
+import collections
+import time
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import numpy
+import torch
+from seeding import seeded
+from torch import nn, optim
+
+from unbroken import Job
+
+Named = list[tuple[str, nn.Parameter]]
+LOG: list[int] = []
+PERIOD = 128
+"""Longer than any trial of the preflight's."""
+
+
+def unnamed(named: Named, picks: Callable[[str], bool] = lambda _: True) -> list[nn.Parameter]:
+    return [parameter for name, parameter in named if picks(name)]
+
+
+def depth(name: str) -> int:
+    return int(name.partition(".")[0])
+
+
+class Holder(optim.Optimizer):
+    def __init__(self, held: list[optim.Optimizer], shares_groups: bool = True, passes_rate: bool = False) -> None:
+        groups = [group for one in held for group in one.param_groups]
+        super().__init__(groups if shares_groups else [p for group in groups for p in group["params"]], {})
+        self.held, self.passes_rate = held, passes_rate
+
+    def step(self) -> None:
+        for one in self.held:
+            if self.passes_rate:
+                one.param_groups[0]["lr"] = self.param_groups[0].get("lr", 0.01)
+            one.step()
+
+
+def two_optimizers(named: Named, first: Any = optim.Adagrad, **options: bool) -> Holder:
+    hidden = ("1.weight", "2.weight")
+    special, rest = unnamed(named, lambda name: name in hidden), unnamed(named, lambda name: name not in hidden)
+    return Holder([first(special, lr=0.01), optim.AdamW(rest, lr=0.01)], **options)
+
+
+def biases_first(named: Named) -> optim.Optimizer:
+    optimizer = optim.AdamW([item for item in named if item[0].endswith("bias")], lr=0.03, weight_decay=0)
+    optimizer.add_param_group({"params": [item for item in named if item[0].endswith("weight")], "weight_decay": 0.1})
+    return optimizer
+
+
+def decayed(named: Named, kind: Any = optim.SGD) -> optim.Optimizer:
+    top = max(depth(name) for name, _ in named)
+    return kind([{"params": [p], "lr": 0.05 * 0.5 ** (top - depth(name))} for name, p in named])
+
+
+def top_two(named: Named) -> optim.Optimizer:
+    top = max(depth(name) for name, _ in named)
+    return optim.SGD(unnamed(named, lambda name: depth(name) > top - 2), lr=0.05)
+
+
+def by_name(named: Named) -> optim.Optimizer:
+    return optim.AdamW([{"params": [p], "weight_decay": float(depth(name) > 0)} for name, p in named], lr=0.01)
+
+
+def clipping(named: Named, bound: float, rate: float) -> optim.Optimizer:
+    parameters = list(dict(named).values())
+    optimizer = optim.SGD(parameters, lr=rate)
+    optimizer.register_step_pre_hook(lambda *_: nn.utils.clip_grad_norm_(parameters, bound) * 0 or None)
+    return optimizer
+
+
+class Blockwise(optim.SGD):
+    """Trains one of its parameters at a time."""
+
+    def pick(self, group: dict[str, Any]) -> int:
+        group["updates"] = group.get("updates", 0) + 1
+        return group["updates"] // 5 % len(group["params"])
+
+    def step(self) -> None:
+        (group,) = self.param_groups
+        chosen = self.pick(group)
+        for parameter in group["params"][:chosen] + group["params"][chosen + 1 :]:
+            parameter.grad = None
+        super().step()
+
+
+class RandomBlock(Blockwise):
+    def pick(self, group: dict[str, Any]) -> int:
+        return numpy.random.randint(len(group["params"]))
+
+
+class Anchored(optim.SGD):
+    """Pulls each weight towards its initial value, which is a constant of the job."""
+
+    def __init__(self, groups: Any) -> None:
+        super().__init__(groups, lr=0.01)
+        self.anchors = {p: p.detach().clone() for group in self.param_groups for p in group["params"]}
+
+    def step(self) -> None:
+        super().step()
+        for parameter in (p for group in self.param_groups for p in group["params"]):
+            parameter.data.lerp_(self.anchors[parameter], 0.1)
+
+
+class Timer:
+    def __init__(self) -> None:
+        self.count = 0
+
+
+class Shrinking(optim.SGD):
+    """Shrinks its weights in every 128th update. `where` says where it keeps its count."""
+
+    def __init__(self, named: Named, where: str) -> None:
+        super().__init__(named, lr=0.01)
+        self.where, self.count, self.timer, self.log = where, 0, Timer(), LOG
+        self.views, self.generator = [p.detach() for _, p in named], torch.Generator()
+
+    def step(self) -> None:
+        super().step()
+        owner = self.timer if self.where == "helper" else self
+        owner.count += 1
+        if self.where == "beside what cannot be saved":
+            self.time = time.perf_counter()
+            self.log.extend([owner.count] * (owner.count > PERIOD // 2))
+        for view in self.views if owner.count % PERIOD == 0 else ():
+            view.mul_(torch.rand((), generator=self.generator) if self.where == "generator" else 0.9)
+
+
+def counting_hook(named: Named) -> optim.Optimizer:
+    def shrink(*_: object) -> None:
+        nonlocal count
+        count += 1
+        for _, parameter in named if count % PERIOD == 0 else ():
+            parameter.data.mul_(0.9)
+
+    count, optimizer = 0, optim.SGD(named, lr=0.01)
+    optimizer.register_step_post_hook(shrink)
+    return optimizer
+
+
+Moments = collections.namedtuple("Moments", "mean recent")
+
+
+class Containers(optim.SGD):
+    def step(self) -> None:
+        for p in self.param_groups[0]["params"]:
+            moments = self.state[p].setdefault("moments", Moments(torch.zeros_like(p), collections.deque(maxlen=2)))
+            moments.recent.append(numpy.float32(p.grad.norm()))
+            p.grad = moments.mean.lerp_(p.grad, 0.5) / float(1 + sum(moments.recent) / 3)
+        super().step()
+
+
+class Averaging(optim.SGD):
+    def step(self) -> None:
+        for p in self.param_groups[0]["params"]:
+            p.grad = self.state[p].setdefault("moments", Moments(torch.zeros_like(p), None)).mean.lerp_(p.grad, 0.5) + 0
+        super().step()
+
+
+class OwnTuple(tuple):
+    first = property(lambda self: self[0])
+
+
+class OwnContainer(optim.SGD):
+    def step(self) -> None:
+        for p in self.param_groups[0]["params"]:
+            p.grad = self.state[p].setdefault("kept", OwnTuple([p.grad.clone()])).first
+        super().step()
+
+
+class LowRank(optim.SGD):
+    """Keeps a basis for matrices that are larger than the preflight's miniatures."""
+
+    def __init__(self, named: Named, keep: Callable[[], Any] = dict) -> None:
+        super().__init__(named, lr=0.01)
+        self.bases = keep()
+
+    def step(self) -> None:
+        for p in (p for p in self.param_groups[0]["params"] if p.ndim == 2 and min(p.shape) > 4):
+            basis = self.bases.setdefault(p, nn.functional.normalize(p.grad[:, :2], dim=0))
+            p.grad = basis @ (basis.T @ p.grad)
+        super().step()
+
+
+class Unfreezing(optim.AdamW):
+    def __init__(self, named: Named) -> None:
+        super().__init__([{"params": unnamed(named, lambda name: name.endswith("bias"))}], lr=0.01)
+        self.later = unnamed(named, lambda name: name.endswith("weight"))
+
+    def step(self) -> None:
+        first = self.param_groups[0]
+        first["updates"] = first.get("updates", 0) + 1
+        if first["updates"] == PERIOD // 2 + 50:
+            self.add_param_group({"params": self.later, "lr": 0.001})
+        super().step()
+
+
+def only_the_head(named: Named) -> optim.Optimizer:
+    assert len({depth(name) for name, _ in named}) == 1
+    return optim.SGD(unnamed(named, lambda name: depth(name) == 3))
+
+
+OPTIMIZERS: dict[str, Callable[[Named], optim.Optimizer]] = {
+    "plain": partial(optim.SGD, lr=0.01),
+    "two optimizers": two_optimizers,
+    "Muon and AdamW": partial(two_optimizers, first=optim.Muon),
+    "held apart": partial(two_optimizers, shares_groups=False),
+    "held apart, and told the rate": partial(two_optimizers, shares_groups=False, passes_rate=True),
+    "biases first": biases_first,
+    "layer-wise decay": decayed,
+    "layer-wise decay with constants": partial(decayed, kind=Anchored),
+    "the top two layers": top_two,
+    "only the head": lambda named: optim.SGD(unnamed(named, lambda name: depth(name) == 3), lr=0.05),
+    "an empty list, and no whole model": only_the_head,
+    "by name": by_name,
+    "anchored": Anchored,
+    "clipping at a rate of 0": partial(clipping, bound=1.0, rate=0.0),
+    "clipping at a high bound": partial(clipping, bound=1000.0, rate=0.1),
+    "blockwise": Blockwise,
+    "a random block": RandomBlock,
+    "a count": partial(Shrinking, where="attribute"),
+    "a count in a helper": partial(Shrinking, where="helper"),
+    "a count beside what cannot be saved": partial(Shrinking, where="beside what cannot be saved"),
+    "a count in a hook": counting_hook,
+    "a generator": partial(Shrinking, where="generator"),
+    "containers": Containers,
+    "a named tuple": Averaging,
+    "a container of its own": OwnContainer,
+    "a basis": LowRank,
+    "a basis in a library's object": partial(LowRank, keep=collections.UserDict),
+    "unfreezing": Unfreezing,
+}
+
+
+def with_buffer(dtype: str) -> nn.Module:
+    layer, kind = nn.Linear(6, 6), getattr(torch, dtype)
+    quantized = kind == torch.qint8
+    scales = torch.quantize_per_tensor(torch.ones(2), 1, 0, kind) if quantized else torch.ones(2, 8).view(kind)
+    layer.register_buffer("scales", scales)
+    return layer
+
+
+def job(
+    optimizer: str = "plain", steps: int = 8, schedule: str = "", tied: bool = False, buffer: str = "float32"
+) -> Job:
+    rows = torch.randn(9, 2, 6, generator=torch.Generator().manual_seed(0))
+    matrix = partial(nn.Linear, 6, 6, bias=False)
+    return Job(
+        layers=seeded([matrix, partial(with_buffer, buffer), partial(nn.Linear, 6, 6), matrix]),
+        dataset=[(x, y) for x, y in rows],
+        loss=lambda output, target: ((output - target).square().sum(), len(target)),
+        optimizer=OPTIMIZERS[optimizer],
+        learning_rate=(lambda step: 0.01 / (1 + step)) if schedule == "function" else None,
+        lr_scheduler=partial(optim.lr_scheduler.ExponentialLR, gamma=0.9) if schedule == "scheduler" else None,
+        global_batch=2,
+        micro_batch=2,
+        steps=steps,
+        tied=[[(3, "weight"), (0, "weight")]] if tied else [],
+        shuffle=False,
+    )

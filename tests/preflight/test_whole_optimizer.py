@@ -1,0 +1,103 @@
+"""The layers' optimizers together are the plain loop's one optimizer, or else the job is refused."""
+
+import re
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tests.numerics.test_meaning import assert_plain
+from tests.support import plain_loop
+from tests.support.harness import sets, unbroken
+from tests.support.inprocess import load, path, planned, train
+from tests.support.preflight import outcomes
+from unbroken.device.interface import default_device
+from unbroken.errors import Refused
+from unbroken.numerics import reference
+from unbroken.numerics.model import empty_model
+from unbroken.numerics.planned_optimizer import plan_of
+
+NEED_THE_WHOLE_MODEL = [
+    {"optimizer": "two optimizers"},
+    {"optimizer": "two optimizers", "schedule": "function"},
+    {"optimizer": "held apart, and told the rate", "schedule": "function"},
+    {"optimizer": "biases first"},
+    {"optimizer": "layer-wise decay"},
+    {"optimizer": "layer-wise decay", "schedule": "scheduler", "tied": True},
+    {"optimizer": "layer-wise decay with constants"},
+    {"optimizer": "the top two layers"},
+]
+REFUSALS = [
+    ({"optimizer": "clipping at a rate of 0", "schedule": "function"}, "SGD of layer 0 .* depends on the others"),
+    ({"optimizer": "clipping at a high bound"}, "SGD of layer 0 .* depends on the others"),
+    ({"optimizer": "blockwise"}, r"Blockwise of layer \d .* their number or order"),
+    ({"optimizer": "a random block"}, r"RandomBlock of layer \d .* their number or order"),
+    ({"optimizer": "an empty list, and no whole model"}, "0.weight would never be trained"),
+]
+
+
+@pytest.mark.parametrize("arguments", [*NEED_THE_WHOLE_MODEL, {"optimizer": "by name", "tied": True}], ids=str)
+def test_a_recipe_trains_as_in_the_plain_loop(arguments: dict[str, Any]) -> None:
+    assert_plain(load("recipes", **arguments))
+
+
+def test_muon_beside_adamw_trains_the_layers_that_have_nothing_for_muon() -> None:
+    """Muon works in bfloat16, where a last bit of the gradient can become 0.4% of an update."""
+    job = load("recipes", optimizer="Muon and AdamW")
+    assert plain_loop.disagreements(train(job)[0], plain_loop.train(job), tolerance=100) == []
+
+
+@pytest.mark.parametrize("optimizer", ["plain", "only the head", "by name", "anchored"])
+def test_other_jobs_keep_their_optimizers_and_their_earlier_runs(optimizer: str, monkeypatch: Any) -> None:
+    monkeypatch.setattr(default_device(), "revision", 1)
+    assert plan_of(planned(load("recipes", optimizer=optimizer, tied=optimizer == "plain"))).whole_model == ()
+
+
+def test_an_optimizer_may_choose_by_its_layer() -> None:
+    job = load("scheduled", optimizer="by layer")
+    assert plain_loop.disagreements(train(job)[0], plain_loop.train(job, each_layer=True)) == []
+
+
+@pytest.mark.parametrize(("arguments", "message"), REFUSALS, ids=str)
+def test_what_would_differ_from_the_plain_loop_is_refused(arguments: dict[str, Any], message: str) -> None:
+    with pytest.raises(Refused, match=message):
+        planned(load("recipes", **arguments))
+
+
+def test_learning_rate_must_reach_the_optimizers_that_one_holds() -> None:
+    cases = {
+        name: {"optimizer": name, "schedule": "function"} for name in ("held apart", "held apart, and told the rate")
+    }
+    (status, message), told = outcomes(path("recipes"), cases).values()
+    assert status == 2 and re.search("Holder of layer 0 .* whose rate would never change", message), message
+    assert told == (0, "")
+
+
+@pytest.mark.parametrize(
+    ("arguments", "reason"),
+    [
+        ({"optimizer": "two optimizers"}, "for 0.weight, the optimizer is none"),
+        ({"optimizer": "layer-wise decay"}, "for 0.weight, lr is 0.05"),
+        ({"optimizer": "by name", "tied": True}, "the tied weight 0.weight as 3.weight"),
+    ],
+)
+def test_an_earlier_run_that_trained_wrongly_is_refused(arguments: Any, reason: str, monkeypatch: Any) -> None:
+    monkeypatch.setattr(default_device(), "revision", 1)
+    with pytest.raises(Refused, match=f"did not train it as the plain loop does: .*{reason}"):
+        planned(load("recipes", **arguments))
+
+
+def test_the_optimizer_of_a_tied_weight_sees_its_initial_value_on_every_stage() -> None:
+    job = load("recipes", optimizer="anchored", tied=True)
+    reference.build_whole(whole := empty_model(job))
+    (stage := empty_model(job)).build(0, at_start=False)
+    anchors = [next(iter(model.layer_states["3.weight"].optimizer.anchors.values())) for model in (whole, stage)]
+    assert anchors[0].equal(anchors[1])
+
+
+def test_workers_checkers_and_replay_all_get_the_whole_model_s_optimizer(tmp_path: Path) -> None:
+    job = path("recipes"), *sets(optimizer="layer-wise decay with constants", tied=True, steps=20)
+    run = unbroken("run", *job, "--dir", tmp_path, "--json", "--workers", 2, "--stages", 2)
+    curve, _ = train(load("recipes", optimizer="layer-wise decay with constants", tied=True, steps=20))
+    assert [bits[0] for _, bits in sorted(run.bits().items())] == pytest.approx([loss for loss, *_ in curve], rel=1e-5)
+    unbroken("replay", tmp_path, "--step", 2, "--from-save", 0)
