@@ -62,6 +62,7 @@ simulate: $(READY)
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 5000 --first 30000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 1000 --first 31000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 41000000000
+	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 1500 --first 42000000000
 
 # As root, with iproute2. Its faults take 20 minutes: see tests/audit/README.md.
 audit: $(READY)

@@ -2,6 +2,8 @@
 
 import msgspec
 
+HASHES_DIFFER = "the replicas' hashes differ"
+
 
 class _Event(msgspec.Struct, frozen=True, tag_field="event", omit_defaults=True):
     time: float  # Unix seconds.
@@ -28,6 +30,7 @@ class Started(_Event, frozen=True, tag="started"):
     from_save: bool = False  # Whether --from-save chose `from_step`.
     timeline: int = 0  # The timeline that this event begins, if this host was the one to take the run back.
     retracts_from: int = 0  # The first of the steps in doubt that this timeline retracts, if there were any.
+    checked_up_to: int = 0  # With `timeline`: the steps up to this one were too old for a spot check to doubt.
 
 
 class LaidOut(_Event, frozen=True, tag="layout", omit_defaults=False):
@@ -81,6 +84,11 @@ class Evicted(_Event, frozen=True, tag="evicted"):
         """Whether the worker's state was corrupt. Stored histories record that only as this prefix of the reason."""
         return self.reason.startswith("corrupt")
 
+    @property
+    def outvoted(self) -> bool:
+        """Whether the worker's state was rejected for differing from its replicas', rather than for a flipped bit."""
+        return self.for_corruption and HASHES_DIFFER in self.reason
+
 
 class Paused(_Event, frozen=True, tag="paused"):
     have: int
@@ -113,6 +121,11 @@ Event = Started | LaidOut | Stepped | Evaluated | Saved | Evicted | Paused | Res
 def is_overtaken(event: Event, shown: Saved | None) -> bool:
     """Whether `event` is late news from the other side of a partition, older than the last checkpoint `shown`."""
     return isinstance(event, Saved | Restored) and bool(shown and event.step < shown.step and event.time < shown.time)
+
+
+def describe_unmarked(finding: str, error: str) -> str:
+    """The warning while the store cannot take the mark of a failed spot check."""
+    return f"A spot check failed, and the run cannot exit until the store has a record of that. {error} ({finding})"
 
 
 def describe_doubt(first: int, last: int) -> str:

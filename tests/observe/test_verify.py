@@ -18,13 +18,17 @@ from tests.support.harness import sets, unbroken
 from unbroken import events
 from unbroken.checkpoint.catalog import read_manifest, read_shard, saved_steps
 from unbroken.checkpoint.manifest import manifest_path
+from unbroken.checkpoint.records.logs import read_evidence, read_terms
 from unbroken.checkpoint.shards import write_shard
 from unbroken.checkpoint.store import open_store
 from unbroken.device.host import tensor_digest
 from unbroken.errors import Damaged, Refused
+from unbroken.events import HASHES_DIFFER, Evicted, LaidOut, Restored
 from unbroken.numerics.digests import combine
 from unbroken.observe import export
-from unbroken.observe.history_checks import check_no_rollback
+from unbroken.observe.evidence_checks import EvidenceCheck
+from unbroken.observe.history import open_run
+from unbroken.observe.history_checks import check_no_rollback, first_reports
 from unbroken.observe.promises import Promise
 from unbroken.observe.verify import verify
 
@@ -268,3 +272,16 @@ def test_a_restore_may_be_older_than_a_rival_s_checkpoint_only_by_the_skew_of_th
     ]
     second = [events.LaidOut(1, 2, events.Process(host, 2), (), "1f1b"), events.Restored(10 + delay, 40)]
     assert bool(list(check_no_rollback([first, second]))) == caught
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_a_state_for_which_only_a_rejected_update_vouches_fails(honest: Path, restored: bool) -> None:
+    """All workers tied after step 8, yet the run went on. That is right only if it computed the step again."""
+    store, record = open_run(str(honest / "run"))
+    first, second = read_terms(store)
+    workers = next(e for e in reversed(first) if isinstance(e, LaidOut)).workers
+    tie = [Evicted(0, worker.id, f"corrupt: {HASHES_DIFFER}") for worker in workers]
+    resumed = [e for e in second if restored or not isinstance(e, Restored)]
+    check = EvidenceCheck(record, [*first, *tie, *resumed], first_reports([first, second]))
+    findings = [text for _, text in check.check(read_evidence(store))]
+    assert bool(findings) != restored and all("after step 8, only an update" in text for text in findings)

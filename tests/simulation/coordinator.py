@@ -15,7 +15,16 @@ from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.coordinator import Coordinator
-from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, Effect, Emit, FindCheckpoint, Resign, Send
+from unbroken.coordinator.effects import (
+    CleanUp,
+    CommitCheckpoint,
+    Effect,
+    Emit,
+    FindCheckpoint,
+    MarkInDoubt,
+    Resign,
+    Send,
+)
 from unbroken.coordinator.election import Claim
 from unbroken.coordinator.lease import Lease
 from unbroken.plan.layout import LayoutConfig
@@ -172,6 +181,7 @@ class Leader(Process):
         if self.world.verbose:
             self.world.say(self.name, describe(effect))
         run.checks.effect(self, effect)
+        run.spot_checks.effect(self, effect)
         match effect:
             case Send():
                 self.eviction_check.sent(effect)
@@ -182,7 +192,7 @@ class Leader(Process):
                         return
             case Emit():
                 self.storage_thread.record(effect.event)
-            case FindCheckpoint() | CommitCheckpoint():
+            case FindCheckpoint() | CommitCheckpoint() | MarkInDoubt():
                 self.storage_thread.take_on(effect)
             case CleanUp():
                 self.storage_thread.clean_up(effect)

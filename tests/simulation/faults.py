@@ -16,6 +16,8 @@ from tests.simulation.user_errors import CALLS
 from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE, Process
 from unbroken.checkpoint import catalog
+from unbroken.checkpoint.records.logs import read_backwards
+from unbroken.events import Evicted
 
 if TYPE_CHECKING:
     from tests.simulation.run import Run
@@ -275,6 +277,116 @@ class FaultInjector:
 
     def corrupt_sender(self) -> None:
         self._in_catch_up("sending to a learner", lambda sender: sender.trainer.flip())
+
+    # Findings of corruption, each with a fault that might make the run forget it.
+
+    def fail_check_in_failover(self) -> None:
+        self._fail_check(lambda _: self._soon(self._draw.choice((self.kill_coordinator, self.freeze_coordinator))))
+
+    def fail_check_with_store_away(self) -> None:
+        """The host that made the finding may then die, and so may the coordinator."""
+
+        def inject(worker: Worker) -> None:
+            self.store_away()
+            self._soon(self._draw.choice((self.kill_coordinator, partial(self._kill_host_of, worker), worker.kill)))
+
+        self._fail_check(inject)
+
+    def fail_check_across_split(self) -> None:
+        self._fail_check(lambda worker: self._split(worker.host))
+
+    def fail_check_of_the_dead(self) -> None:
+        self._fail_check(Worker.kill)
+
+    def fail_check_of_the_frozen(self) -> None:
+        self._fail_check(lambda worker: self._freeze(self._processes_beside(worker)))
+
+    def fail_check_much_later(self) -> None:
+        """A host freezes with an open check, and wakes 200 steps later, perhaps after a failover."""
+
+        def freeze(worker: Worker) -> None:
+            for process in (frozen := self._processes_beside(worker)):
+                process.freeze()
+            self._when(lambda: self._run.checks.saved >= 440, lambda: [process.thaw() for process in frozen])
+            if self._world.chance(0.5):
+                self._when(lambda: self._run.checks.saved >= 260, self._replace_running_coordinator)
+
+        self._when(lambda: self._run.checks.saved >= 220, partial(self._fail_check, freeze))
+
+    def tie_in_failover(self) -> None:
+        self._tie(lambda faulty, witness: None)
+
+    def tie_with_store_away(self) -> None:
+        self._tie(lambda faulty, witness: None, before=self.store_away)
+
+    def tie_across_split(self) -> None:
+        self._tie(lambda faulty, witness: self._split(faulty.host))
+
+    def tie_and_lose_witness(self) -> None:
+        """Only the history then shows the tie, and the store may be slow to give it to the successor."""
+
+        def lose(faulty: Worker, witness: Worker) -> None:
+            witness.kill()
+            self._set(self._run.storage, "latency", self._draw.choice((0.01, 0.3)), 0.01)
+
+        self._tie(lose, recorded=True)
+
+    def _tie(
+        self,
+        inject: Callable[[Worker, Worker], object],
+        before: Callable[[], None] = lambda: None,
+        recorded: bool = False,
+    ) -> None:
+        """One of two replicas makes a wrong update and misses the command to drop it. Then the coordinator dies."""
+
+        def miscompute() -> None:
+            faulty, witness = self._draw.sample([w for w in self._run.workers.values() if w.alive], 2)
+            faulty.trainer.miscomputes, faulty.trainer.on_miscompute = True, partial(deafen, faulty)
+            self._when(lambda: is_known(witness), partial(fail_over, faulty, witness))
+
+        def is_known(witness: Worker) -> bool:
+            if recorded:
+                return any(isinstance(event, Evicted) for event in read_backwards(self._run.storage.files))
+            return not witness.trainer.replica.state_hashes.digests
+
+        def deafen(faulty: Worker) -> None:
+            faulty.misses_commands = True
+            before()
+
+        def fail_over(faulty: Worker, witness: Worker) -> None:
+            inject(faulty, witness)
+            self.kill_coordinator()
+            self._world.after(0.05, None, setattr, faulty, "misses_commands", False)
+
+        self._when(lambda: self._run.checks.saved, miscompute)
+
+    def _fail_check(self, inject: Callable[[Worker], object]) -> None:
+        placed = [worker for worker in self._run.workers.values() if worker.running and worker.trainer.stage]
+        for worker in self._one([worker for worker in placed if worker.line and worker.line.running]):
+            self._run.spot_checks.open(worker, self._draw.choice((0.1, 0.5, 3.0)))
+            inject(worker)
+
+    def _processes_beside(self, worker: Worker) -> list[Process]:
+        return [p for host in self._run.hosts if host.name == worker.host for p in (host, *host.workers, *host.leaders)]
+
+    def _kill_host_of(self, worker: Worker) -> None:
+        self._take_down([host for host in self._run.hosts if host.name == worker.host], Host.kill)
+
+    def _replace_running_coordinator(self) -> None:
+        for leader in self._one([leader for leader in self._run.leaders.values() if leader.running]):
+            leader.kill()
+
+    def _split(self, host: str) -> None:
+        self._cut([host], [other.name for other in self._run.hosts if other.name != host])
+
+    def _soon(self, inject: Callable[[], object]) -> None:
+        self._world.after(self._draw.uniform(0, 0.2 * DEADLINE), None, inject)
+
+    def _when(self, condition: Callable[[], object], inject: Callable[[], object]) -> None:
+        if condition():
+            inject()
+        else:
+            self._world.after(0.02, None, self._when, condition, inject)
 
     # Elections.
 

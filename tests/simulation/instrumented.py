@@ -51,6 +51,7 @@ class InstrumentedTrainer(Trainer):
         run, scenario = worker.run, worker.run.scenario
         self.missums = self.miscomputes = self.misbuilds = False
         """Faults: the next gradient sum, update or first build goes wrong, which only a peer replica can show."""
+        self.on_miscompute = lambda: None
         self.task: Task | None = None
         """The task that is running."""
         self.model = _Model(worker)
@@ -112,6 +113,7 @@ class InstrumentedTrainer(Trainer):
             self.miscomputes = False
             if self._miscomputed:
                 self.flip()
+                self.on_miscompute()
 
     def _dispatch(self, task: Task) -> m.Vote | None:
         name = type(task).__name__.lower()

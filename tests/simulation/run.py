@@ -20,6 +20,7 @@ from tests.simulation.relayed.faults import RelayFaultSchedule
 from tests.simulation.relayed.host import RelayedHost
 from tests.simulation.relayed.sockets import Router
 from tests.simulation.scenario import ENDLESS, EVALUATING, RELAYED, Scenario, scenario_for
+from tests.simulation.spot_checks import SpotChecks
 from tests.simulation.store import Storage
 from tests.simulation.user import User
 from tests.simulation.user_errors import UserErrors
@@ -65,6 +66,7 @@ class Run:
         self.workers: dict[str, Worker] = {}
         self.leaders: dict[str, Leader] = {}
         self.checks = self._checks(self)
+        self.spot_checks = SpotChecks(self, seed)
         self.faults = self._faults(self)
         self.settling = SettlingCheck(self)
         world.say("", str(self.scenario))
@@ -83,7 +85,7 @@ class Run:
                 raise Violation("liveness", f"the faults stopped long ago, and {obstacle}")
 
     def is_over(self) -> bool:
-        return bool(self.checks.ending) or self.settling.settled
+        return bool(self.checks.ending and self.spot_checks.have_ended()) or self.settling.settled
 
 
 class RelayedRun(Run):

@@ -106,6 +106,13 @@ UNDER_RELAYS = (
     *("kill_host", "freeze_host", "cut_host", "leave", "stop_all", "join"),
 )
 _BESIDE_RELAYS = ("partition", "power_loss", "empty_etcd", "etcd_away", "slow_store", "hiccup")
+FINDINGS = range(42 * 10**9, 43 * 10**9)
+"""Runs in which a spot check fails, or the replicas' hashes tie, while other faults might make the run forget it."""
+FAILED_CHECKS = (
+    *("fail_check_in_failover", "fail_check_with_store_away", "fail_check_across_split"),
+    *("fail_check_of_the_dead", "fail_check_of_the_frozen"),
+)
+TIES = ("tie_in_failover", "tie_with_store_away", "tie_across_split", "tie_and_lose_witness")
 EVALUATING = 9 * 10**9
 """From this seed on, the job has a held-out set."""
 VARYING_SPEEDS = range(3005, min(TARGETED), 6)
@@ -145,6 +152,8 @@ def workers_for(seed: int) -> int:
     draw = random.Random(-seed)
     if seed in RELAYED:
         return 1000 if seed % 1000 >= 998 else draw.randint(130, 400) if seed % 100 >= 98 else draw.randint(7, 16)
+    if seed in FINDINGS:
+        return 2 if seed % 3 == 0 else draw.choice((2, 3, 4))
     if seed in DEEP_TWO_WAY:
         return _deep_stages(seed) + draw.choice((0, 0, 1, 1, 2, 4))
     if seed % 10_000 == 9_999:
@@ -157,6 +166,8 @@ def workers_for(seed: int) -> int:
 def scenario_for(seed: int, draw: random.Random) -> Scenario:
     """`draw` is the run's generator, newly seeded with `seed`."""
     scenario = _steady(seed, draw)
+    if seed in FINDINGS:
+        return _with_findings(seed, scenario, draw)
     if seed in TWO_WAY:
         scenario = _with_varying_speeds(scenario, draw) if seed % 2 and sum(scenario.hosts) < 100 else scenario
         return replace(
@@ -168,6 +179,33 @@ def scenario_for(seed: int, draw: random.Random) -> Scenario:
     if seed in RELAYED:
         return _relayed(seed, scenario, draw)
     return _with_varying_speeds(scenario, draw) if seed in VARYING_SPEEDS and sum(scenario.hosts) < 100 else scenario
+
+
+def _with_findings(seed: int, steady: Scenario, draw: random.Random) -> Scenario:
+    """A third of the runs have one tie and nothing else, since more faults could remove its only witness first.
+
+    Another third are long enough to have a checkpoint from before the steps in doubt, and to lose it.
+    """
+    workers, shape = sum(steady.hosts), replace(steady.shape, layers=3, micro_batches=3 + seed % 2)
+    work = shape.micro_batches * sum(layer.seconds for layer in shape.profile(1).layers)
+    scenario = replace(
+        steady,
+        hosts=(1,) * workers + (0,),
+        shape=shape,
+        layout_config=LayoutConfig(1, 1, "auto"),
+        cadence=Cadence(3),
+        steps=24,
+        memory=1 << 30,
+        time_scale=0.3 * min(workers, shape.micro_batches) / work,
+        permanent=False,
+    )
+    if seed % 3 == 0:
+        return replace(scenario, kinds=(TIES[seed // 3 % len(TIES)],), faults=1)
+    if seed % 3 == 1:
+        others = ("kill_coordinator", "kill_host", "rival", "partition", "flaky_store", "slow_store", "bad_network")
+        return replace(scenario, kinds=(*draw.sample(FAILED_CHECKS, 2), *draw.sample(others, 2)))
+    long = replace(scenario, steps=500, cadence=Cadence(20), time_scale=scenario.time_scale / 3, shortest_sleep=0.1)
+    return replace(long, kinds=("fail_check_much_later",), faults=1)
 
 
 def _deep_stages(seed: int) -> int:

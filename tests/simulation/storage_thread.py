@@ -9,11 +9,12 @@ from tests.simulation.store import Client
 from tests.simulation.world import DEADLINE, Thread
 from unbroken.checkpoint import attempts, catalog, timelines
 from unbroken.checkpoint.manifest import Manifest, claim_path
-from unbroken.checkpoint.records.logs import history_log
-from unbroken.checkpoint.store import StoreError
+from unbroken.checkpoint.records import in_doubt
+from unbroken.checkpoint.records.logs import history_log, read_recorded_results
+from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.messages import SequenceNumber, timeline_of
 from unbroken.comm.settings import KEPT
-from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint
+from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, MarkInDoubt
 from unbroken.errors import UnbrokenError, WentBack
 from unbroken.events import Event, Stepped
 
@@ -37,7 +38,7 @@ class StorageThread:
         self._requests: list[FindCheckpoint | CommitCheckpoint] = []
         self._logged = 0
         self._urgent = self._needs_clean_up = False
-        self._current = SequenceNumber(0, 0)
+        self._current, self._horizon = SequenceNumber(0, 0), 0
         self._thread = Thread(leader, self._run)
         self._cleaner = Thread(leader, self._clean)
 
@@ -53,7 +54,7 @@ class StorageThread:
         self._wake()
 
     def clean_up(self, request: CleanUp) -> None:
-        self._current, self._needs_clean_up = request.seq, True
+        self._current, self._horizon, self._needs_clean_up = request.seq, request.horizon, True
         self._cleaner.wake()
 
     def write_status(self) -> None:
@@ -98,6 +99,8 @@ class StorageThread:
 
     def _work(self, requests: list[FindCheckpoint | CommitCheckpoint]) -> None:
         leader, machine, storage = self._leader, self._machine, self._storage
+        if requests and leader.run.spot_checks.enabled and storage.run(leader, partial(self._ends_in_doubt, requests)):
+            requests = []
         for request in (request for request in requests if isinstance(request, FindCheckpoint)):
             checkpoint = self._ask(self._find)
             self._requests.remove(request)
@@ -125,6 +128,15 @@ class StorageThread:
     def _ask(self, work: Callable[[timelines.Fenced], T]) -> T:
         return self._storage.run(self._leader, lambda store: work(self._fence(store)))
 
+    def _ends_in_doubt(self, requests: list[object], store: Store) -> bool:
+        failure, steps = None, self._machine.config.profile.steps
+        for mark in (request for request in requests if isinstance(request, MarkInDoubt)):
+            failure = in_doubt.record(store, mark.finding, mark.reached, steps, KEPT)
+        if failure := failure or in_doubt.marked(store):
+            self._requests = [request for request in self._requests if request not in requests]
+            self._leader.post(self._machine.found_doubt, failure)
+        return failure is not None
+
     def _die_during_commit(self, commit: CommitCheckpoint) -> None:
         """Kills the coordinator before or after it claims the checkpoint. The rest of its commit lands much later."""
         storage, manifest = self._storage, commit.manifest
@@ -143,6 +155,9 @@ class StorageThread:
                 for shard in checkpoint.shards:
                     catalog.read_shard(store, shard)
                 catalog.confirm(store, checkpoint.step)
+            if self._leader.run.spot_checks.enabled:
+                recorded = read_recorded_results(store, checkpoint.step if checkpoint else 0, skip=print)
+                self._leader.post(self._machine.must_reproduce, recorded, checkpoint.step if checkpoint else 0)
         except StoreError:
             raise
         except UnbrokenError as error:
@@ -151,6 +166,10 @@ class StorageThread:
         store.check()
         return checkpoint
 
+    def _clean_up(self, seq: SequenceNumber, horizon: int, store: Store) -> None:
+        if not (self._leader.run.spot_checks.enabled and self._ends_in_doubt([], store)):
+            attempts.clean_up(store, KEPT, seq, horizon)
+
     def _clean(self) -> None:
         refused = self._leader.run.checks.capacity.refused
         while True:
@@ -158,7 +177,7 @@ class StorageThread:
                 self._cleaner.wait()
             self._needs_clean_up, seq, failure = False, self._current, None
             try:
-                self._ask(partial(attempts.clean_up, keep=KEPT, current=seq))
+                self._ask(partial(self._clean_up, seq, self._horizon))
                 refused.discard(seq)
             except WentBack:
                 return self._leader.post(self._machine.went_back)

@@ -376,7 +376,7 @@ def test_the_last_checkpoint_goes_on_after_an_outage_that_troubled_all_its_write
         harness.writing = m.Writing(checkpoint.seq, trouble="The store is away.", asks=int(tick >= 180))
         for worker, layer_state in layer_states.items():
             harness.say(worker, m.Done(), _state(2, layer_state))
-        if CleanUp(checkpoint.seq) in harness.effects:
+        if any(isinstance(effect, CleanUp) and effect.seq == checkpoint.seq for effect in harness.effects):
             harness.machine.cleaned_up(checkpoint.seq, None if tick >= 180 else StoreError("The store is away."))
             harness.effects.clear()
         if tick < 180:

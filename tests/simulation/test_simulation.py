@@ -16,11 +16,14 @@ from tests.simulation.run import simulate
 from tests.simulation.scenario import (
     DEEP_TWO_WAY,
     EVALUATING,
+    FAILED_CHECKS,
+    FINDINGS,
     GOING_BACK,
     KINDS,
     LATE_REPORTS,
     OFFLOADS,
     TARGETED,
+    TIES,
     TWO_WAY,
     UNTRUSTED_STORE,
     VARYING_SPEEDS,
@@ -180,6 +183,34 @@ def test_evaluations_are_correct_and_complete_despite_faults() -> None:
     results = [simulate(seed) for seed in range(EVALUATING, EVALUATING + 300)]
     assert [str(result) for result in results if result.check] == []
     assert sum("evaluated" in result.paths for result in results) > 270
+
+
+def test_no_finding_of_corruption_is_forgotten() -> None:
+    results = [simulate(seed) for seed in FINDINGS[:45]]
+    assert [str(result) for result in results if result.check] == []
+    paths = sum((result.paths for result in results), Counter[str]())
+    required = (
+        "a finding waited for the store",
+        "a finding named a checkpoint",
+        "a spot check failed for a dead worker",
+    )
+    assert [path for path in (*required, *(f"fault: {k}" for k in (*FAILED_CHECKS, *TIES))) if not paths[path]] == []
+
+
+@pytest.mark.parametrize(
+    ("target", "bug", "seeds"),
+    [
+        ("recovery.Recovery.find_condemned", lambda *_: False, FINDINGS[:60:3]),
+        ("recovery.Recovery.awaits_history", lambda *_: False, FINDINGS[9:600:12]),
+        ("coordinator.Coordinator.must_reproduce", lambda *_: None, FINDINGS[9:120:12]),
+        ("open_checks.OpenCheckTracker.horizon", lambda _, step: step, FINDINGS[2:30:3]),
+    ],
+)
+def test_forgetting_a_finding_is_caught(
+    target: str, bug: object, seeds: range, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(f"unbroken.coordinator.{target}", bug)
+    assert any(simulate(seed).check in ("exact", "replicas", "findings") for seed in seeds)
 
 
 def _targeted_at(kind: str) -> range:

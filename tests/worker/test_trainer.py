@@ -32,7 +32,7 @@ from unbroken.worker.catch_up import StateTransfer
 from unbroken.worker.loading import CheckpointReader
 from unbroken.worker.protocol import Apply, CatchUp, Compute, Load, Stop
 from unbroken.worker.replica import Numerics, Replica
-from unbroken.worker.spot_checks import SpotChecks
+from unbroken.worker.spot_checks import SpotChecks, _UpdateCheck
 from unbroken.worker.trainer import Trainer
 from unbroken.worker.updates import encode_update
 
@@ -150,3 +150,20 @@ def test_a_learner_reports_corruption_that_its_next_update_would_overwrite(train
     outcome = trainer.perform(CatchUp(seq, m.Learn(seq, LAYERS, {}, m.StateHashes(2, second), result)))
     assert (outcome.problem and outcome.problem.kind) == ("corrupt" if corrupt else None)
     assert outcome.state_hashes == (m.StateHashes() if corrupt else m.StateHashes(2, second))
+
+
+@pytest.mark.parametrize("kept", [False, True])
+def test_a_failed_check_of_an_update_counts_only_if_the_next_layout_starts_from_it(
+    trainer: Trainer, kept: bool
+) -> None:
+    """A worker that was away when the others outvoted its update is never told to drop it."""
+    checks = trainer.spot_checks
+    checks._update_checks[0] = _UpdateCheck(finding=m.Finding("the update differs.", 1, 17))
+    state = trainer.replica.state_hashes
+    seq = quiesce(trainer, 2)
+    trainer.transport.begin(2)
+    digests = state.digests if kept else after_one_step().digests
+    trainer.perform(
+        Load(seq, m.Assign(seq, m.RecentHistory(), LAYOUT, {ME: trainer.transport.address}, 0, digests, ()))
+    )
+    assert bool(checks.finding) == kept

@@ -9,6 +9,7 @@ from contextlib import closing, suppress
 
 from unbroken.checkpoint import timelines
 from unbroken.checkpoint.catalog import newest_checkpoint
+from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import read_backwards, read_steps
 from unbroken.checkpoint.records.run import read_status
 from unbroken.checkpoint.store import Store
@@ -138,5 +139,5 @@ class FinishWatcher:
             status = read_status(self._store)
             if status and status.state == "finished" and self._settings.from_save is None:
                 checkpoint = newest_checkpoint(self._store)
-                if checkpoint and checkpoint.step == self._steps:
+                if checkpoint and checkpoint.step == self._steps and not in_doubt.marked(self._store):
                     self.event = Finished(time.time(), checkpoint.step, checkpoint.hash)

@@ -12,6 +12,7 @@ from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import read_first_segments
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import LAST_TIMELINE
+from unbroken.comm.settings import DOUBT_STEPS
 from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.events import Failed, LaidOut, Started
 
@@ -31,6 +32,8 @@ def go_back(store: Store, start: Started, timeline: int | None) -> Started | Non
         failure = in_doubt.marked(store)
         retracts_from = failure.in_doubt[0] if failure and failure.in_doubt else 0
         start = replace(start, from_save=True, timeline=len(known) + 1, retracts_from=retracts_from)
+        newest = max(catalog.saved_steps(store), default=0)
+        start = replace(start, checked_up_to=max(min(step, newest - DOUBT_STEPS), 0))
         try:
             if catalog.go_back(store, start):
                 return start

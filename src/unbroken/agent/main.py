@@ -21,13 +21,14 @@ from unbroken.agent.fork_client import CheckerRole, DataCheckRole, ForkClient, R
 from unbroken.agent.linux import adopt_orphans, allow_many_descriptors
 from unbroken.agent.relay import RelayProcess
 from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
+from unbroken.agent.spot_checks.marking import Marker
 from unbroken.agent.spot_checks.source_snapshot import read_sources
 from unbroken.agent.supervisor import StopSignals, Supervisor
 from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.manifest import describe_beyond_the_end
+from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.fingerprints import read_hashing
-from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
 from unbroken.checkpoint.records.logs import highest_term
 from unbroken.checkpoint.records.run import open_registered, read_status, register_run, with_run_revision
 from unbroken.checkpoint.store import Store, StoreError, open_store
@@ -87,7 +88,7 @@ def run_agent(
         flag = settings.from_save
         if not retry(lambda: going_back.is_due(store, flag, settings.timeline)):
             settings = replace(settings, from_save=None)
-        retry(lambda: refuse_if_in_doubt(store, settings.from_save))
+        retry(lambda: in_doubt.refuse_if_in_doubt(store, settings.from_save))
         data_check = DataCheckRole(settings, preflight.rates, live=not local)
         changed_inputs = partial(checks.changed_inputs, fork_client, store, data_check, feed.warn)
         run = retry(lambda: register_run(store, preflight, settings.workers > 0, changed_inputs))
@@ -130,9 +131,11 @@ def run_agent(
         finish = FinishWatcher(store, settings, preflight.profile.steps)
         if not local:
             finish.watch(lambda: client.silence, timeline)
+        record = partial(in_doubt.record, store, keep=settings.keep_saves, timeline=timeline)
+        marker = Marker(partial(record, steps=preflight.profile.steps), feed.warn)
         signals.graceful = True
         try:
-            return Supervisor(candidacy, workers, checkers, client, feed, signals, server, finish).run()
+            return Supervisor(candidacy, workers, checkers, client, feed, signals, server, finish, marker).run()
         except WentBack as error:
             signals.graceful = False
             if signals.received:

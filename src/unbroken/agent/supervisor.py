@@ -9,20 +9,25 @@ from contextlib import suppress
 from dataclasses import dataclass
 from types import FrameType
 
+from msgspec.structs import replace
+
 from unbroken import events
 from unbroken.agent.coordinator_client import CoordinatorClient
 from unbroken.agent.etcd_server import EtcdServer
 from unbroken.agent.event_feed import EventFeed, FinishWatcher
 from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
+from unbroken.agent.spot_checks.marking import Marker
 from unbroken.agent.worker_processes import WorkerProcesses
-from unbroken.comm.messages import HostHeartbeat, Incident
+from unbroken.comm.messages import HostChecks, HostHeartbeat, Incident
+from unbroken.comm.settings import CHECK_SECONDS, DOUBT_STEPS
 from unbroken.comm.timings import Stopwatch
 from unbroken.coordinator.election import Candidacy
-from unbroken.errors import UnbrokenError, WentBack, error_for
+from unbroken.errors import JobFailed, UnbrokenError, WentBack, error_for
 
 _ECHO_SECONDS = 0.5  # A second SIGINT this soon is ignored, as a wrapper may forward the one that the terminal sent.
 _HEARTBEATS, _TICKS = 10, 100  # Per deadline.
 _IDLE_TICK_FACTOR = 2.5  # Ticks are this much longer when nothing is urgent. On one core, each interrupts training.
+_VERDICT_DEADLINES = 2  # How long a host that has marked a failed spot check waits for the `failed` event.
 _RELAY_DRAIN = 0.3  # The fraction of the deadline for which a stopping agent keeps relaying for other hosts.
 
 
@@ -37,6 +42,10 @@ class StopSignals:
             signal.signal(number, self._handle)
         # Python drops a SystemExit raised in a finaliser or a fork hook. The main loop then acts on `received`.
         sys.unraisablehook = lambda error: None if error.exc_type is SystemExit else sys.__unraisablehook__(error)
+
+    def has_waited(self, seconds: float) -> bool:
+        """Whether a signal arrived more than `seconds` ago."""
+        return bool(self.received) and time.monotonic() - self._first > seconds
 
     def _handle(self, number: int, _: FrameType | None) -> None:
         if not self.received:
@@ -59,18 +68,28 @@ class Supervisor:
     signals: StopSignals
     etcd: EtcdServer | None  # The private etcd of `unbroken run`.
     finish: FinishWatcher
+    marker: Marker
 
     def __post_init__(self) -> None:
         self._deadline = self.candidacy.settings.deadline
         self._clock = Stopwatch(self._deadline)
         self._ended: events.Finished | events.Failed | None = None
         self._heartbeat_at = 0.0
+        self._step = 0
+        self._checks, self._marked_at = HostChecks(), math.inf
 
     def run(self) -> int:
         """Supervises until the end, shuts down, and returns the exit status."""
-        self._run_until(lambda: bool(self._ended or self.signals.received))
-        with suppress(WentBack):  # Then nothing is left to hand over.
-            self._shut_down()
+        try:
+            self._run_until(lambda: bool(self._ended or self.signals.received))
+            with suppress(WentBack):  # Then nothing is left to hand over.
+                self._shut_down()
+        except Exception:
+            self._await_mark()
+            raise
+        self._await_mark()
+        if self.marker.marked:
+            self._handle_event(self.marker.marked)
         if isinstance(self._ended, events.Failed):
             raise error_for(self._ended.status, self._ended.message)
         return 0 if self._ended else 128 + self.signals.received
@@ -83,6 +102,7 @@ class Supervisor:
         self.workers.dismiss()
         self.workers.kill_frozen()
         self._run_until(lambda: not self.workers.children, 1.2 * self._deadline)
+        self._finish_checks()
         self._retire_coordinator()
         self._run_until(lambda: not self.client.connections.in_use, _RELAY_DRAIN * self._deadline)
 
@@ -99,6 +119,37 @@ class Supervisor:
         if not self._run_until(done, self.candidacy.settings.stop_timeout):
             self.feed.warn("Stopping without a hand-over or a checkpoint, which took longer than --stop-timeout.")
         self._run_until(lambda: False, 0.1)  # Collect the last events.
+
+    def _finish_checks(self) -> None:
+        """Waits for the checkers' last answers. A failed check must be marked, and should be the run's last event."""
+        limit = math.inf if self.signals.received else CHECK_SECONDS
+        self._run_until(lambda: bool(self._in_doubt or self._out_of_time or self.checkers.hurry()), limit)
+        if self.checkers.state.due and not self._in_doubt:
+            self.feed.warn("Exiting before the last spot checks have an answer, so a wrong result could go unnoticed.")
+        self.marker.take(self.checkers.finding, self._step)
+        self._run_until(lambda: bool(self._ended or self._out_of_time or not self.marker.finding))
+
+    def _await_mark(self) -> None:
+        """Only a signal lets this host exit with a finding that the store lacks, and only after --stop-timeout."""
+        self.marker.take(self.checkers.finding, self._step)
+        # If the run has ended in doubt, the store has a mark, which this host's finding could only widen.
+        until = time.monotonic() + (self._deadline if self._in_doubt else math.inf)
+        while self.marker.is_owed and not self._out_of_time and time.monotonic() < until:
+            time.sleep(0.02)
+        if self.marker.is_owed and (finding := self.marker.finding) and not self._in_doubt:
+            safe = max(min(finding.due, max(finding.step, self._step)) - DOUBT_STEPS, 0)
+            raise JobFailed(
+                f"A spot check failed, and the store could not be told within --stop-timeout: {finding.message} "
+                f"Nothing may stop a plain resume, so be sure to resume with a --from-save of at most {safe}."
+            )
+
+    @property
+    def _in_doubt(self) -> bool:
+        return isinstance(self._ended, events.Failed) and self._ended.in_doubt is not None
+
+    @property
+    def _out_of_time(self) -> bool:
+        return self.signals.has_waited(self.candidacy.settings.stop_timeout)
 
     def _retire_coordinator(self) -> None:
         candidates = self.client.candidates
@@ -124,8 +175,10 @@ class Supervisor:
             # While the run has a coordinator, it trains without etcd.
             if self.etcd.failure and self.client.may_stand and self.client.silence > 2 * self._deadline:
                 raise UnbrokenError(f"The run cannot elect a coordinator: {self.etcd.failure}")
+        self.checkers.take_samples(self.workers.children, ready)
         incidents = self.workers.tend(now)
         self.checkers.tend(now, self.workers.children, ready)
+        self._tend_checks(now)
         for event in self.client.tend(now, ready):
             self._handle_event(event)
         if self.finish.went_back:
@@ -136,6 +189,16 @@ class Supervisor:
         if incidents or now >= self._heartbeat_at or self.client.connections.heartbeat_due:
             self._send_heartbeat(now, incidents)
 
+    def _tend_checks(self, now: float) -> None:
+        self.marker.take(self.checkers.finding, self._step)
+        before, self._checks = self._checks, replace(self.checkers.state, marked=self.marker.marked)
+        if replace(before, due=0) != replace(self._checks, due=0):
+            self._heartbeat_at = now
+        if self._checks.marked:  # The coordinator should now end the run, but this host may have none.
+            self._marked_at = min(self._marked_at, now)
+            if now - self._marked_at > _VERDICT_DEADLINES * self._deadline:
+                self._handle_event(self._checks.marked)
+
     def _tick_seconds(self) -> float:
         """Ticks are short while workers need rotating or restarting, or while a heartbeat is unanswered."""
         tick, until_heartbeat = min(self._deadline / _TICKS, 0.05), self._heartbeat_at - self._clock.now
@@ -144,9 +207,12 @@ class Supervisor:
         return max(min(_IDLE_TICK_FACTOR * tick, until_heartbeat), tick) if idle else tick
 
     def _handle_event(self, event: events.Event) -> None:
-        if self._ended or (self.signals.received and isinstance(event, events.Paused)):
+        overrules = isinstance(event, events.Failed) and event.in_doubt and not self._in_doubt
+        if (self._ended and not overrules) or (self.signals.received and isinstance(event, events.Paused)):
             return  # A host that is leaving does not wait for workers to join.
         self.feed.put(event)
+        if isinstance(event, events.Stepped):
+            self._step = event.step
         if isinstance(event, events.LaidOut):
             self.client.mark_run_started()
         if isinstance(event, events.Finished | events.Failed):
@@ -156,4 +222,4 @@ class Supervisor:
         self._heartbeat_at = now + self._deadline / _HEARTBEATS
         job, steps, workers = self.candidacy.job, self.candidacy.profile.steps, len(self.workers.children)
         heartbeat = HostHeartbeat(self.workers.name, job, steps, workers, self.client.seen, tuple(incidents))
-        self.client.connections.send(heartbeat, now)
+        self.client.connections.send(replace(heartbeat, checks=self._checks), now)

@@ -16,6 +16,8 @@ an inherited attempt's shards. If that succeeds, the attempt is aborted. If not,
 the manifest that it finds in the claim.
 """
 
+import math
+
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.manifest import LARGEST_MANIFEST, Manifest, attempt_of, claim_path, decode_manifest, folder
 from unbroken.checkpoint.store import Store
@@ -45,14 +47,14 @@ def commit(store: Store, manifest: Manifest, seq: SequenceNumber) -> int:
     return catalog.commit(store, manifest) if _claim(store, manifest.step, seq, manifest.encode()) else ABORTED
 
 
-def clean_up(store: Store, keep: int, current: SequenceNumber) -> None:
+def clean_up(store: Store, keep: int, current: SequenceNumber, horizon: float = math.inf) -> None:
     """Deletes all but `keep` checkpoints, the `current` attempt, and the attempts of later coordinators."""
     earlier = {(step, seq) for step, seq in filter(None, map(attempt_of, store.list("saves"))) if seq < current}
     own = {(step, seq) for step, seq in earlier if coordinator_of(seq.generation) == coordinator_of(current.generation)}
     own |= {(step, seq) for step, seq in earlier if timeline_of(seq.generation) < timeline_of(current.generation)}
     # This coordinator's own attempts go first. Deleting them needs no claim, for which a full store may have no room.
     # Nor do those of an earlier timeline, which nobody can commit any more.
-    newest = catalog.clean(store, keep, dead=own)
+    newest = catalog.clean(store, keep, own, horizon)
     if inherited := sorted((step, seq) for step, seq in earlier - own if step > newest):
         dead = set()
         for step, seq in inherited:
@@ -60,7 +62,7 @@ def clean_up(store: Store, keep: int, current: SequenceNumber) -> None:
                 catalog.commit(store, decode_manifest(manifest, step))
             else:
                 dead.add((step, seq))
-        catalog.clean(store, keep, dead)
+        catalog.clean(store, keep, dead, horizon)
 
 
 def _claim(store: Store, step: int, seq: SequenceNumber, contents: bytes) -> bytes | None:

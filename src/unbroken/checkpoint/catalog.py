@@ -132,7 +132,9 @@ def commit(store: Store, manifest: Manifest) -> int:
     return newest
 
 
-def clean(store: Store, keep: int = KEPT, dead: Collection[tuple[int, SequenceNumber]] = ()) -> int:
+def clean(
+    store: Store, keep: int = KEPT, dead: Collection[tuple[int, SequenceNumber]] = (), horizon: float = math.inf
+) -> int:
     """Prunes the store to `keep` checkpoints, and returns the newest saved step.
 
     A shard that no manifest names is deleted if it is no newer than that step, or belongs to a `dead` attempt.
@@ -147,7 +149,7 @@ def clean(store: Store, keep: int = KEPT, dead: Collection[tuple[int, SequenceNu
     steps = [step for step in steps if step == newest or _has_shards(store, step, files)]
     # Checkpoints that --from-save set aside count towards `keep`. The newest stays until the run has saved as far.
     aside = _set_aside(store, files, newest)[-max(1, keep - len(steps)) :]
-    kept = to_keep(steps, max(1, keep - len(aside)))
+    kept = to_keep(steps, max(1, keep - len(aside)), horizon)
     for step in sorted({step for step in map(_step_of, receipts) if 0 < step < newest} - {*kept}):
         for path in (*(receipt for receipt in receipts if _step_of(receipt) == step), manifest_path(step)):
             store.delete(path)
@@ -166,15 +168,18 @@ def clean(store: Store, keep: int = KEPT, dead: Collection[tuple[int, SequenceNu
     return newest
 
 
-def to_keep(steps: Sequence[int], keep: int) -> list[int]:
-    """Picks the newest `keep` checkpoints, except that two may be older ones, in case a spot check fails.
+def to_keep(steps: Sequence[int], keep: int, horizon: float = math.inf) -> list[int]:
+    """Picks the newest `keep` checkpoints, except that some may be older ones, in case a spot check fails.
 
     `safe` is the newest from before the steps that would then be in doubt. `successor` will later take over that role.
+    If an open check was due at the earlier step `horizon`, the pair for that step comes first.
     """
-    safe = max((step for step in steps if step <= steps[-1] - DOUBT_STEPS), default=0)
-    successor = min((step for step in steps if step >= safe + DOUBT_STEPS), default=0)
-    wanted = dict.fromkeys(step for step in (*steps[-1:], safe, successor, *reversed(steps)) if step)
-    return sorted(list(wanted)[:keep])
+    wanted = list(steps[-1:])
+    for step_of_finding in (min([horizon, *steps[-1:]]), *steps[-1:]):
+        safe = max((step for step in steps if step <= step_of_finding - DOUBT_STEPS), default=0)
+        successor = min((step for step in steps if step >= safe + DOUBT_STEPS), default=0)
+        wanted += safe, successor
+    return sorted(list(dict.fromkeys(step for step in (*wanted, *reversed(steps)) if step))[:keep])
 
 
 def go_back(store: Store, start: Started) -> bool:

@@ -14,7 +14,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from unbroken.events import Evaluated, Event, Stepped
+from unbroken.events import Evaluated, Event, Failed, Stepped
 from unbroken.numerics.digests import Digests
 from unbroken.numerics.step_result import Losses, StepResult, StepStats
 from unbroken.plan.layout import Layout, Quotas, Routes
@@ -120,6 +120,29 @@ class StateHashes(msgspec.Struct, frozen=True):
     digests: dict[str, Digests] = {}
 
 
+class Finding(_Message, frozen=True):
+    """A failed spot check. Whoever learns of one passes it on, until it is in the store."""
+
+    message: str
+    step: int
+    """The sample's."""
+    due: int
+    """The step by which the answer was due. However late it came, the steps in doubt are counted back from this."""
+
+
+def most_serious(*findings: Finding | None) -> Finding | None:
+    """The finding whose doubt reaches furthest back."""
+    return min(filter(None, findings), key=lambda finding: finding.due, default=None)
+
+
+class OpenChecks(msgspec.Struct, frozen=True, array_like=True):
+    """A host may still answer spot checks that were due at `step` or later. `since` is a Unix time."""
+
+    host: str
+    step: int
+    since: float
+
+
 class Quiesce(_Message, frozen=True):
     """Starts a generation. Workers apply the current step if it is among `decisions`, stop, and send an `Inventory`."""
 
@@ -130,6 +153,10 @@ class Quiesce(_Message, frozen=True):
     """Workers whose state is known to be wrong, and who must drop it."""
     departed: tuple[str, ...] = ()
     """Workers of the last layout that are leaving or have left cleanly. The next coordinator must not wait for them."""
+    condemned: dict[str, int] = {}
+    """By worker, the last generation in which its state was found to be wrong. Workers remember it for a successor."""
+    finding: Finding | None = None
+    """Ends the run. Each worker passes it to its host, and to any later coordinator."""
 
 
 class Transfer(msgspec.Struct, frozen=True, array_like=True):
@@ -192,6 +219,7 @@ class Assign(_Message, frozen=True):
     force_zeromq: bool = False
     """Use the ZeroMQ backend whatever `--exchange` says, because torch.distributed keeps failing."""
     suspects: Suspects = Suspects()
+    open_checks: tuple[OpenChecks, ...] = ()
 
 
 class Learner(msgspec.Struct, frozen=True):
@@ -316,6 +344,10 @@ class Inventory(_Message, frozen=True):
     suspects: Suspects = Suspects()
     as_of: SequenceNumber = SequenceNumber(0, 0)
     """The last command for which `layout` and `suspects` were current."""
+    open_checks: tuple[OpenChecks, ...] = ()
+    condemned: dict[str, int] = {}
+    stateless_in: int = 0
+    """The last generation in which the worker held no state."""
 
 
 class Vote(_Message, frozen=True):
@@ -347,15 +379,14 @@ class Problem(msgspec.Struct, frozen=True):
     group       torch.distributed failed
     raised      the user's code raised an exception, and the work is to be retried
     failed      the job cannot go on
-    mismatch    a spot check got other bits
     """
 
-    kind: Literal["corrupt", "broken", "group", "raised", "failed", "mismatch"]
+    kind: Literal["corrupt", "broken", "group", "raised", "failed"]
     message: str
     generation: int
     status: int = 1
     step: int = 0
-    """For "raised", the step whose votes will show that a retry worked. For "mismatch", the last step sampled."""
+    """For "raised", the step whose votes will show that a retry worked."""
     call: str = ""
     summary: str = ""
     """For "raised": the call with its inputs, and the exception in one line."""
@@ -418,6 +449,7 @@ class Report(_Message, frozen=True):
     stamp: Stamp | None = None
     """From the last `Ping` that it received."""
     slow_call: SlowCall | None = None
+    finding: Finding | None = None
 
 
 class Heartbeat(_Message, frozen=True):
@@ -460,6 +492,18 @@ class Incident(msgspec.Struct, frozen=True):
     """The worker has crashed, and will not be restarted."""
 
 
+class HostChecks(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The state of a host's spot checks."""
+
+    due: int = 0
+    """The earliest step by which one of its open checks is due. 0 if it has none."""
+    late: bool = False
+    """Whether training no longer waits for one of them."""
+    finding: Finding | None = None
+    marked: Failed | None = None
+    """Set once the host has marked `finding` in the store."""
+
+
 class HostHeartbeat(_Message, frozen=True):
     """From an agent to the coordinator."""
 
@@ -475,6 +519,7 @@ class HostHeartbeat(_Message, frozen=True):
     """The address of its relay. Empty if it has none yet, and None if it is not to have one."""
     ways: int = 0
     """The edition of the `RouteTable` that it has."""
+    checks: HostChecks = HostChecks()
 
 
 class RouteTable(msgspec.Struct, frozen=True):

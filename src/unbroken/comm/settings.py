@@ -12,6 +12,10 @@ KEPT = 3
 """The smallest number of checkpoints that a run keeps."""
 DOUBT_STEPS = 100
 """After a failed spot check, this many steps may be wrong. One of the kept checkpoints is from before them."""
+CHECK_LAG, CHECK_PERIOD = 16, 32
+"""Steps by which training may run ahead of a spot check on the same host, and of one on another host."""
+CHECK_SECONDS = 20.0
+"""How long a run waits for the answer to a spot check. After that it goes on, and the check is late."""
 FAN_IN = 64
 """Connections for each relay. Every host and every worker has one."""
 

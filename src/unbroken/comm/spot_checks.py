@@ -6,6 +6,9 @@ from contextlib import suppress
 
 import msgspec
 
+from unbroken.comm.messages import Finding, machine_of
+from unbroken.comm.settings import CHECK_LAG, CHECK_PERIOD
+
 _LARGEST_MESSAGE = 1 << 16
 
 
@@ -16,6 +19,21 @@ class SpotCheck(msgspec.Struct, frozen=True, tag=True):
     step: int
     trace_side_effects: bool = False
     """Instead of comparing results, find out whether later layers read what these layers write to shared state."""
+    worker: str = ""
+    """The worker that computed the samples."""
+    checked_by: str = ""
+    """For a check on another host, the worker there that has passed it on."""
+    of_update: bool = False
+    """A failed check of an update counts only if the run keeps that update. The replicas' hashes may outvote it."""
+
+    @property
+    def due(self) -> int:
+        return self.step + (CHECK_PERIOD if self.checked_by else CHECK_LAG)
+
+    def finding(self, result: "SpotCheckResult") -> Finding:
+        """What the difference in `result` means, as far as one checker can tell."""
+        described = describe_mismatch(self.worker, [(self.checked_by or self.worker, result.difference)], "")
+        return Finding(result.difference if result.certain else described, self.step, self.due)
 
 
 class SpotCheckResult(msgspec.Struct, frozen=True, tag=True):
@@ -31,10 +49,18 @@ class SpotCheckResult(msgspec.Struct, frozen=True, tag=True):
     """Hashes of the kinds of write to shared state that are new to the checker."""
     certain: bool = False
     """Whether the job is certainly at fault. `difference` is then a complete message for the user."""
+    raised: dict[str, bool] = {}
+    """For each layer and update that was sampled, whether the job raised."""
 
 
 class PrioritizeChecks(msgspec.Struct, frozen=True, tag=True):
     """From a worker to its agent: training is about to wait for the spot checks."""
+
+
+class UpdateKept(msgspec.Struct, frozen=True, tag=True):
+    """From a worker to its agent: the run has kept the update that the check `id` samples."""
+
+    id: int
 
 
 class Unchecked(msgspec.Struct, frozen=True, tag=True):
@@ -57,3 +83,22 @@ def receive_with_file(link: socket.socket) -> tuple[bytes, int | None]:
         data, files, _, _ = socket.recv_fds(link, _LARGEST_MESSAGE, 1)
         return data, next(iter(files), None)
     return b"", None
+
+
+def describe_mismatch(worker: str, disagreements: list[tuple[str, str]], agreeing: str) -> str:
+    """`disagreements` and `agreeing` name the workers on whose hosts the sample was computed again."""
+    what, hosts = disagreements[0][1], " and ".join(f"{machine_of(peer)} (worker {peer})" for peer, _ in disagreements)
+    if agreeing:
+        return (
+            f"host {hosts} computes wrongly. Two other hosts agree with each other, but not with it, on {what}. "
+            "Take that host out of the run."
+        )
+    local = disagreements[0][0] == worker
+    suspects = machine_of(worker) if local or len(disagreements) > 1 else "one of the two"
+    return (
+        f"worker {worker} on host {machine_of(worker)} got different bits for {what} than a fresh process on "
+        f"{'the same host' if local else f'host {hosts}'}. Either that code depends on what its process did before (a "
+        "cache, a counter, a global or a random generator of its own): make it a function of its inputs and weights. "
+        f"Or a file that the job reads has changed: put it back. Or {suspects} computes wrongly: take that host out of "
+        "the run."
+    )

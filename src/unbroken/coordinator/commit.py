@@ -28,15 +28,17 @@ from unbroken import events
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records.results import Diverged
 from unbroken.comm import messages as m
+from unbroken.comm.settings import CHECK_SECONDS
 from unbroken.coordinator.admission import Admission
 from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.catch_up import CatchUpTracker
 from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.config import CoordinatorConfig
-from unbroken.coordinator.effects import EffectQueue
+from unbroken.coordinator.effects import EffectQueue, MarkInDoubt
 from unbroken.coordinator.inputs import describe_unhashed_rates, input_difference
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.open_checks import OpenCheckTracker
 from unbroken.coordinator.recovery import Recovery, agree
 from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.coordinator.round import Round
@@ -62,6 +64,7 @@ class CommitProtocol:
     balancer: Balancer
     recovery: Recovery
     checkpointing: Checkpointing
+    open_checks: OpenCheckTracker
 
     state: m.StateHashes = field(default_factory=m.StateHashes)
     """The latest step whose hashes the replicas agree on."""
@@ -69,6 +72,8 @@ class CommitProtocol:
     laid_out: events.LaidOut | None = None
     closing: bool = False
     """Set if no coordinator can follow this one. The run then writes a checkpoint, and computes no more steps."""
+    finding: m.Finding | None = None
+    """A failed spot check. The run then stands still until the store has its mark, and only then ends."""
     step_started_at: float = 0.0
     owes_evaluation: bool = False
     """Set while the last step is saved and not evaluated, as after `steps` was lowered to a checkpoint's step."""
@@ -81,7 +86,11 @@ class CommitProtocol:
 
     def advance(self) -> None:
         """Starts the next round, if every member has answered this one."""
+        if self.finding:
+            return
         if final := self._final_checkpoint:
+            if self.open_checks.answer_is_coming() and self.membership.now < self._finished_at + CHECK_SECONDS:
+                return
             # Suspects first get the rest of their deadline, so that a stalled one is reported and a healthy one is not.
             if self.closing or not self.membership.has_suspects_from(self._finished_at):
                 self.end(events.Finished(self.out.wall, final.step, final.hash))
@@ -276,7 +285,8 @@ class CommitProtocol:
         self.round.members |= self.admission.admit(self.round.members, self.state.step)
         seq, decisions = m.SequenceNumber(self.round.command.seq.generation + 1, 0), tuple(self.log.decisions.values())
         discard, departed = sorted(self.recovery.corrupt), sorted(self.membership.departed | self.membership.leaving)
-        self.round.start(m.Quiesce(seq, self.log.history(full=True), decisions, tuple(discard), tuple(departed)))
+        command = m.Quiesce(seq, self.log.history(full=True), decisions, tuple(discard), tuple(departed))
+        self.round.start(replace(command, condemned=self.recovery.condemned, finding=self.finding))
 
     def _after_quiesce(self, command: m.Quiesce) -> None:
         membership, rendezvous = self.membership, self.rendezvous
@@ -284,6 +294,8 @@ class CommitProtocol:
         answers = (report.answer for report in self.round.reports().values())
         if any(isinstance(answer, m.Inventory) and answer.prepared in undelivered for answer in answers):
             return self.quiesce()  # An earlier coordinator's decision reached only some workers. Roll the rest forward.
+        if self.recovery.find_condemned(self.round.reports()):
+            return self.quiesce()  # They missed an earlier coordinator's command to drop their state.
         agreement = agree(self.config.profile.layer_states(), self.round.state_hashes(), known=self.state)
         state = agreement.state if agreement.state and agreement.state.step >= self.log.saved else None
         if not self.round.accepts_newcomers and self._call_in_outsiders(state_is_held=state is not None):
@@ -295,6 +307,8 @@ class CommitProtocol:
         membership.give_up(membership.awaited if state is None or membership.is_large_run else rendezvous.overdue())
         if agreement.dissenters:
             return self._discard_state(agreement.dissenters)
+        if state and self.recovery.awaits_history(self.round.state_hashes(), state):
+            return None
         if state:
             self._publish(state)
         if self.out.ended:
@@ -344,6 +358,8 @@ class CommitProtocol:
         layout, repair = self.recovery.lay_out(workers, {w: r for w, r in reports.items() if w not in avoided}, state)
         transfers, results = self.catch_up.transfers(layout, state, reports, self.recovery.restore.readers)
         self.round.members = {*layout.workers, *(transfer.sender for transfer in transfers)}
+        left_out = set(previous.workers if previous else ()) - set(layout.workers)
+        self.open_checks.left(left_out, state.step)
         command = m.Assign(
             self.round.next_seq(),
             self.log.history(full=True),
@@ -355,7 +371,8 @@ class CommitProtocol:
             repair=repair,
             results=results,
             force_zeromq=self.recovery.failures.groups_given_up,
-            suspects=self.membership.suspects(left_out=set(previous.workers if previous else ()) - set(layout.workers)),
+            suspects=self.membership.suspects(left_out),
+            open_checks=self.open_checks.current(),
         )
         return self.round.start(command)
 
@@ -437,16 +454,24 @@ class CommitProtocol:
     def _discard_state(self, dissenters: tuple[str, ...]) -> None:
         """Tells the workers whose hashes are wrong to drop their state."""
         self.recovery.discard_state(dissenters, self.round.state_hashes(), self.state)
-        self._recompute("the replicas' hashes differ", dissenters)
+        self.recovery.condemn(dict.fromkeys(sorted(self.recovery.corrupt), self.round.command.seq.generation))
+        self._recompute(events.HASHES_DIFFER, dissenters)
 
     # The end of the run.
+
+    def halt_for(self, finding: m.Finding | None) -> None:
+        """Stops training for a failed spot check. The quiesce gives it to every worker, in case this process dies."""
+        if finding and not self.out.ended and m.most_serious(self.finding, finding) is not self.finding:
+            self.finding = finding
+            self.out.request(MarkInDoubt(finding, max(self.state.step, self.log.progress)))
+            self.quiesce()
 
     def finish(self, final_checkpoint: Manifest) -> None:
         if not self._final_checkpoint:
             self._final_checkpoint, self._finished_at = final_checkpoint, self.membership.now
 
     def fail(self, error: UnbrokenError) -> None:
-        if not self._final_checkpoint:
+        if not (self._final_checkpoint or self.finding):
             self.end(events.Failed(self.out.wall, str(error), error.status))
 
     def end(self, event: events.Finished | events.Failed) -> None:

@@ -9,7 +9,6 @@ from unbroken import events
 from unbroken.checkpoint.manifest import Manifest, describe_beyond_the_end, manifest_path
 from unbroken.checkpoint.records.results import RecordedResults
 from unbroken.comm import messages as m
-from unbroken.comm.settings import DOUBT_STEPS
 from unbroken.comm.timings import Stopwatch, timeout_scale
 from unbroken.coordinator.admission import Admission
 from unbroken.coordinator.balancer import Balancer
@@ -20,6 +19,7 @@ from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.effects import CleanUp, Effect, EffectQueue, Resign, Topic
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.open_checks import OpenCheckTracker
 from unbroken.coordinator.recovery import Recovery
 from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.coordinator.round import Round
@@ -59,8 +59,11 @@ class Coordinator:
         self.admission = Admission(config.profile, self.membership, self.balancer, self.catch_up, out)
         self.recovery = Recovery(config, self.membership, self.balancer, self.log, out)
         self.checkpointing = Checkpointing(config, self.membership, out)
+        self.open_checks = OpenCheckTracker(config.deadline, self.membership, out)
         parts = self.membership, self.rendezvous, self.admission, self.catch_up, self.balancer, self.recovery
-        self.commit = CommitProtocol(config, out, self.round, self.log, *parts, self.checkpointing)
+        self.commit = CommitProtocol(config, out, self.round, self.log, *parts, self.checkpointing, self.open_checks)
+        self._marked: events.Failed | None = None
+        """A failed spot check that a host has marked in the store."""
         self._clock = Stopwatch(config.deadline)
         self._checked_at = self._plan_at = self._warned_timeout = 0.0
         self._inherited_from = m.SequenceNumber(0, 0)
@@ -85,12 +88,14 @@ class Coordinator:
 
     def owes_checkpoint(self) -> bool:
         """Whether a closing coordinator must stay until a checkpoint is committed."""
+        if self.commit.finding:
+            return False
         done = self.commit.paused or (self._idle and self.log.progress <= self.log.saved)
         return self.commit.closing and bool(self.checkpointing.checkpoint or (self.round.members and not done))
 
     def effects(self) -> list[Effect]:
-        if not self.ended and (seq := self.checkpointing.clean_up_if_due()):
-            self.out.request(CleanUp(seq))
+        if not (self.ended or self.commit.finding) and (seq := self.checkpointing.clean_up_if_due()):
+            self.out.request(CleanUp(seq, self.open_checks.horizon(max(self.log.progress, self.commit.state.step) + 1)))
         return self.out.collect()
 
     # Time.
@@ -162,10 +167,10 @@ class Coordinator:
         was_live, was_suspected = worker in membership.live, worker in membership.suspected
         if self._resign_for_rival(report.seq.generation):
             return
-        if self.ended or self._is_left_behind(report):
+        if not (left_behind := self._is_left_behind(report)):
+            self.commit.halt_for(report.finding)
+        if self.ended or left_behind:
             self.out.send([worker], m.Shutdown())
-        elif report.problem and report.problem.kind == "mismatch":
-            self._fail_spot_check(report.problem)
         elif membership.hear(report, needed=self.commit.paused is not None):
             if not was_live:
                 self.rendezvous.arrived(report)
@@ -194,6 +199,13 @@ class Coordinator:
     def expect(self, workers: int) -> None:
         """The hosts have started this many workers."""
         self.rendezvous.expect(workers)
+
+    def hear_checks(self, host: str, checks: m.HostChecks, workers: int) -> None:
+        """Takes the state of a host's spot checks, from its heartbeat."""
+        self.open_checks.hear(host, checks, workers)
+        self.commit.halt_for(checks.finding)
+        if checks.finding == self.commit.finding:
+            self._marked = checks.marked or self._marked
 
     def incident(self, incident: m.Incident) -> None:
         if message := self.recovery.incident(incident):
@@ -251,6 +263,8 @@ class Coordinator:
         self.log.learn(inventory)
         membership.have_left(inventory.departed)
         self.recovery.corrupt.discard(report.peer.id)
+        self.recovery.condemn(inventory.condemned)
+        self.open_checks.add(inventory.open_checks)
         # A worker that was away knows only an old layout, and may well be the first to report.
         newer = not self.commit.laid_out and self._inherited_from < inventory.as_of < m.SequenceNumber(generation, 0)
         if (layout := inventory.layout) and (newer or self.balancer.layout is None):
@@ -259,13 +273,6 @@ class Coordinator:
             self.rendezvous.inherit(layout, inventory.suspects, self.command.seq.generation == generation + 1)
         if not self.checkpointing.is_current(report.writing):
             self.checkpointing.lose(report.peer.id)
-
-    def _fail_spot_check(self, problem: m.Problem) -> None:
-        """Ends the run. Spot checks only sample, so some steps before the one that failed are in doubt too."""
-        last = min(max(problem.step, self.commit.state.step, self.log.progress) + 1, self.config.profile.steps)
-        first = max(min(problem.step, last) - DOUBT_STEPS + 1, 1)
-        message = f"{events.describe_doubt(first, last)}{problem.message}"
-        self.commit.end(events.Failed(self.out.wall, message, JobFailed.status, (first, last)))
 
     # The store.
 
@@ -276,6 +283,7 @@ class Coordinator:
         """`recorded` was read after the checkpoint of step `saved` was found."""
         self.log.earlier, profile = recorded, self.config.profile
         self.commit.owes_evaluation = bool(profile.held_out) and profile.steps == saved not in recorded.evaluations
+        self.recovery.condemn(recorded.condemned)
 
     def found(self, checkpoint: Manifest | UnbrokenError | None) -> None:
         restore, steps = self.recovery.restore, self.config.profile.steps
@@ -292,7 +300,7 @@ class Coordinator:
         restore.drop_answer()
 
     def found_doubt(self, failure: events.Failed) -> None:
-        """An earlier coordinator marked a failed spot check in the store, and may have died before recording it."""
+        """The store has the mark of a failed spot check, which this coordinator, another, or a host has put there."""
         self.commit.end(events.Failed(self.out.wall, failure.message, failure.status, failure.in_doubt))
 
     def cleaned_up(self, seq: m.SequenceNumber, error: UnbrokenError | None) -> None:
@@ -311,6 +319,12 @@ class Coordinator:
 
     def store_failed(self, error: UnbrokenError, topic: Topic = "store fails") -> None:
         """The coordinator's own request failed. If that alone holds the run up, another host should take over."""
+        if self.commit.finding and self._marked:
+            self.found_doubt(self._marked)
+        elif finding := self.commit.finding:
+            self.out.warn("finding", events.describe_unmarked(finding.message, str(error)))
+        if self.commit.finding:
+            return
         self.out.warn(topic, f"Checkpoints and restores are delayed. {error}")
         others = {w: r for w, r in self.membership.live.items() if r.peer.host != self.config.process.host}
         delays_checkpoint = self.checkpointing.store_failed(others)

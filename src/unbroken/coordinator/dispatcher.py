@@ -125,6 +125,7 @@ class Dispatcher:
             present = tuple(filter(None, (coordinator.commit.paused or coordinator.commit.laid_out, coordinator.ended)))
             self.subscribers.hear(route, heartbeat, self._membership.now, present)
             coordinator.expect(self.subscribers.workers)
+            coordinator.hear_checks(heartbeat.host, heartbeat.checks, heartbeat.workers)
             for incident in heartbeat.incidents:
                 coordinator.incident(incident)
 

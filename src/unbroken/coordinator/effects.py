@@ -7,7 +7,7 @@ from typing import Literal
 from msgspec import Struct
 
 from unbroken.checkpoint.manifest import Manifest
-from unbroken.comm.messages import SequenceNumber, ToWorker
+from unbroken.comm.messages import Finding, SequenceNumber, ToWorker
 from unbroken.events import Event, Failed, Finished, Warned
 
 Topic = Literal[
@@ -22,6 +22,7 @@ Topic = Literal[
     "groups",
     "step",
     "range",
+    "finding",
 ]
 """What a warning is about. Each topic has its own rate limit, so that one cause does not hide another."""
 _WARNING_INTERVAL = 6
@@ -54,6 +55,15 @@ class CleanUp(Struct, frozen=True):
     """Make room for checkpoint attempt `seq`: delete old checkpoints and earlier attempts. Answered by `cleaned_up`."""
 
     seq: SequenceNumber
+    horizon: int
+    """The earliest step from which a failed spot check could still count its doubt back."""
+
+
+class MarkInDoubt(Struct, frozen=True):
+    """Mark a failed spot check in the store. The run has `reached` that step. Answered by `found_doubt`."""
+
+    finding: Finding
+    reached: int
 
 
 class Resign(Struct, frozen=True):
@@ -65,7 +75,7 @@ class Resign(Struct, frozen=True):
     """Why this host must leave the run. The run itself may be sound, so its history gets no `failed` event."""
 
 
-Effect = Send | Emit | FindCheckpoint | CommitCheckpoint | CleanUp | Resign
+Effect = Send | Emit | FindCheckpoint | CommitCheckpoint | CleanUp | MarkInDoubt | Resign
 
 
 class EffectQueue:
@@ -84,7 +94,7 @@ class EffectQueue:
         effects, self._effects = self._effects, []
         return effects
 
-    def request(self, effect: FindCheckpoint | CommitCheckpoint | CleanUp | Resign) -> None:
+    def request(self, effect: FindCheckpoint | CommitCheckpoint | CleanUp | MarkInDoubt | Resign) -> None:
         self._effects.append(effect)
 
     def send(self, workers: Iterable[str], message: ToWorker) -> None:

@@ -63,11 +63,13 @@ class Recovery:
         self.retries, self.failures = Retries(config.deadline), FailureCounter(config.deadline)
         self.corrupt: set[str] = set()
         """Workers that have yet to drop a state that is known to be wrong."""
+        self.condemned: dict[str, int] = {}
+        """By worker, the last generation in which this or an earlier coordinator found its state to be wrong."""
         self.failure: m.Problem | None = None
         """Ends the run, but only once a quiesce has shown that no corrupt state was its cause."""
         self.may_repair = True
         self._profile, self._membership, self._balancer = config.profile, membership, balancer
-        self._log, self._out = log, out
+        self._log, self._out, self._deadline = log, out, config.deadline
         self._dead_slots: tuple[str, ...] = ()
         """Id prefixes of workers that will not be restarted. Their host may say so before their connections close."""
 
@@ -113,6 +115,29 @@ class Recovery:
         built = {worker for worker, hashes in reported.items() if hashes.step == 0 and hashes.digests}
         if not agreed.digests and not built.isdisjoint(wrong):
             self.corrupt |= built  # A newly built tied weight is copied between workers, so a majority proves nothing.
+
+    def condemn(self, workers: Mapping[str, int]) -> None:
+        self.condemned = self.condemned | {w: g for w, g in workers.items() if g > self.condemned.get(w, 0)}
+
+    def find_condemned(self, reports: Mapping[str, m.Report]) -> bool:
+        """Whether any of these answers to a quiesce has a state that was found to be wrong. It must then be dropped."""
+        for worker in self.condemned.keys() & reports.keys():
+            if isinstance(inventory := reports[worker].answer, m.Inventory):
+                renewed_in = max(inventory.stateless_in, inventory.as_of.generation)
+                if reports[worker].state_hashes.digests and renewed_in <= self.condemned[worker]:
+                    self.corrupt.add(worker)
+                    self.may_repair = False
+        return not self.corrupt.isdisjoint(reports)
+
+    def awaits_history(self, reported: Mapping[str, m.StateHashes], state: m.StateHashes) -> bool:
+        """Whether to wait for the store's history before going on from a state of which one replica is left.
+
+        The last coordinator may have rejected that state, and died along with the workers that had heard so.
+        """
+        if self.restore.has_answered or self._membership.now > self._deadline or not (layout := self._balancer.layout):
+            return False
+        held = {worker for worker, hashes in reported.items() if hashes.step == state.step and hashes.digests}
+        return any(len(group) > 1 == len(held.intersection(group)) for group in layout.dp_groups)
 
     def incident(self, incident: m.Incident) -> str | None:
         """Takes a crash or a hang in the user's code. Returns the error message if it is one too many."""

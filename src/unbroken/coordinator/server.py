@@ -27,7 +27,7 @@ from unbroken.comm.system import Inbox
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.dispatcher import CHECK_SECONDS, Dispatcher
-from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, Effect, Emit, FindCheckpoint, Resign, Send
+from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, Emit, FindCheckpoint, MarkInDoubt, Resign, Send
 from unbroken.coordinator.election import Candidacy, Claim, Election, directory_tag
 from unbroken.coordinator.lease import Lease
 from unbroken.coordinator.registration import Registration
@@ -199,7 +199,7 @@ class _Server:
         return self._dispatcher.take_messages(now, _BATCH)
 
     def _carry_out(self, now: float) -> None:
-        effects = [self._mark_in_doubt(effect) for effect in self._coordinator.effects()]
+        effects = self._coordinator.effects()
         if any(isinstance(effect, Emit) and not isinstance(effect.event, events.Stepped) for effect in effects):
             self._storage.status = self._status()  # A user who sees a pause may ask for the status at once.
         for effect in effects:
@@ -212,7 +212,7 @@ class _Server:
                     self._subscribers.publish(effect.event)
                     if self._coordinator.ended:  # Before the workers are dismissed, or their hosts would restart them.
                         self._subscribers.flush(now, at_once=True)
-                case FindCheckpoint() | CommitCheckpoint():
+                case FindCheckpoint() | CommitCheckpoint() | MarkInDoubt():
                     self._storage.submit(effect)
                 case CleanUp():
                     self._storage.clean_up(effect)
@@ -220,15 +220,6 @@ class _Server:
                     self._resign(effect.term, effect.unfit, effect.refusal)
                     break
         self._dispatcher.flush(now, at_once=self._resigned or self._leave_at is not None)
-
-    def _mark_in_doubt(self, effect: Effect) -> Effect:
-        """Before a failed spot check is published, marks it in the store, and adds which checkpoint is safe."""
-        if not (isinstance(effect, Emit) and isinstance(event := effect.event, events.Failed) and event.in_doubt):
-            return effect
-        vague = replace(event, message=f"{event.message} Then resume with a --from-save before {event.in_doubt[0]}.")
-        failure = _ask_store(vague, partial(self._storage.mark_in_doubt, event), self._coordinator.config.deadline / 2)
-        self._coordinator.out.ended = failure
-        return Emit(failure)
 
     def _resign(self, term: int, unfit: bool = False, refusal: str = "") -> None:
         self._resigned = True

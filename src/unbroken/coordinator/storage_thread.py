@@ -3,7 +3,6 @@
 import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 
 from unbroken.checkpoint import attempts, catalog, timelines
@@ -17,7 +16,7 @@ from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.timeouts import StoreWatchdog
 from unbroken.comm.messages import SequenceNumber, timeline_of
 from unbroken.coordinator.coordinator import Coordinator
-from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint
+from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, MarkInDoubt
 from unbroken.errors import Damaged, Refused, UnbrokenError, WentBack, vital
 from unbroken.events import Event, Failed, LaidOut, Stepped
 
@@ -25,6 +24,8 @@ _FLUSH_SECONDS = 1.0
 _RETRY_SECONDS = 0.5
 _MAX_INCOMPLETE = 3
 """The run fails once this many checkpoint attempts in a row have had shards that the coordinator cannot see."""
+
+_Request = FindCheckpoint | CommitCheckpoint | MarkInDoubt
 
 
 class StorageThread:
@@ -41,15 +42,14 @@ class StorageThread:
         self._status_writer = StatusWriter(self._store)
         self._changed = threading.Condition()
         self._events: list[Event] = []
-        self._requests: list[FindCheckpoint | CommitCheckpoint] = []
+        self._requests: list[_Request] = []
         self._logged = self._incomplete = 0
         self._urgent = self._closing = self._in_doubt = self._has_read_recorded = False
         self._laid_out = self._refused = False
         """Whether the resume has failed, and the checkpoints that --from-save set aside are yet to be reinstated."""
         self._clean_up_due = threading.Event()
         self._cleaning = threading.Lock()
-        self._attempt = SequenceNumber(0, 0)
-        """The latest checkpoint attempt that has asked for a clean-up."""
+        self._latest_clean_up = CleanUp(SequenceNumber(0, 0), 0)
         self._watchdog = StoreWatchdog(
             store, coordinator.config.deadline, lambda *silence: post(partial(coordinator.store_silent, *silence))
         )
@@ -67,23 +67,15 @@ class StorageThread:
                 self._urgent = True
                 self._changed.notify()
 
-    def submit(self, request: FindCheckpoint | CommitCheckpoint) -> None:
+    def submit(self, request: _Request) -> None:
+        self._in_doubt |= isinstance(request, MarkInDoubt)
         with self._changed:
             self._requests.append(request)
             self._changed.notify()
 
     def clean_up(self, request: CleanUp) -> None:
-        self._attempt = request.seq
+        self._latest_clean_up = request
         self._clean_up_due.set()
-
-    def mark_in_doubt(self, failure: Failed) -> Failed:
-        """Blocks until the store has the mark. Ends all clean-ups, so that the checkpoint named in the result stays."""
-        self._in_doubt = True
-        with self._cleaning:
-            while True:
-                with suppress(StoreError):
-                    return in_doubt.mark(self._unfenced, failure, catalog.saved_steps(self._store), self._timeline)
-                time.sleep(_RETRY_SECONDS)
 
     def close(self, seconds: float) -> None:
         """Writes what is left, waiting at most `seconds` for it."""
@@ -108,18 +100,16 @@ class StorageThread:
             except WentBack:
                 return self._post(self._coordinator.went_back)
             except UnbrokenError as error:
-                self._requests.clear()
+                with self._changed:
+                    self._requests = [request for request in self._requests if isinstance(request, MarkInDoubt)]
                 self._post(partial(self._coordinator.fail, error))
                 time.sleep(_RETRY_SECONDS)
 
-    def _work(self, requests: list[FindCheckpoint | CommitCheckpoint]) -> None:
+    def _work(self, requests: list[_Request]) -> None:
+        if requests and self._ends_in_doubt(requests):
+            requests = []
         # A full store can still be read, so a restore does not wait for the history.
         for request in (request for request in requests if isinstance(request, FindCheckpoint)):
-            # A host that was cut off when a spot check failed must not continue the run, or delete its checkpoints.
-            if failure := in_doubt.marked(self._store):
-                self._in_doubt = True
-                self._finish(request, partial(self._coordinator.found_doubt, failure))
-                continue
             checkpoint = self._find()
             self._store.check()  # What it found may belong to a later timeline.
             self._read_recorded(checkpoint)
@@ -138,6 +128,21 @@ class StorageThread:
             self.status = None
             self._status_writer.write(status)
 
+    def _ends_in_doubt(self, requests: list[_Request]) -> bool:
+        """Marks a failed spot check, or finds another's mark. After either, no checkpoint is loaded or committed.
+
+        The mark may come from a host that this coordinator cannot hear, or from the other side of a partition.
+        """
+        failure, steps = None, self._coordinator.config.profile.steps
+        for mark in (request for request in requests if isinstance(request, MarkInDoubt)):
+            failure = in_doubt.record(self._unfenced, mark.finding, mark.reached, steps, self._keep, self._timeline)
+        if not (failure := failure or in_doubt.marked(self._store)):
+            return False
+        self._in_doubt = True
+        for request in requests:
+            self._finish(request, partial(self._coordinator.found_doubt, failure))
+        return True
+
     def _shards_are_visible(self, commit: CommitCheckpoint) -> bool:
         """A mount may have been away for a moment, so the first attempts with missing shards get only a warning."""
         try:
@@ -151,7 +156,7 @@ class StorageThread:
         self._incomplete = 0
         return True
 
-    def _finish(self, request: FindCheckpoint | CommitCheckpoint, answer: Callable[[], None]) -> None:
+    def _finish(self, request: _Request, answer: Callable[[], None]) -> None:
         with self._changed:
             self._requests.remove(request)
         self._post(answer)
@@ -202,12 +207,16 @@ class StorageThread:
             if not self._clean_up_due.is_set():
                 return
             self._clean_up_due.clear()
-            if not self._in_doubt:
-                seq = self._attempt
-                try:
-                    attempts.clean_up(self._store, self._keep, seq)
-                    self._post(partial(self._coordinator.cleaned_up, seq, None))
-                except WentBack:
-                    self._post(self._coordinator.went_back)
-                except UnbrokenError as error:
-                    self._post(partial(self._coordinator.cleaned_up, seq, error))
+            request = self._latest_clean_up
+            try:
+                if self._in_doubt:
+                    return
+                if failure := in_doubt.marked(self._store):
+                    self._post(partial(self._coordinator.found_doubt, failure))
+                else:
+                    attempts.clean_up(self._store, self._keep, request.seq, request.horizon)
+                    self._post(partial(self._coordinator.cleaned_up, request.seq, None))
+            except WentBack:
+                self._post(self._coordinator.went_back)
+            except UnbrokenError as error:
+                self._post(partial(self._coordinator.cleaned_up, request.seq, error))

@@ -30,6 +30,10 @@ class PassSample(msgspec.Struct, frozen=True, tag=True):
     results: dict[str, str]
     """Hashes of what the worker computed, by a description such as "output 0", in the order of computation."""
 
+    @property
+    def subject(self) -> str:
+        return f"layer {self.layer}"
+
 
 class UpdateSample(msgspec.Struct, frozen=True, tag=True):
     """One layer state's update. Its tensors are the state before the update and the summed gradients."""
@@ -41,6 +45,10 @@ class UpdateSample(msgspec.Struct, frozen=True, tag=True):
     before: str
     after: str
     """The state hashes before and after the update."""
+
+    @property
+    def subject(self) -> str:
+        return f"the update of layer {self.layer_state}"
 
 
 Sample = PassSample | UpdateSample
@@ -54,9 +62,12 @@ class Recording:
     results: dict[str, str] = field(default_factory=dict)
     complete: bool = False
 
-    def forward(self, inputs: Tensors, outputs: Tensors, is_loss: bool) -> None:
+    def forward(self, inputs: Tensors, outputs: Tensors, count: float | None) -> None:
+        """Only the last layer has a `count`. Its output is the loss."""
         self._copy("input", inputs)
-        self._hash({"the loss" if is_loss else f"output {place}": t for place, t in enumerate(outputs)})
+        self._hash({f"output {place}" if count is None else "the loss": t for place, t in enumerate(outputs)})
+        if count is not None:
+            self.results["the loss's count"] = repr(count)
 
     def backward(self, output_gradients: Tensors, input_gradients: Tensors) -> None:
         self._hash({f"the gradient of input {place}": t for place, t in enumerate(input_gradients)})

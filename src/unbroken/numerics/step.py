@@ -257,7 +257,7 @@ class Step:
             guard.check(watch, outputs, layer.forward.where(micro_batch))
         layer.splittable &= hooks == hooks_registered()
         if self.sampler and (recording := self.sampler.begin(index, micro_batch)):
-            recording.forward(leaves, outputs, is_loss=index == self._last)
+            recording.forward(leaves, outputs, self._losses[micro_batch][1] if index == self._last else None)
         return guard.with_relations(outputs, watch) if guard and index != self._last else outputs
 
     def _backward(

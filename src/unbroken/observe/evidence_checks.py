@@ -8,7 +8,7 @@ from itertools import chain, pairwise
 from unbroken.checkpoint.records.logs import Evidence
 from unbroken.checkpoint.records.run import RunRecord
 from unbroken.comm.messages import coordinator_of
-from unbroken.events import Event, Evicted, Failed, LaidOut, Stepped
+from unbroken.events import Event, Evicted, Failed, LaidOut, Restored, Stepped
 from unbroken.numerics.digests import Digests, model_hash
 from unbroken.observe.promises import Finding, Promise
 
@@ -21,6 +21,22 @@ def _rejected_updates(events: Sequence[Event]) -> Iterator[tuple[int, int]]:
             generation = event.generation
         elif isinstance(event, Failed) and event.rejected is not None:
             yield coordinator_of(generation), event.rejected
+
+
+def _outvoted_for_good(events: Sequence[Event]) -> Iterator[tuple[str, int]]:
+    """The (worker, generation) of each state that the replicas' hashes rejected, unless a restore followed.
+
+    After a restore the step is computed again, and may well give the state that one side of a tie had.
+    """
+    generation, outvoted = 0, []
+    for event in events:
+        if isinstance(event, Evicted) and event.outvoted:
+            outvoted.append((event.worker, generation))
+        elif isinstance(event, Restored):
+            outvoted = []
+        elif isinstance(event, LaidOut):
+            yield from outvoted
+            generation, outvoted = event.generation, []
 
 
 class EvidenceCheck:
@@ -38,8 +54,10 @@ class EvidenceCheck:
         self._layouts = {e.generation: {worker.id: worker.layers for worker in e.workers} for e in layouts}
         self._corrupt = {e.worker for e in events if isinstance(e, Evicted) and e.for_corruption}
         self._rejected = set(_rejected_updates(events))
+        self._outvoted = set(_outvoted_for_good(events))
 
     def check(self, evidence: Iterable[Evidence]) -> Iterator[Finding]:
+        rejected = []
         for record, following in pairwise(chain(evidence, [None])):
             if record is None or record.step not in self._steps:
                 continue  # The update was applied, but no coordinator has reported it yet.
@@ -49,7 +67,10 @@ class EvidenceCheck:
             # A corrupt worker's last update may be the one for which it was evicted.
             if continues or record.worker not in self._corrupt:
                 yield from self._take_hashes(record)
+            elif (record.worker, record.generation) in self._outvoted:
+                rejected.append(record)
             yield from self._take_update(record)
+        yield from self._check_unused(rejected)
         yield from self._check_chain()
         for step in sorted(self._steps):
             yield from self._check_report(self._steps[step])
@@ -88,6 +109,16 @@ class EvidenceCheck:
         for batch, loss in record.losses.items():
             if self._losses[record.step].setdefault(batch, loss) != loss:
                 yield Promise.EXACT, f"{prefix} and an earlier attempt got different losses for micro-batch {batch}"
+
+    def _check_unused(self, rejected: Iterable[Evidence]) -> Iterator[Finding]:
+        """The run must not go on from the result of a rejected update, unless another worker had that result too."""
+        for record in rejected:
+            step, states = record.step, record.after.items()
+            continued = all((step + 1, name, digests) in self._before for name, digests in states)
+            reported = model_hash(self.after[step] | record.after) == self._steps[step].hash
+            if (continued or reported) and not record.after.keys() <= self.after[step].keys():
+                problem = f"only an update of {record.worker} that the replicas' hashes rejected vouches for the state"
+                yield Promise.REPLICAS, f"after step {step}, {problem}"
 
     def _check_chain(self) -> Iterator[Finding]:
         """Each update must start from the state that the previous step left, not a stale or half-updated one."""

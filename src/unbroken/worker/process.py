@@ -215,8 +215,8 @@ class _NetworkThread:
             report(m.Problem("broken", f"a message from {peer} was lost", generation))
         if failure := self._backend.failure():
             report(m.Problem("group", failure, generation))
-        if mismatch := self._spot_checks.mismatch:
-            report(m.Problem("mismatch", mismatch, generation, step=self._spot_checks.step))
+        self._protocol.finding = m.most_serious(self._protocol.finding, self._spot_checks.finding)
+        self._spot_checks.pass_on(self._protocol.finding)
 
     def _update_timeout_scale(self) -> None:
         scale = timings.timeout_scale(self._world_size())
@@ -228,6 +228,7 @@ class _NetworkThread:
         return max(self._coordinator.world_size, m.size_of(self._protocol.layout))
 
     def _exit(self) -> NoReturn:
+        self._collect_problems()
         self._writer.close(self._deadline)
         os._exit(0)
 

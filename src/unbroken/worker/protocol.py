@@ -86,6 +86,8 @@ class WorkerProtocol:
         self.seq = m.SequenceNumber(0, 0)
         self.leaving = False
         self.slow_call: m.SlowCall | None = None
+        self.finding: m.Finding | None = None
+        """A failed spot check, of this worker or another. It is in every report, so every coordinator learns of it."""
         self._peer = peer
         self._serial = 0
         self._quiescing = False
@@ -104,7 +106,9 @@ class WorkerProtocol:
         self._departed: tuple[str, ...] = ()
         self._suspects, self._as_of = m.Suspects(), m.SequenceNumber(0, 0)
         self._steps: dict[int, Stepped] = {}
-        self._recorded = self._saved = 0
+        self._recorded = self._saved = self._stateless_in = 0
+        self._open_checks: tuple[m.OpenChecks, ...] = ()
+        self._condemned: dict[str, int] = {}
 
     def obey(self, command: m.Command) -> list[Task]:
         """Returns the command's tasks. It is ignored unless it is the next in sequence, or starts a newer sequence."""
@@ -127,7 +131,7 @@ class WorkerProtocol:
         """Records a task's outcome. After a command's last task, the answer to that command is ready."""
         self._state_hashes = outcome.state_hashes
         if not outcome.state_hashes.digests:
-            self._prepared = None
+            self._prepared, self._stateless_in = None, task.seq.generation
         if outcome.problem and (task.seq == self.seq or outcome.problem.kind == "corrupt"):
             self.report_problem(outcome.problem)
         reported = self._writing is not None and self._writing.seq == task.seq  # The writer's thread may come first.
@@ -144,7 +148,7 @@ class WorkerProtocol:
 
     def report_problem(self, problem: m.Problem) -> None:
         """The first problem is kept, unless a later one means that some bits may be wrong."""
-        if self._problem is None or problem.kind in ("corrupt", "mismatch"):
+        if self._problem is None or problem.kind == "corrupt":
             self._problem = problem
 
     def wrote(self, writing: m.Writing) -> None:
@@ -184,6 +188,7 @@ class WorkerProtocol:
             coordinator_silence,
             live_peers,
             slow_call=self.slow_call,
+            finding=self.finding,
         )
 
     def _inventory(self, outcome: Outcome) -> m.Inventory:
@@ -198,6 +203,9 @@ class WorkerProtocol:
             logged_updates=outcome.logged_updates,
             suspects=m.Suspects() if known else self._suspects,
             as_of=self._as_of,
+            open_checks=() if known else self._open_checks,
+            condemned={} if known else self._condemned,
+            stateless_in=self._stateless_in,
         )
 
     def _tasks(self, command: m.Command) -> list[Task]:
@@ -205,11 +213,14 @@ class WorkerProtocol:
         match command:
             case m.Quiesce():
                 self._departed = tuple(sorted({*self._departed, *command.departed}))
+                self._condemned = self._condemned | command.condemned
+                self.finding = m.most_serious(self.finding, command.finding)
                 if discard := self._peer.id in command.discard:
                     self._prepared = None
                 return [*self._apply(command.decisions), Stop(seq, discard)]
             case m.Assign():
                 self._prepared, self.layout, self._departed = None, command.layout, ()
+                self._open_checks = command.open_checks
                 return [Load(seq, command)]
             case m.Work():
                 tasks = self._apply((command.decision,) if command.decision else ())

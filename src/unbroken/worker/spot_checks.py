@@ -19,10 +19,19 @@ from functools import partial
 import msgspec
 import torch
 
-from unbroken.comm.messages import host_of, machine_of
+from unbroken.comm.messages import Finding, host_of, machine_of, most_serious
 from unbroken.comm.sample_files import contents, new_file, write_samples
+from unbroken.comm.settings import CHECK_LAG, CHECK_PERIOD, CHECK_SECONDS
 from unbroken.comm.sockets import encode
-from unbroken.comm.spot_checks import PrioritizeChecks, SpotCheck, SpotCheckResult, Unchecked, send_with_file
+from unbroken.comm.spot_checks import (
+    PrioritizeChecks,
+    SpotCheck,
+    SpotCheckResult,
+    Unchecked,
+    UpdateKept,
+    describe_mismatch,
+    send_with_file,
+)
 from unbroken.comm.transport import Abandoned, Key, Message, Transport
 from unbroken.device.host import memory_of
 from unbroken.device.interface import get_device
@@ -35,12 +44,8 @@ from unbroken.numerics.step_result import StepResult
 from unbroken.preflight.profile import JobProfile
 from unbroken.worker.replica import Replica
 
-_PERIOD = 32
+_PERIOD = CHECK_PERIOD
 """Steps between two checks of a worker's layer on another host, and between two checks of an update."""
-_LAG = 16
-"""Steps by which training may run ahead of the checks. At half as many, the checker's priority is raised."""
-_TIMEOUT = 20.0
-"""Seconds that training waits for an answer. After that it goes on unchecked, with a warning, until one comes."""
 _PENDING_BYTES = 64 << 20
 """Bytes of samples that a worker may have pending. A larger sample is checked alone, if the host has the memory."""
 _LAST_STEP_BYTES = 4 << 20
@@ -55,7 +60,7 @@ _REQUEST, _ANSWER = "spot check", "spot check answer"
 class _Check:
     """Samples of this worker's that have been submitted, and have no answer yet."""
 
-    step: int
+    request: SpotCheck
     size: int
     file: int | None = None
     """The samples' file descriptor, for a check on another host, which may have to be sent again. Otherwise None."""
@@ -72,7 +77,7 @@ class _UpdateCheck:
 
     kept: bool | None = None
     """None until the coordinator has compared the hashes."""
-    mismatch: str = ""
+    finding: Finding | None = None
 
 
 class SpotChecks:
@@ -80,13 +85,12 @@ class SpotChecks:
         self, profile: JobProfile, transport: Transport, host: socket.socket, post: Callable[[Callable[[], None]], None]
     ) -> None:
         """`host` leads to this host's agent, which runs the checkers. `post` runs a call on the network thread."""
-        self.step = 0
-        """The latest step that was sampled. A mismatch is reported with it, since the state may be gone by then."""
         self._profile, self._transport, self._host, self._post = profile, transport, host, post
         self._ids = itertools.count()
         self._checks: dict[int, _Check] = {}
         self._update_checks: dict[int, _UpdateCheck] = {}
-        self._mismatch = ""
+        self._finding: Finding | None = None
+        self._passed_on: Finding | None = None
         self._for_peers: dict[int, tuple[str, int, int]] = {}
         """Checks that this host runs for others: the worker that asked, its generation, and its id for the check."""
         self._arriving: dict[str, int] = {}
@@ -97,10 +101,10 @@ class SpotChecks:
             transport.subscribe(kind, lambda *arguments: post(partial(self._take_message, *arguments)))
 
     @property
-    def mismatch(self) -> str:
-        """The description of a failed check, for the user. Once there is one, the run must stop."""
-        updates = (check.mismatch for check in list(self._update_checks.values()) if check.kept)
-        return self._mismatch or max(updates, default="")
+    def finding(self) -> Finding | None:
+        """A failed check. Once there is one, the run must stop."""
+        updates = (check.finding for check in list(self._update_checks.values()) if check.kept)
+        return most_serious(self._finding, *updates)
 
     # For the training thread.
 
@@ -120,7 +124,7 @@ class SpotChecks:
 
     def submit(self, step: Step, replica: Replica, generation: int, peers: Callable[[], Collection[str]]) -> None:
         """Sends off the passes that `step` has recorded. In the run's last step, it waits for every answer."""
-        sampler, step.sampler, self.step = step.sampler, None, step.number
+        sampler, step.sampler = step.sampler, None
         remote = self._arriving or any(check.file is not None for check in list(self._checks.values()))
         others = self._other_hosts(peers(), step.number) if remote or (sampler and sampler.first) else []
         if remote:
@@ -142,6 +146,7 @@ class SpotChecks:
             local.append((sample, named))
         if local:
             self._submit(local, step.number, generation)
+        self._make_room(0, step.number, generation)  # In a large group, most steps have no sample for this worker.
         if step.number == self._profile.steps:
             self._wait(generation, lambda: not self._checks)
 
@@ -164,8 +169,11 @@ class SpotChecks:
 
     def settle_updates(self, kept: bool) -> None:
         """Says whether the run has kept or discarded the updates that were sampled since the last call."""
-        for check in list(self._update_checks.values()):
-            check.kept = kept if check.kept is None else check.kept
+        for number, check in list(self._update_checks.items()):
+            if check.kept is None:
+                check.kept = kept
+                if kept:
+                    self._tell_agent(UpdateKept(number))
 
     def _copy_states(self, replica: Replica, memory: int) -> dict[str, Named]:
         """Copies the layer states whose updates are to be checked, smallest first, as far as `memory` bytes allow.
@@ -200,18 +208,21 @@ class SpotChecks:
     def _submit(
         self, samples: list[tuple[Sample, Named]], step: int, generation: int, peers: Sequence[str] = ()
     ) -> None:
-        size = _size(*(tensors for _, tensors in samples))
+        if self._make_room(_size(*(tensors for _, tensors in samples)), step, generation):
+            self._send(next(self._ids), samples, step, list(peers), generation)
+
+    def _make_room(self, size: int, step: int, generation: int) -> bool:
+        """Waits until the checks are not too far behind `step`, and `size` more bytes may be pending."""
 
         def within(lag: int) -> bool:
             """Whether the local checks are less than `lag` steps behind. Other hosts may be dead, so do not count."""
             local = [check for check in list(self._checks.values()) if check.file is None]
-            fits = not local or sum(check.size for check in local) + size <= _PENDING_BYTES
-            return fits and all(step - check.step < lag for check in local)
+            fits = not (local and size) or sum(check.size for check in local) + size <= _PENDING_BYTES
+            return fits and all(step - check.request.step < lag for check in local)
 
-        if not within(_LAG // 2):
+        if not within(CHECK_LAG // 2):
             self._tell_agent(PrioritizeChecks())
-        if self._wait(generation, partial(within, _LAG)):
-            self._send(next(self._ids), samples, step, list(peers), generation)
+        return self._wait(generation, partial(within, CHECK_LAG))
 
     def _send(
         self, number: int, samples: list[tuple[Sample, Named]], step: int, peers: list[str], generation: int
@@ -219,11 +230,13 @@ class SpotChecks:
         try:
             file = write_samples(samples)
         except OSError as error:
-            return self._tell_agent(Unchecked(f"a sample cannot be copied ({error.strerror})"))
-        self._checks[number] = _Check(step, os.fstat(file).st_size, file if peers else None, peers)
+            self._tell_agent(Unchecked(f"a sample cannot be copied ({error.strerror})"))
+            return None
+        request = SpotCheck(number, step, worker=self._transport.me, of_update=number in self._update_checks)
+        self._checks[number] = _Check(request, os.fstat(file).st_size, file if peers else None, peers)
         if peers:
             return self._post(partial(self._ask_peer, number, generation))
-        if not send_with_file(self._host, SpotCheck(number, step), file):
+        if not send_with_file(self._host, request, file):
             del self._checks[number]
         return os.close(file)
 
@@ -234,19 +247,25 @@ class SpotChecks:
             began = time.monotonic()
 
             def over() -> bool | None:
-                return done() or time.monotonic() - max(began, self._answered) > _TIMEOUT or None
+                return done() or time.monotonic() - max(began, self._answered) > CHECK_SECONDS or None
 
             self._transport.wait(generation, over, every_ms=2)
             if not done():
                 self._given_up = True
-                self._tell_agent(Unchecked(f"a check has had no answer for {_TIMEOUT:g} s"))
+                self._tell_agent(Unchecked(f"a check has had no answer for {CHECK_SECONDS:g} s"))
         return done()
 
-    def _tell_agent(self, message: PrioritizeChecks | Unchecked) -> None:
+    def _tell_agent(self, message: PrioritizeChecks | Unchecked | UpdateKept | Finding) -> bool:
         with suppress(OSError):
-            self._host.send(encode(message), socket.MSG_DONTWAIT)
+            return bool(self._host.send(encode(message), socket.MSG_DONTWAIT))
+        return False
 
     # For the network thread.
+
+    def pass_on(self, finding: Finding | None) -> None:
+        """Gives a finding to the host's agent, which marks it in the store, and outlives this worker."""
+        if finding and finding != self._passed_on and self._tell_agent(finding):
+            self._passed_on = finding
 
     def take_answer(self, answer: SpotCheckResult) -> None:
         """Handles an answer from this host's checker, for this worker or for the peer that asked."""
@@ -257,14 +276,14 @@ class SpotChecks:
                 note = encode(msgspec.structs.replace(answer, id=number))
                 self._transport.send(generation, peer, (_ANSWER,), note=note)
             return
-        if not (mismatch := answer.difference):
+        check = self._checks.get(answer.id)
+        finding = check.request.finding(answer) if check and answer.difference else None
+        if finding is None:
             self._update_checks.pop(answer.id, None)
-        elif not answer.certain:
-            mismatch = _describe_mismatch(self._transport.me, [(self._transport.me, mismatch)], "")
-        if update := self._update_checks.get(answer.id):
-            update.mismatch = mismatch
+        elif update := self._update_checks.get(answer.id):
+            update.finding = finding
         else:
-            self._mismatch = self._mismatch or mismatch
+            self._finding = most_serious(self._finding, finding)
         self._checks.pop(answer.id, None)
 
     def _take_message(self, generation: int, sender: str, key: Key, message: Message) -> None:
@@ -277,10 +296,13 @@ class SpotChecks:
             self._drop_arriving(sender)
             self._arriving[sender] = new_file()
         with suppress(OSError):  # The checker then finds the file too short.
-            os.pwrite(self._arriving.get(sender, -1), memory_of(piece), offset)
+            # A piece that follows a lost one would leave a hole, which could look like a wrong result.
+            if os.fstat(file := self._arriving.get(sender, -1)).st_size == offset:
+                os.pwrite(file, memory_of(piece), offset)
         if last and sender in self._arriving:
             self._for_peers[number := next(self._ids)] = sender, generation, request.id
-            if not send_with_file(self._host, SpotCheck(number, request.step), self._arriving[sender]):
+            ours = SpotCheck(number, request.step, worker=sender, checked_by=self._transport.me)
+            if not send_with_file(self._host, ours, self._arriving[sender]):
                 self.take_answer(SpotCheckResult(number, checked=False))
             self._drop_arriving(sender)
         return None
@@ -292,7 +314,7 @@ class SpotChecks:
             return None
         del check.peers[0]
         if answer.certain:
-            self._mismatch = self._mismatch or answer.difference
+            self._found_remotely(check, answer.difference)
         elif answer.difference:
             check.disagreements.append((peer, answer.difference))
         undecided = not answer.checked or (answer.difference and len(check.disagreements) == 1)
@@ -306,9 +328,7 @@ class SpotChecks:
         check.generation = generation
         with suppress(Abandoned):
             for offset, piece in _pieces(check.file):
-                note = msgspec.msgpack.encode(
-                    (SpotCheck(number, check.step), offset, offset + _PIECE_BYTES >= check.size)
-                )
+                note = msgspec.msgpack.encode((check.request, offset, offset + _PIECE_BYTES >= check.size))
                 self._transport.send(generation, check.peers[0], (_REQUEST,), (piece,), note)
 
     def _ask_again(self, generation: int, step: int, peers: list[str]) -> None:
@@ -316,7 +336,9 @@ class SpotChecks:
         for number, check in list(self._checks.items()):
             if check.file is None or check.generation == 0:  # It is local, or about to be sent.
                 continue
-            if step - check.step > _PERIOD or (check.generation < generation and (check.disagreements or not peers)):
+            if step - check.request.step > _PERIOD or (
+                check.generation < generation and (check.disagreements or not peers)
+            ):
                 self._conclude(number)
             elif check.generation < generation:
                 check.peers = list(peers)
@@ -327,10 +349,14 @@ class SpotChecks:
     def _conclude(self, number: int, agreeing: str = "") -> None:
         check = self._checks[number]
         if check.disagreements:
-            self._mismatch = self._mismatch or _describe_mismatch(self._transport.me, check.disagreements, agreeing)
+            self._found_remotely(check, describe_mismatch(self._transport.me, check.disagreements, agreeing))
         if check.file is not None:
             os.close(check.file)
         del self._checks[number]
+
+    def _found_remotely(self, check: _Check, message: str) -> None:
+        step = check.request.step
+        self._finding = most_serious(self._finding, Finding(message, step, step + CHECK_PERIOD))
 
     def _drop_arriving(self, sender: str) -> None:
         if (file := self._arriving.pop(sender, None)) is not None:
@@ -345,22 +371,3 @@ def _pieces(file: int) -> Iterator[tuple[int, torch.Tensor]]:
     data = contents(file)
     for offset in range(0, len(data), _PIECE_BYTES):
         yield offset, torch.frombuffer(data[offset : offset + _PIECE_BYTES], dtype=torch.uint8)
-
-
-def _describe_mismatch(worker: str, disagreements: list[tuple[str, str]], agreeing: str) -> str:
-    """`disagreements` and `agreeing` name the workers on whose hosts the sample was computed again."""
-    what, hosts = disagreements[0][1], " and ".join(f"{machine_of(peer)} (worker {peer})" for peer, _ in disagreements)
-    if agreeing:
-        return (
-            f"host {hosts} computes wrongly. Two other hosts agree with each other, but not with it, on {what}. "
-            "Take that host out of the run."
-        )
-    local = disagreements[0][0] == worker
-    suspects = machine_of(worker) if local or len(disagreements) > 1 else "one of the two"
-    return (
-        f"worker {worker} on host {machine_of(worker)} got different bits for {what} than a fresh process on "
-        f"{'the same host' if local else f'host {hosts}'}. Either that code depends on what its process did before (a "
-        "cache, a counter, a global or a random generator of its own): make it a function of its inputs and weights. "
-        f"Or a file that the job reads has changed: put it back. Or {suspects} computes wrongly: take that host out of "
-        "the run."
-    )

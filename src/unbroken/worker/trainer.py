@@ -102,7 +102,6 @@ class Trainer:
                 with self.trace("save"):
                     self._snapshot(self.stage, task)
             case Stop(discard=True):
-                self.spot_checks.settle_updates(kept=False)
                 self._drop_state()
             case Stop():
                 self._leave_stage()
@@ -156,13 +155,19 @@ class Trainer:
             shards |= share_of(states, writers.index(self.transport.me), len(writers))
         memory = 0 if self._learner_generation == task.seq.generation else stage.spare_memory - replica.update_log.size
         self.writer.save(task.seq, replica.state_hashes.step, shards, memory)
+        if len(stage.layout.dp_groups[stage.index]) == 1:  # No replica can outvote it, and a stop has no next step.
+            self.spot_checks.settle_updates(kept=True)
         replica.verify()
 
     def _load(self, command: m.Assign) -> None:
         """Takes this worker's place in a new layout: fetches its layer states, and connects to its peers."""
         replica, transport, generation = self.replica, self.transport, command.seq.generation
         transport.check(generation)
-        self.spot_checks.settle_updates(kept=True)
+        # A worker that was away may hold an update that the others have outvoted, or have gone on without.
+        held = replica.state_hashes
+        self.spot_checks.settle_updates(
+            kept=held.step == command.step and held.digests.items() <= command.digests.items()
+        )
         self._prepared = None
         if replica.attempt and command.repair and transport.me in command.repair.resuming:
             replica.attempt.generation = generation
@@ -193,6 +198,7 @@ class Trainer:
             self.transport.connect(command.seq.generation, command.senders, command.senders)
             self._leave_stage()
             self._prepared = None
+            self.spot_checks.settle_updates(kept=False)
             become_learner(command, self.replica, self.transport)
         else:
             advance_learner(command, self.replica, self.transport)
@@ -204,6 +210,7 @@ class Trainer:
         self.stage = self.replica.last_step = None
 
     def _drop_state(self) -> None:
+        self.spot_checks.settle_updates(kept=False)
         self._leave_stage()
         self._prepared = None
         self.replica.clear()

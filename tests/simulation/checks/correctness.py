@@ -185,6 +185,9 @@ class Checks:
                     raise Violation("exact", f"the run finished at step {event.step} with a wrong hash")
                 self._check_history(event.step)
                 self.ending = event
+            case events.Failed(in_doubt=(_, _)):  # spot_checks.py checks these.
+                self._paths["stopped by a spot check"] += 1
+                self.ending = event
             case events.Failed() if (bug := self._run.errors.bug) and f"at step {bug[1]}," in event.message:
                 self._paths["failed for the job's own bug"] += 1
                 self.ending = event

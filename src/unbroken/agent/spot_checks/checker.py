@@ -23,7 +23,7 @@ from unbroken.numerics.digests import keyed
 from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.samples import Named, PassSample
 from unbroken.preflight.profile import JobProfile
-from unbroken.preflight.spot_checks.recompute import Inexact, Recomputer
+from unbroken.preflight.spot_checks.recompute import CorruptSample, Inexact, Recomputer
 from unbroken.preflight.spot_checks.side_effects import later_results
 
 _MAX_SIDE_EFFECTS = 100
@@ -165,17 +165,22 @@ def _in_a_fork(compute: Callable[[], object], kind: Any) -> Any:
 
 def _check(recomputer: Recomputer, file: int, device: torch.device) -> SpotCheckResult:
     """Recomputes the samples in `file`. An error in the user's code may be transient, so it only skips a sample."""
-    result = SpotCheckResult(0)
+    result, raised = SpotCheckResult(0), {}
     try:
         for sample, tensors in read_samples(file, device):
+            raised[sample.subject] = True
             try:
                 if difference := recomputer.difference(sample, tensors):
                     return SpotCheckResult(0, difference)
+                raised[sample.subject] = False
             except Inexact as error:
                 return SpotCheckResult(0, str(error), certain=True)
+            except CorruptSample:
+                result = msgspec.structs.replace(result, checked=False)
+                del raised[sample.subject]
             except UnbrokenError as error:
                 result = SpotCheckResult(0, checked=False, error=str(error)[-2000:])
     except (MemoryError, RuntimeError, OSError, frames.Malformed) as error:  # All can mean out of memory.
         recomputer.drop_layers()
         result = SpotCheckResult(0, checked=False, error=str(error)[-2000:] or "It ran out of memory.")
-    return result
+    return msgspec.structs.replace(result, raised=raised)

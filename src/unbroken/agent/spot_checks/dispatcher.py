@@ -2,9 +2,14 @@
 
 A checker runs only on idle cores, such as in a pipeline's bubbles, until a worker reports that the checks are too far
 behind. Checkers are replaced regularly, so that their process state never has the same history as the workers'.
+
+The agent reads every answer itself, because the worker that asked may be dead by then.
 """
 
+import math
 import os
+import time
+from collections import Counter
 from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass, field
 
@@ -12,13 +17,15 @@ import msgspec
 import zmq
 
 from unbroken.agent.fork_client import Child
-from unbroken.comm.settings import Settings
+from unbroken.comm.messages import Finding, HostChecks, most_serious
+from unbroken.comm.settings import CHECK_SECONDS, Settings
 from unbroken.comm.sockets import encode
 from unbroken.comm.spot_checks import (
     PrioritizeChecks,
     SpotCheck,
     SpotCheckResult,
     Unchecked,
+    UpdateKept,
     receive_with_file,
     send_with_file,
 )
@@ -29,11 +36,13 @@ _FREE_SETUP_SECONDS, _SETUP_SHARE = 0.5, 0.002
 """A checker that takes longer to set up lives longer, so that set-up costs about this fraction of one core."""
 _PRIORITY_STEPS = 256  # Checkers keep the workers' priority for this many steps after a worker asks for it.
 _GROWTH_SECONDS = 2.0  # If workers still ask for priority after this long, the host starts another checker.
+_HURRY_SECONDS = 0.5  # An exiting host first lets its idle cores do, since a new priority may take a new checker.
 _RESTART_SECONDS = 30.0  # The wait for the next checker, after several in a row ended without an answer.
 _HUNG_DEADLINES = 60  # A checker that is silent for this long is killed. It may have had to compile a layer.
-_MAX_FAILURES = 3  # This many errors or lost checkers in a row are reported to the user.
+_MAX_FAILURES = 3  # This many lost checkers in a row, or errors in a row in one layer, are reported to the user.
+_LATE_SECONDS = CHECK_SECONDS / 2  # The coordinator must know of a late check before training goes on without it.
 
-_FROM_WORKER = msgspec.msgpack.Decoder(SpotCheck | PrioritizeChecks | Unchecked)
+_FROM_WORKER = msgspec.msgpack.Decoder(SpotCheck | PrioritizeChecks | Unchecked | UpdateKept | Finding)
 _FROM_CHECKER = msgspec.msgpack.Decoder(SpotCheckResult | Unchecked)
 
 
@@ -43,6 +52,8 @@ class _Request:
     message: SpotCheck
     file: int  # The samples. The file stays open until the answer arrives, in case the checker is lost.
     checkers_lost: int = 0
+    update_kept: bool = False
+    arrived: float = field(default_factory=time.monotonic)  # Unlike the agent's clock, this runs during a freeze.
 
 
 @dataclass
@@ -65,7 +76,12 @@ class CheckDispatcher:
     def __init__(
         self, start: Callable[[], Child], poller: zmq.Poller, settings: Settings, warn: Callable[[str], None]
     ) -> None:
+        self.finding: Finding | None = None
         self._start, self._poller, self._warn = start, poller, warn
+        self._disputes: list[tuple[float, Finding]] = []
+        """Differences from other hosts' samples, and when each becomes a finding. Until then, the worker that asked can
+        make a better one, since it asks a third host which of the two is wrong."""
+        self._errors: Counter[str] = Counter()
         self._max_checkers = min(settings.workers, len(os.sched_getaffinity(0)))
         self._timeout = _HUNG_DEADLINES * settings.deadline
         self._checkers: list[_Checker] = []
@@ -78,13 +94,34 @@ class CheckDispatcher:
         self._side_effects: set[int] = set()
         self._warned: set[str] = set()
 
+    @property
+    def state(self) -> HostChecks:
+        requests = [request for checker in self._checkers for request in checker.pending]
+        dues = [request.message.due for request in requests] + [finding.due for _, finding in self._disputes]
+        long_ago = time.monotonic() - _LATE_SECONDS
+        late = any(request.worker.status is not None or request.arrived < long_ago for request in requests)
+        return HostChecks(min(dues, default=0), late or bool(self._disputes), self.finding)
+
+    def take_samples(self, workers: Sequence[Child], ready: Container[object]) -> None:
+        """Call before the agent reaps its workers, which closes their sockets."""
+        for worker in (worker for worker in workers if worker.link.fileno() in ready):
+            self._read_worker(worker)
+
+    def hurry(self) -> bool:
+        """The host is about to exit. Returns whether every check has ended."""
+        self._decide_disputes(math.inf)
+        arrivals = [request.arrived for checker in self._checkers for request in checker.pending]
+        if min(arrivals, default=math.inf) < time.monotonic() - _HURRY_SECONDS:
+            self._prioritize()
+        return not arrivals
+
     def tend(self, now: float, workers: Sequence[Child], ready: Container[object]) -> None:
         """Call after each poll, once the agent has started and reaped its workers."""
         self._now = now
-        for worker in (worker for worker in workers if worker.link.fileno() in ready):
-            self._read_worker(worker)
+        self.take_samples(workers, ready)
         for checker in list(self._checkers):
             self._read_checker(checker)
+        self._decide_disputes(now)
         # A closed link is always readable. Polling it would take the core that its idle-priority process needs to exit.
         children = (*workers, *(checker.child for checker in self._checkers))
         links = {child.link.fileno() for child in children if not child.has_hung_up}
@@ -93,14 +130,21 @@ class CheckDispatcher:
         self._polled = links
 
     def _read_worker(self, worker: Child) -> None:
-        while (received := receive_with_file(worker.link))[0]:
+        # A dead worker's socket may report a reset once, ahead of its unread messages.
+        while (received := receive_with_file(worker.link))[0] or (received := receive_with_file(worker.link))[0]:
             message, file = _FROM_WORKER.decode(received[0]), received[1]
             match message:
                 case PrioritizeChecks():
                     self._prioritize()
                 case Unchecked():
                     self._warn_skipped(message.reason)
+                case Finding():
+                    self.finding = most_serious(self.finding, message)
+                case UpdateKept():
+                    for request in (request for checker in self._checkers for request in checker.pending):
+                        request.update_kept |= request.worker is worker and request.message.id == message.id
                 case SpotCheck() if file is None:
+                    self._warn_skipped("this host has too many open files")
                     worker.tell(encode(SpotCheckResult(message.id, checked=False)))
                 case SpotCheck() if file is not None:
                     self._step = message.step
@@ -109,7 +153,11 @@ class CheckDispatcher:
     def _dispatch(self, request: _Request) -> None:
         """A sample that two checkers died on may be the cause of their deaths, so it is left unchecked."""
         checker = self._choose() if request.checkers_lost < 2 else None
-        if checker is None or not send_with_file(checker.child.link, request.message, request.file):
+        # A checker that has only just died still takes the request, which then goes to its successor.
+        if not (
+            checker and (send_with_file(checker.child.link, request.message, request.file) or checker.child.has_hung_up)
+        ):
+            self._warn_skipped("the process that runs them has died on a sample, or cannot take more")
             return _answer(request, encode(SpotCheckResult(request.message.id, checked=False)))
         checker.heard = checker.heard if checker.pending else self._now
         return checker.pending.append(request)
@@ -166,12 +214,8 @@ class CheckDispatcher:
             if isinstance(answer, Unchecked):
                 self._warn_skipped(answer.reason)
             elif checker.pending:
-                if not self._trace_side_effects(request := checker.pending.pop(0), answer):
-                    _answer(request, received[0])
                 checker.heard, checker.setup_seconds = self._now, answer.setup_seconds
-                self._failures = self._failures + 1 if answer.error else 0
-                if self._failures >= _MAX_FAILURES:
-                    self._warn_skipped("the job fails in a fresh process", answer.error)
+                self._take_answer(checker.pending.pop(0), answer)
         if checker.pending and self._is_stuck(checker):
             checker.retiring = True
             checker.child.kill()
@@ -185,6 +229,23 @@ class CheckDispatcher:
             for request in checker.pending:
                 request.checkers_lost += 1
                 self._dispatch(request)
+
+    def _take_answer(self, request: _Request, answer: SpotCheckResult) -> None:
+        check, self._failures = request.message, 0
+        if answer.difference and check.checked_by and not answer.certain:
+            self._disputes.append((self._now + _LATE_SECONDS, check.finding(answer)))
+        elif answer.difference and (request.update_kept or not check.of_update):
+            self.finding = most_serious(self.finding, check.finding(answer))
+        for subject, raised in answer.raised.items():
+            self._errors[subject] = self._errors[subject] + 1 if raised else 0
+            if self._errors[subject] == _MAX_FAILURES:
+                self._warn_skipped("the job fails in a fresh process", f"That concerns {subject}. {answer.error}")
+        if not self._trace_side_effects(request, answer):
+            _answer(request, encode(msgspec.structs.replace(answer, raised={})))
+
+    def _decide_disputes(self, now: float) -> None:
+        self.finding = most_serious(self.finding, *(finding for due, finding in self._disputes if due <= now))
+        self._disputes = [(due, finding) for due, finding in self._disputes if due > now]
 
     def _trace_side_effects(self, request: _Request, answer: SpotCheckResult) -> bool:
         """Starts a one-off checker for each new kind of write to shared state. If True, that checker will answer."""

@@ -4,45 +4,90 @@ A marker file in the store keeps anything from resuming from those steps or expo
 step lifts the doubt and retracts those steps: from then on, their history and evidence are ignored.
 """
 
+import time
 from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
-from unbroken.checkpoint import timelines
+from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.records.logs import Evidence, decoding
-from unbroken.checkpoint.store import Store
-from unbroken.comm.messages import first_generation, first_term
-from unbroken.errors import Refused
+from unbroken.checkpoint.store import Store, StoreError
+from unbroken.comm.messages import Finding, first_generation, first_term
+from unbroken.comm.settings import DOUBT_STEPS
+from unbroken.errors import JobFailed, Refused, UnbrokenError
 from unbroken.events import Evaluated, Event, Failed, LaidOut, Saved, Started, Stepped, describe_doubt
 
+_ADVICE = " Then resume with --from-save "
 _TRUSTED = "sound-up-to.json"  # Where versions without timelines kept `_trusted_step`.
 
 
-def mark(store: Store, failure: Failed, checkpoints: Sequence[int], timeline: int = 0) -> Failed:
-    """Writes the marker, unless one exists. Returns the marked failure, whose message names a safe checkpoint."""
-    assert failure.in_doubt
-    if earlier := marked(store):
-        return msgspec.structs.replace(earlier, time=failure.time)
-    first, last = failure.in_doubt
-    finding = failure.message.removeprefix(describe_doubt(first, last))
-    # Steps that survived one failure are not doubted by the next, for which no older checkpoint would be left.
-    first = min(max(first, _trusted_step(store) + 1), last)
-    safe = max((step for step in checkpoints if step < first), default=0)
-    message = f"{describe_doubt(first, last)}{finding} Then resume with --from-save {safe}."
-    failure = msgspec.structs.replace(failure, message=message, in_doubt=(first, last))
-    store.put(_marker(timeline), msgspec.json.encode(failure))
+def record(store: Store, finding: Finding, reached: int, steps: int, keep: int, timeline: int = 0) -> Failed:
+    """Marks a finding in the store, for a run that has `reached` one of its `steps`, and keeps `keep` checkpoints.
+
+    Any process may call this, at any time and repeatedly. It raises only `StoreError`, after which it must be retried.
+    """
+    failure = _failure(finding, reached, steps)
+    try:
+        # A clean-up that began before the mark may delete checkpoints yet. No later one does, so this loop ends.
+        listed = None
+        while listed != (checkpoints := catalog.saved_steps(store)):
+            listed, failure = checkpoints, _failure(finding, max([reached, *checkpoints]), steps)
+            failure = mark(store, failure, catalog.to_keep(listed, keep, finding.due), timeline, finding)
+    except StoreError:
+        raise
+    except UnbrokenError as error:  # Something else in the store is damaged, so no checkpoint can be named.
+        failure = replace(failure, message=f"{failure.message} {error}")
+        store.create(_marker(timeline), msgspec.json.encode(failure))
     return failure
+
+
+def _failure(finding: Finding, reached: int, steps: int) -> Failed:
+    """Spot checks only sample, so some steps before the one that failed are in doubt too."""
+    reached = max(reached, finding.step)
+    first, last = max(min(finding.due, reached) - DOUBT_STEPS + 1, 1), min(reached + 1, steps)
+    return Failed(time.time(), f"{describe_doubt(first, last)}{finding.message}", JobFailed.status, (first, last))
+
+
+def mark(
+    store: Store, failure: Failed, checkpoints: Sequence[int], timeline: int = 0, finding: Finding | None = None
+) -> Failed:
+    """Writes the marker, or widens it. Returns the marked failure, whose message names a safe checkpoint."""
+    assert failure.in_doubt
+    (first, last), what = failure.in_doubt, _what_was_found(failure)
+    # Steps that survived one failure are not doubted by the next, for which no older checkpoint would be left.
+    floor = min(_trusted_step(store) + 1, finding.step if finding else last)
+    first = max(first, floor)
+    if (earlier := marked(store)) and earlier.in_doubt:
+        last = max(last, earlier.in_doubt[1])
+        # Hosts learn of one finding at slightly different steps. Only one that is older moves the first step.
+        if earlier.in_doubt[0] <= max(first, finding.due - DOUBT_STEPS + 1 if finding else 0):
+            first, what = earlier.in_doubt[0], _what_was_found(earlier)
+    safe = max((step for step in checkpoints if step < first), default=0)
+    message = f"{describe_doubt(first, last)}{what}{_ADVICE}{safe}."
+    failure = replace(failure, message=message, in_doubt=(first, last))
+    if earlier and earlier.message == message:
+        return failure
+    if not store.create(_marker(timeline), data := msgspec.json.encode(failure)):
+        if marked(store) != earlier:  # Another process was quicker.
+            return mark(store, failure, checkpoints, timeline, finding)
+        store.put(_marker(timeline), data)
+    return failure
+
+
+def _what_was_found(failure: Failed) -> str:
+    return failure.message.removeprefix(describe_doubt(*failure.in_doubt or (0, 0))).rsplit(_ADVICE, 1)[0]
 
 
 def marked(store: Store) -> Failed | None:
     """The failure in a marker file, unless the run has since gone back to before its steps."""
-    known = timelines.read(store)
+    known, standing = timelines.read(store), []
     for timeline in range(len(known) + 1):
         with decoding(path := _marker(timeline)):
             failure = msgspec.json.decode(data, type=Failed) if (data := store.get(path, 1 << 20)) else None
         if failure and not (failure.in_doubt and timelines.is_abandoned(known, timeline, failure.in_doubt[0])):
-            return failure
-    return None
+            standing.append(failure)
+    return min(reversed(standing), key=lambda failure: (failure.in_doubt or (0, 0))[0], default=None)
 
 
 def _marker(timeline: int) -> str:
@@ -51,11 +96,11 @@ def _marker(timeline: int) -> str:
 
 
 def _trusted_step(store: Store) -> int:
-    """The step that the run last went back to after a failed spot check, or any earlier one that it went to since."""
+    """The last step that no finding can put in doubt, since it was beyond doubt when the run last went back."""
     data = store.get(_TRUSTED, 1 << 10)
     step = int(data) if data and data.isdigit() else 0
     for start in timelines.read(store):
-        step = start.from_step if start.retracts_from else min(step, start.from_step)
+        step = start.from_step if start.retracts_from else max(min(step, start.from_step), start.checked_up_to)
     return step
 
 

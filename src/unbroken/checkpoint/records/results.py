@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from unbroken.errors import Refused
-from unbroken.events import Evaluated, Event, Failed, Started, Stepped
+from unbroken.events import Evaluated, Event, Evicted, Failed, LaidOut, Started, Stepped
 from unbroken.numerics.digests import Digests, model_hash
 from unbroken.numerics.step_result import StepResult
 
@@ -26,6 +26,8 @@ class RecordedResults:
 
     steps: dict[int, Stepped] = field(default_factory=dict)
     evaluations: dict[int, Evaluated] = field(default_factory=dict)
+    condemned: dict[str, int] = field(default_factory=dict)
+    """The workers whose state the replicas' hashes have rejected, each with the generation of the layout then."""
 
     def check_result(self, result: StepResult) -> None:
         """Call before the update, so that no worker applies a diverged one."""
@@ -43,11 +45,15 @@ class RecordedResults:
 
 def binding_results(history: Iterable[Event]) -> RecordedResults:
     """The results that the run must reproduce: all but those in doubt. `history` is in the order it was written."""
-    found = RecordedResults()
+    found, generation = RecordedResults(), 0
     for event in history:
         match event:
             case Stepped():
                 found.steps[event.step] = event
+            case LaidOut():
+                generation = event.generation
+            case Evicted(outvoted=True):
+                found.condemned[event.worker] = generation
             case Evaluated():
                 found.evaluations[event.step] = event
             # These steps may be wrong, so their results may change.

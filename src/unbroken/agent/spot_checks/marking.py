@@ -1,0 +1,48 @@
+"""Marks a failed spot check in the store, from the host that knows of it. That takes no worker and no coordinator."""
+
+import threading
+import time
+from collections.abc import Callable
+from functools import partial
+
+from unbroken.checkpoint.store import StoreError
+from unbroken.comm.messages import Finding
+from unbroken.errors import vital
+from unbroken.events import Failed, describe_unmarked
+
+_RETRY_SECONDS = 0.5
+
+
+class Marker:
+    """`record` writes a finding to the store, given the run's step. It may hang, so threads call it."""
+
+    def __init__(self, record: Callable[[Finding, int], Failed], warn: Callable[[str], None]) -> None:
+        self.finding: Finding | None = None
+        self._record, self._warn = record, warn
+        self._marked: dict[Finding | None, Failed] = {}
+
+    @property
+    def marked(self) -> Failed | None:
+        """Set once the store has `finding`."""
+        return self._marked.get(self.finding)
+
+    @property
+    def is_owed(self) -> bool:
+        """Whether the finding would be forgotten if this host exited now."""
+        return self.finding is not None and self.marked is None
+
+    def take(self, finding: Finding | None, reached: int) -> None:
+        if finding and finding != self.finding:
+            self.finding, work = finding, partial(self._mark, finding, reached)
+            threading.Thread(target=vital, args=(work,), name="marker", daemon=True).start()
+
+    def _mark(self, finding: Finding, reached: int) -> None:
+        warned = False
+        while finding == self.finding and not self.marked:
+            try:
+                self._marked[finding] = self._record(finding, reached)
+            except StoreError as error:
+                if not warned:
+                    self._warn(describe_unmarked(finding.message, str(error)))
+                warned = True
+                time.sleep(_RETRY_SECONDS)

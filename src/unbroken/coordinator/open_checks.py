@@ -1,0 +1,62 @@
+"""Tracks the spot checks that training no longer waits for, so that the checkpoint from before them is kept.
+
+Training stays a few steps ahead of the checks of the layout's workers, and no more. But a host that has left the
+layout, or whose checker is very slow, can report a failed check at any later time.
+"""
+
+from collections.abc import Iterable
+
+from unbroken.comm.messages import HostChecks, OpenChecks, host_of
+from unbroken.comm.settings import CHECK_PERIOD
+from unbroken.coordinator.effects import EffectQueue
+from unbroken.coordinator.membership import Membership
+
+_PATIENCE_SECONDS = 3600.0
+"""A host that is silent for this long is taken to be dead. Waiting for ever would make every finding cost the run."""
+
+
+class OpenCheckTracker:
+    def __init__(self, deadline: float, membership: Membership, out: EffectQueue) -> None:
+        self._deadline, self._membership, self._out = deadline, membership, out
+        self._hosts: dict[str, OpenChecks] = {}
+        self._busy_at: dict[str, float] = {}
+        """For those of `_hosts` whose last heartbeat showed an open check, when that came."""
+
+    def current(self) -> tuple[OpenChecks, ...]:
+        """Workers remember these for the next coordinator."""
+        long_ago = self._out.wall - _PATIENCE_SECONDS
+        self._hosts = {host: entry for host, entry in self._hosts.items() if entry.since > long_ago}
+        return tuple(self._hosts.values())
+
+    def horizon(self, step: int) -> int:
+        """The earliest step from which a finding could count its doubt back, if the layout's workers are at `step`."""
+        return min([step, *(entry.step for entry in self.current())])
+
+    def add(self, entries: Iterable[OpenChecks]) -> None:
+        for entry in entries:
+            known = self._hosts.get(entry.host, entry)
+            self._hosts[entry.host] = OpenChecks(entry.host, min(entry.step, known.step), max(entry.since, known.since))
+
+    def left(self, workers: Iterable[str], step: int) -> None:
+        """The run goes on from `step` without these workers."""
+        self.add(OpenChecks(host_of(worker), step, self._out.wall) for worker in sorted(workers))
+
+    def hear(self, host: str, checks: HostChecks, workers: int) -> None:
+        """Takes a host's heartbeat, with the number of its worker processes."""
+        self._busy_at.pop(host, None)
+        if checks.late:
+            self.add([OpenChecks(host, checks.due, self._out.wall)])
+        if (entry := self._hosts.get(host)) is None:
+            return
+        # A worker that is frozen may still have a sample to submit.
+        responsive = sum(
+            host_of(worker) == host for worker in self._membership.live.keys() - self._membership.suspected
+        )
+        if checks.late or 0 < checks.due <= entry.step + CHECK_PERIOD:
+            self._busy_at[host] = self._membership.now
+        elif responsive >= workers:
+            del self._hosts[host]
+
+    def answer_is_coming(self) -> bool:
+        """Whether a live host is working on such a check."""
+        return any(self._membership.now - time < self._deadline for time in self._busy_at.values())

@@ -1,0 +1,140 @@
+"""A failed spot check outlives the worker, the host and the coordinator that found it."""
+
+import os
+import signal
+import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import msgspec
+import psutil
+import pytest
+import zmq
+
+from tests.support.harness import JOBS, Command, sets
+from tests.support.servers import eventually
+from unbroken.agent.fork_client import Child
+from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
+from unbroken.checkpoint.records import in_doubt
+from unbroken.checkpoint.store import open_store
+from unbroken.comm.sample_files import new_file
+from unbroken.comm.settings import CHECK_LAG, CHECK_SECONDS, Cadence, Settings
+from unbroken.comm.sockets import encode
+from unbroken.comm.spot_checks import SpotCheck, SpotCheckResult, UpdateKept, receive_with_file, send_with_file
+from unbroken.device.arithmetic import Arithmetic
+from unbroken.numerics.job_file import JobFile
+from unbroken.plan.layout import LayoutConfig
+
+
+class Host:
+    """A real dispatcher. The test speaks for its worker and its checker, whose processes only sleep."""
+
+    def __init__(self, stack: ExitStack) -> None:
+        (self.worker, self.as_worker), (checker, self.as_checker) = self._child(stack), self._child(stack)
+        settings = Settings(JobFile("", (), Arithmetic()), "", 1, LayoutConfig(), 1 << 30, 5.0, Cadence(), "zeromq")
+        self.warnings: list[str] = []
+        self.checkers = CheckDispatcher(lambda: checker, zmq.Poller(), settings, self.warnings.append)
+
+    def _child(self, stack: ExitStack) -> tuple[Child, socket.socket]:
+        ours, theirs = map(stack.enter_context, socket.socketpair(type=socket.SOCK_SEQPACKET))
+        stack.callback((process := stack.enter_context(subprocess.Popen(["sleep", "600"]))).kill)
+        return Child(process.pid, ours), theirs
+
+    def tend(self, now: float = 0.0) -> None:
+        self.checkers.tend(now, [self.worker] * (self.worker.status is None), [self.worker.link.fileno()])
+
+    def submit(self, check: SpotCheck) -> None:
+        file = new_file()
+        assert send_with_file(self.as_worker, check, file)
+        os.close(file)
+        self.tend()
+
+    def kill_worker(self) -> None:
+        self.worker.kill()
+        self.worker.wait()
+
+    def answer(self, **fields: object) -> None:
+        data, file = receive_with_file(self.as_checker)
+        os.close(file or -1)
+        self.as_checker.send(encode(SpotCheckResult(msgspec.msgpack.decode(data, type=SpotCheck).id, **fields)))
+        self.tend()
+
+
+@pytest.fixture
+def host() -> Iterator[Host]:
+    with ExitStack() as stack:
+        yield Host(stack)
+
+
+def test_the_host_keeps_the_finding_of_a_worker_that_has_died(host: Host) -> None:
+    host.submit(SpotCheck(0, 40, worker="a-1-0-0"))
+    assert (host.checkers.state.due, host.checkers.state.late) == (40 + CHECK_LAG, False)
+    host.kill_worker()
+    assert host.checkers.state.late and not host.checkers.hurry()
+    host.answer(difference="output 0")
+    finding = host.checkers.state.finding
+    assert finding and finding.step == 40 and "worker a-1-0-0" in finding.message and host.checkers.hurry()
+
+
+def test_a_difference_from_another_host_s_sample_counts_even_if_that_host_is_never_heard_again(host: Host) -> None:
+    host.submit(SpotCheck(0, 40, worker="b-1-0-0", checked_by="a-1-0-0"))
+    host.answer(difference="output 0")
+    assert host.checkers.state.late and not host.checkers.finding  # A third host may yet say which is wrong.
+    host.tend(CHECK_SECONDS)
+    assert host.checkers.finding and "one of the two computes wrongly" in host.checkers.finding.message
+
+
+@pytest.mark.parametrize("kept", [False, True])
+def test_a_dead_worker_s_wrong_update_counts_only_if_the_run_kept_it(host: Host, kept: bool) -> None:
+    host.submit(SpotCheck(7, 16, worker="a-1-0-0", of_update=True))
+    host.as_worker.send(encode(UpdateKept(7 if kept else 6)))
+    host.tend()
+    host.kill_worker()
+    host.answer(difference="the update")
+    assert bool(host.checkers.finding) == kept
+
+
+def test_a_layer_that_always_raises_is_reported_although_another_passes(host: Host) -> None:
+    for step in range(3):
+        for layer, error in enumerate(["AttributeError", ""]):
+            host.submit(SpotCheck(layer, step))
+            host.answer(checked=not error, error=error, raised={f"layer {layer}": bool(error)})
+    (warning,) = host.warnings
+    assert "layer 0" in warning and "AttributeError" in warning
+
+
+def train(folder: Path, *flags: object) -> Command:
+    job = JOBS / "failing_machine.py", *sets(folder=str(folder))
+    return Command("run", *job, "--dir", folder / "run", "--json", "--workers", 1, "--save-every", 5, *flags)
+
+
+def test_a_stop_waits_for_the_last_checks(tmp_path: Path) -> None:
+    first = 5
+    for switch in ("slow", "wrong"):
+        (tmp_path / switch).write_text(str(first))
+    with train(tmp_path) as run:
+        (worker,) = run.wait_for("layout")["workers"]
+        run.wait_for("step", lambda event: event["step"] >= first)
+        run.process.send_signal(signal.SIGTERM)
+        eventually(lambda: not psutil.pid_exists(worker["pid"]), "the worker to be dismissed")
+        (tmp_path / "slow").unlink()
+        (failure,) = run.wait(1).all("failed")
+    assert failure["in_doubt"][1] >= first and in_doubt.marked(open_store(str(tmp_path / "run")))
+
+
+@pytest.mark.parametrize("stopped", [False, True])
+def test_a_run_with_a_finding_waits_for_the_store_unless_it_is_stopped(tmp_path: Path, stopped: bool) -> None:
+    with train(tmp_path, "--stop-timeout", 2) as run:
+        run.wait_for("saved")
+        (tmp_path / "run").rename(tmp_path / "away")
+        (tmp_path / "wrong").write_text("0")
+        run.wait_for("warning", lambda event: "cannot exit until the store" in event["message"])
+        assert not run.all("failed")
+        if stopped:
+            run.process.send_signal(signal.SIGTERM)
+            assert "the store could not be told" in run.wait(1).errors
+        else:
+            (tmp_path / "away").rename(tmp_path / "run")
+            assert "--from-save" in run.wait(1).errors and in_doubt.marked(open_store(str(tmp_path / "run")))

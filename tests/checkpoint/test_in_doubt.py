@@ -1,0 +1,116 @@
+"""The mark of a failed spot check reaches the store, covers every finding, and names a checkpoint that stays."""
+
+import queue
+import threading
+from collections.abc import Callable
+from itertools import accumulate
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from tests.checkpoint.test_capacity import written
+from tests.checkpoint.test_timelines import save, seq
+from tests.simulation.store import Files
+from tests.simulation.test_findings import CoordinatorHarness
+from tests.support.harness import PATIENCE
+from unbroken.agent import going_back
+from unbroken.checkpoint import catalog
+from unbroken.checkpoint.records import in_doubt
+from unbroken.comm.messages import Finding, HostChecks
+from unbroken.comm.settings import CHECK_LAG, DOUBT_STEPS, KEPT
+from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, MarkInDoubt
+from unbroken.coordinator.storage_thread import StorageThread
+from unbroken.events import Failed, Finished, Started
+
+
+def finding(step: int) -> Finding:
+    return Finding(f"step {step} is wrong.", step, step + CHECK_LAG)
+
+
+def record(files: Files, step: int, reached: int, timeline: int = 0) -> Failed:
+    return in_doubt.record(files, finding(step), reached, 10**6, 1000, timeline)
+
+
+def test_the_doubt_of_a_late_answer_is_counted_from_its_sample_and_widens_an_earlier_mark() -> None:
+    save(files := Files(), 0, 100, 200, 300, 400, 500)
+    assert record(files, 505, 510).in_doubt == (411, 511)
+    assert record(files, 505, 509).in_doubt == (411, 511), "another host has heard of the same finding"
+    assert record(files, 290, 512).in_doubt == (207, 513)
+    marked = in_doubt.marked(files)
+    assert marked and marked.message.endswith(
+        "207 to 513 are in doubt: step 290 is wrong. Then resume with --from-save 200."
+    )
+
+
+@pytest.mark.parametrize(("step", "timeline", "advised"), [(220, 1, 200), (190, 0, 100)])
+def test_going_back_to_an_old_checkpoint_keeps_it_beyond_doubt_unless_a_sample_says_otherwise(
+    step: int, timeline: int, advised: int
+) -> None:
+    save(files := Files(), 0, 100, 200, 300, 320)
+    assert going_back.go_back(files, Started(0, "", 200, None, 10**6), None)
+    catalog.settle(files)
+    assert record(files, step, 220, timeline).message.endswith(f"--from-save {advised}.") and in_doubt.marked(files)
+
+
+@given(st.lists(st.integers(1, 130), min_size=1, max_size=100), st.integers(0, 100), st.integers(KEPT, 6))
+def test_a_checkpoint_from_before_an_open_check_is_kept(gaps: list[int], opened: int, keep: int) -> None:
+    kept: list[int] = []
+    for step in (steps := list(accumulate(gaps)))[:opened]:
+        kept = catalog.to_keep([*kept, step], keep)
+    horizon = max(kept, default=0)
+    safe = {step for step in kept if step <= horizon - DOUBT_STEPS}
+    for step in steps[opened:]:
+        kept = catalog.to_keep([*kept, step], keep, horizon)
+        assert len(kept) <= keep and kept[-1] == step and max(safe, default=step) in kept
+
+
+class Storage:
+    """A real storage thread. The test is the coordinator's main thread."""
+
+    def __init__(self, files: Files) -> None:
+        self.machine = CoordinatorHarness().machine
+        self._calls: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
+        self.thread = StorageThread(files, self.machine, self._calls.put, KEPT)
+
+    def ending(self) -> Failed:
+        while not self.machine.ended:
+            self._calls.get(timeout=PATIENCE)()
+        self.thread.close(0)
+        assert isinstance(self.machine.ended, Failed) and self.machine.ended.in_doubt
+        return self.machine.ended
+
+
+def test_the_mark_does_not_wait_for_a_clean_up() -> None:
+    save(files := Files(), 0, 1, 2, 3, 4, 5)
+    deleting, may_go_on = threading.Event(), threading.Event()
+    files.delete = lambda _: (deleting.set(), may_go_on.wait())
+    (storage := Storage(files)).thread.clean_up(CleanUp(seq(0, 6), 6))
+    assert deleting.wait(PATIENCE)
+    storage.thread.submit(MarkInDoubt(finding(6), 6))
+    assert storage.ending().in_doubt == (1, 7) and in_doubt.marked(files)
+    may_go_on.set()
+
+
+@pytest.mark.parametrize("commits", [False, True])
+def test_the_other_side_of_a_split_neither_commits_nor_deletes_a_checkpoint(commits: bool) -> None:
+    save(files := Files(), 0, 1, 2, 3, 4, 5)
+    record(files, 3, 3)
+    storage = Storage(files)
+    if commits:
+        storage.thread.submit(CommitCheckpoint(written(files, 6, seq(0, 6)), seq(0, 6)))
+    else:
+        storage.thread.clean_up(CleanUp(seq(0, 6), 6))
+    storage.ending()
+    assert catalog.saved_steps(files) == [1, 2, 3, 4, 5]
+
+
+def test_a_run_does_not_finish_while_a_host_checks_the_sample_of_a_dead_worker() -> None:
+    machine = CoordinatorHarness().machine
+    machine.tick(0.0, 0.0)
+    machine.hear_checks("a", HostChecks(due=20, late=True), workers=0)
+    machine.found(written(Files(), 9, seq(0, 9)))
+    assert not machine.ended
+    machine.hear_checks("a", HostChecks(), workers=0)
+    machine.commit.advance()
+    assert isinstance(machine.ended, Finished)
