@@ -486,7 +486,12 @@ class FaultInjector:
 
     def short_listing(self) -> None:
         """Listings come from a cache that is already stale. The run may have to restore a checkpoint meanwhile."""
-        self._set(self._run.storage.faults, "stale_since", self._world.now - self._draw.uniform(0, DEADLINE), None)
+        faults = self._run.storage.faults
+        if not self._run.checks.saved:
+            self._world.after(DEADLINE / 10, None, self.short_listing)
+            return
+        faults.stale_since = self._world.now - self._draw.uniform(0, DEADLINE)
+        self._world.after(self._draw.uniform(1, 6) * DEADLINE, None, setattr, faults, "stale_since", None)
         self._draw.choice((self.kill_stage, self.kill_coordinator, self.power_loss, lambda: None))()
 
     def late_write(self) -> None:
