@@ -666,3 +666,12 @@ argument `timed`, since every step is now timed.
 Three optimizers of the tests counted their updates in a plain attribute, to stand for state that a checkpoint loses: `Forgetful` and `LooksAhead` in
 `tests/jobs/exact/faulty.py`, and `Forgetful` in `tests/jobs/late.py`. Such a count is now saved, so those jobs became exact. They now count in a global,
 with the same periods, and the tests' assertions are unchanged. `train` in `tests/support/inprocess.py` now also makes the preflight's comparison with the whole model's optimizer.
+## The store is asked whose it is
+
+| change | why |
+|---|---|
+| `test_a_new_run_begins_beside_another_and_in_a_directory_that_was_deleted` first expects exit 2, and then begins again with `--forget-run` | A deleted directory cannot be told from a late mount. Its other assertions are unchanged. |
+| `test_history_hides_the_same_events_and_the_store_keeps_them_all` is now `test_history_hides_nothing_and_shows_a_rival_s_events_where_they_happened` | It required the filter that hid an old `restored`. It now requires all four events, in the order of their times. |
+| `test_a_plain_resume_checks_the_steps_after_its_checkpoint_also_without_hashes_of_the_data` also deletes `newest-save.json` | It imitates an older version that was killed before its last checkpoint, which would not have written that file. |
+| The simulation compares a `restored` with every checkpoint reported up to the event's time | Stricter. It used to excuse all that were reported after the search began, and so during the whole load. |
+| The simulation's count of checkpoint folders is excused once a listing has really been short | Nobody can delete what is not listed. Only the new seeds, from 41000000000, have short listings. |

@@ -1,0 +1,19 @@
+# After a loss of power, a host whose mount was late began a second run on its own disk
+
+Severity: lost work. Status: fixed.
+
+**How it showed.** It trained from step 0, and reported checkpoints that no other host could read, even after the real run had resumed. An old copy of
+the directory had the same effect.
+
+**Cause.** etcd knew of a run only through a live coordinator's claim.
+
+**Fix.** etcd keeps a signed entry without a lease for each token and `--dir`, with the run's id and its last checkpoint
+(`coordinator/registration.py`). A host whose directory disagrees waits, and then exits 2. A coordinator puts the entry back if etcd loses it. If etcd
+loses it while all hosts are down, nothing is left to compare with. The first host then decides, and the others are refused, so the two runs do not go
+on in silence.
+
+**Test.** `tests/agent/test_whose_store.py::test_the_first_host_after_a_loss_of_power_waits_for_its_mount`,
+`tests/agent/test_whose_store.py::test_a_registration_names_one_run_until_that_is_forgotten_and_cannot_be_forged`
+
+**Cost.** To begin again in a deleted directory, or from a backup, `join` needs `--forget-run ID`. A coordinator writes to etcd after a checkpoint, at
+most twice a second.

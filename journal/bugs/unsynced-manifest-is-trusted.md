@@ -1,0 +1,17 @@
+# A new coordinator finished the run on a manifest that was never synced
+
+Severity: lost work. Status: fixed.
+
+**How it showed.** Every fsync of the last checkpoint's folder failed. The successor reported `finished`, and the run exited 0. A retried fsync was
+trusted too, though Linux writes nothing the second time.
+
+**Cause.** Any listed manifest counted, with or without a receipt.
+
+**Fix.** A manifest without a receipt is committed again before it finishes the run or displaces an older checkpoint. When `create` finds its own
+contents in place, it makes the folder's entry anew.
+
+**Test.** `tests/agent/test_whose_store.py::test_a_run_confirms_its_last_checkpoint_and_reference_leaves_that_run_alone`,
+`tests/checkpoint/test_counting.py::test_a_manifest_that_was_never_synced_displaces_no_reported_checkpoint`,
+`tests/checkpoint/test_durability.py::test_the_retry_of_a_write_whose_folder_was_not_synced_makes_the_entry_anew`
+
+**Cost.** None.
