@@ -39,6 +39,7 @@ therefore counted, but is not a failure. Two rules had to be looser than they fi
 - A worker that was evicted as corrupt may have logged one wrong hash. Its last record in a generation is left out.
 - A coordinator cannot know of a checkpoint that a rival coordinator commits while it loads. So between coordinators that overlap in time,
   a restore must only be as new as the checkpoints reported two minutes earlier. Otherwise it must be as new as every reported checkpoint.
+  That excuse [has since been removed](bugs/restore-older-than-a-reported-save.md).
 
 `tests/observe/test_verify.py` tampers with a correct record in 24 ways, among them a changed weight with every checksum
 adjusted to match, and each is caught under the right promise. On a checkpoint of 1,304 MiB, `verify` took 1.2 s of CPU and 54 MiB of

@@ -12,7 +12,8 @@ the directory had the same effect.
 loses it while all hosts are down, nothing is left to compare with. The first host then decides, and the others are refused, so the two runs do not go
 on in silence.
 
-**Test.** `tests/agent/test_whose_store.py::test_the_first_host_after_a_loss_of_power_waits_for_its_mount`,
+**Test.** `tests/agent/test_whose_store.py::test_a_host_with_an_old_copy_trains_on_it_only_if_told_to`,
+`tests/agent/test_whose_store.py::test_the_first_host_after_a_loss_of_power_waits_for_its_mount`,
 `tests/agent/test_whose_store.py::test_a_registration_names_one_run_until_that_is_forgotten_and_cannot_be_forged`
 
 **Cost.** To begin again in a deleted directory, or from a backup, `join` needs `--forget-run ID`. A coordinator writes to etcd after a checkpoint, at

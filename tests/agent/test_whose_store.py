@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.support.checkpoint_runs import JOB, last, run
+from tests.support.checkpoint_runs import JOB, last, run, start
 from tests.support.fault_trial import Trial, settled
 from tests.support.harness import PATIENCE, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
@@ -18,7 +18,7 @@ from unbroken.checkpoint import catalog
 from unbroken.checkpoint.records.run import Status, read_run, write_status
 from unbroken.checkpoint.store import open_store
 from unbroken.comm.etcd import Etcd
-from unbroken.coordinator.registration import Registration
+from unbroken.coordinator.registration import Registered, Registration
 from unbroken.errors import Refused
 from unbroken.observe.verify import verify
 
@@ -40,16 +40,37 @@ def test_the_first_host_after_a_loss_of_power_waits_for_its_mount(tmp_path: Path
         assert last(again, "restored") >= last(first, "saved")
 
 
+def test_a_host_with_an_old_copy_trains_on_it_only_if_told_to(tmp_path: Path) -> None:
+    run(tmp_path / "run", steps=2)
+    with EtcdCluster(tmp_path, size=1) as etcd:
+        directory, join = str(tmp_path / "run"), ("--etcd", etcd.endpoints)
+        copy = shutil.copytree(directory, tmp_path / "copy")
+        registration = Registration(Etcd(etcd.endpoints, PATIENCE), "the secret of a test", directory)
+        with start(directory, *join, "--save-every", 5, command="join") as first:
+            eventually(lambda: (found := registration.look()) and found.step, "a checkpoint to be registered")
+            first.signal_all(signal.SIGKILL)
+            first.wait(-signal.SIGKILL)
+        Path(directory).rename(tmp_path / "disk")
+        copy.rename(directory)
+        refused = run(directory, *join, "--deadline", 0.1, command="join", status=2, steps=4)
+        assert "a copy from before the checkpoint" in refused.errors and refused.all("step") == []
+        forget = refused.errors.split()[-1].rstrip(".")
+        assert sorted(run(directory, *join, "--forget-run", forget, command="join", steps=4).bits()) == [3, 4]
+
+
 def test_a_registration_names_one_run_until_that_is_forgotten_and_cannot_be_forged(tmp_path: Path) -> None:
     with EtcdCluster(tmp_path, size=1) as cluster:
         etcd = Etcd(cluster.endpoints, PATIENCE)
         registration = Registration(etcd, "token", "/run")
-        assert [registration.register(run) for run in "aab"] == ["a", "a", "a"]
-        assert [registration.register(run, forget="a") for run in "bc"] == ["b", "b"]
+        assert [registration.register(Registered(run)).run for run in "aab"] == ["a", "a", "a"]
+        assert [registration.register(Registered(run), forget="a").run for run in "bc"] == ["b", "b"]
+        positions = [(0, 20), (0, 10), (1, 5), (0, 30)]
+        assert [registration.register(Registered("b", *at), forget="b").step for at in positions] == [20, 20, 5, 5]
+        assert registration.register(Registered("b"), forget="b-1-5") == Registered("b")
         assert Registration(etcd, "other", "/run").look() is Registration(etcd, "token", "/other").look() is None
         (entry,) = etcd.under("")
-        assert etcd.swap(entry.key, entry.revision, b"c" + entry.value[1:])
-        assert registration.look() is None and registration.register("b") == "b"
+        assert etcd.swap(entry.key, entry.revision, entry.value.replace(b'"b"', b'"c"'))
+        assert registration.look() is None and registration.register(Registered("b")).run == "b"
 
 
 def test_a_live_run_is_found_however_old_its_clock_makes_it_look(

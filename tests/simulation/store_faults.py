@@ -9,7 +9,7 @@ from tests.simulation.world import Process, Violation, World
 from unbroken.agent import startup_checks
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm.etcd import Entry
-from unbroken.coordinator.registration import Registration
+from unbroken.coordinator.registration import Registered, Registration
 
 if TYPE_CHECKING:
     from tests.simulation.store import Files
@@ -91,7 +91,7 @@ class _LastingEntries:
 def _registration() -> Registration:
     """As the run's first host left it. Deriving its keys is slow."""
     registration = Registration(_LastingEntries(), "token", "/run")
-    registration.register("the run")
+    registration.register(Registered("the run"))
     return registration
 
 

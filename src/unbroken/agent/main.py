@@ -102,7 +102,8 @@ def run_agent(
         finish = FinishWatcher(store, settings, preflight.profile.steps)
         if not local:
             retry(lambda: finish.run_unless_finished(lambda: checks.refuse_wrong_token(election, settings.deadline)))
-            retry(lambda: finish.run_unless_finished(lambda: checks.register(registration, run.id, settings)))
+            register = partial(checks.register, store, registration, run.id, settings)
+            retry(lambda: finish.run_unless_finished(register))
             if finish.event:
                 retry(lambda: _announce(started, flag, store, feed))
                 feed.put(finish.event)

@@ -16,12 +16,13 @@ import msgspec
 import psutil
 
 from unbroken.agent.fork_client import Answer, DataCheckRole, DataFinding, ForkClient, PreflightRole
+from unbroken.checkpoint.catalog import has_reached
 from unbroken.checkpoint.records.run import Status, read_run, read_status
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.etcd import Etcd, EtcdAway, EtcdDenies
 from unbroken.comm.settings import Settings
 from unbroken.coordinator.election import Election, is_coordinated, lease_seconds
-from unbroken.coordinator.registration import Registration
+from unbroken.coordinator.registration import Registered, Registration
 from unbroken.errors import Damaged, Refused, UnbrokenError
 from unbroken.numerics.digests import digest
 from unbroken.preflight.fingerprint import PreflightResult
@@ -146,28 +147,33 @@ def require_run(store: Store, directory: str) -> None:
 
 
 def require_registered_run(store: Store, registration: Registration, settings: Settings) -> None:
-    """Raises unless --dir holds the run that etcd has for it. A mount may yet come, so the caller retries."""
+    """Raises unless --dir holds what etcd remembers of it. A mount may yet come, so the caller retries."""
     try:
         registered = registration.look()
     except EtcdAway:
         if read_run(store) is None:
             raise
         return  # The run may have finished, and its etcd with it. Otherwise `register` makes the comparison.
+    _compare(store, registered, settings)
+
+
+def register(store: Store, registration: Registration, run: str, settings: Settings) -> None:
+    _compare(store, registration.register(Registered(run), settings.forget_run), settings)
+
+
+def _compare(store: Store, registered: Registered | None, settings: Settings) -> None:
     found = run.id if (run := read_run(store)) else None
-    if registered not in (None, settings.forget_run, found):
-        raise StoreError(_describe_other_run(settings.directory, registered, found))
-
-
-def register(registration: Registration, run: str, settings: Settings) -> None:
-    if (registered := registration.register(run, settings.forget_run)) != run:
-        raise Refused(_describe_other_run(settings.directory, registered, run))
-
-
-def _describe_other_run(directory: str, registered: str | None, found: str | None) -> str:
-    return (
-        f"This cluster keeps run {registered} in {directory}, but on this host that holds "
-        f"{f'run {found}' if found else 'no run'}: check that it is mounted. "
-        f"If you deleted or replaced it on purpose, add --forget-run {registered}."
+    if registered is None or registered.is_forgotten(settings.forget_run, found):
+        return
+    if found != registered.run:
+        holds, name = f"run {found}" if found else "no run", registered.run
+    elif not has_reached(store, registered.timeline, registered.step):
+        holds, name = f"a copy from before the checkpoint of step {registered.step}", registered.name
+    else:
+        return
+    raise StoreError(
+        f"This cluster keeps run {registered.run} in {settings.directory}, but on this host that holds {holds}: "
+        f"check that it is mounted. If you deleted or replaced it on purpose, add --forget-run {name}."
     )
 
 

@@ -56,6 +56,12 @@ def newest_step(store: Store) -> int:
     return max([_hint(store, known), last_reported_save(store, len(known)), *saved_steps(store)])
 
 
+def has_reached(store: Store, timeline: int, step: int) -> bool:
+    """False for a copy of the store from before that checkpoint. Usually this needs no listing."""
+    known = timelines.read(store)
+    return (len(known), _hint(store, known)) >= (timeline, step) or (len(known), newest_step(store)) >= (timeline, step)
+
+
 def is_committed(store: Store, step: int) -> bool:
     """False if the checkpoint was pruned, or if a newer checkpoint overtook it before it was reported as saved."""
     return step in saved_steps(store)

@@ -32,7 +32,7 @@ def register(add_command: AddCommand) -> None:
     revisions = [str(revision) for revision in range(REVISION, 0, -1)]
     reference.choice("--revision", revisions, "of the arithmetic; an older run's is `format` in its run.json")
     join.add_argument("--etcd", required=True, metavar="A:PORT,B:PORT", help="etcd endpoints; prefix https:// for TLS")
-    join.option("--forget-run ID", str, "begin again in a --dir from which this run was deleted", unset="none")
+    join.option("--forget-run ID", str, "use a --dir that was emptied or replaced on purpose", unset="none")
     route = "the local address of the route to etcd"
     join.option("--advertise HOST", str, "name or address at which other hosts reach this one", "", unset=route)
     join.option("--bind ADDRESS", str, "address to listen on", "", unset=f"{route}, or all with --advertise")

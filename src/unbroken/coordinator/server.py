@@ -30,7 +30,7 @@ from unbroken.coordinator.dispatcher import CHECK_SECONDS, Dispatcher
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, Emit, FindCheckpoint, MarkInDoubt, Resign, Send
 from unbroken.coordinator.election import Candidacy, Claim, Election, directory_tag
 from unbroken.coordinator.lease import Lease
-from unbroken.coordinator.registration import Registration
+from unbroken.coordinator.registration import Registered, Registration
 from unbroken.coordinator.status import describe
 from unbroken.coordinator.storage_thread import StorageThread
 from unbroken.errors import UnbrokenError
@@ -72,9 +72,11 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
         agent.send(encode(Claim(generation, address)))
         if timings.timeout_scale(candidacy.hosts) > 1:  # A large run slows etcd and the store, and that time counts.
             candidacy = replace(candidacy, vacancy=candidacy.vacancy + time.monotonic() - candidacy.made)
+        server = _Server(candidacy, claim, router, store, lease, agent)
         if not candidacy.owns_etcd:
-            Registration(election.etcd, credentials.token, settings.directory).keep(credentials.run, settings.deadline)
-        _Server(candidacy, claim, router, store, lease, agent).run()
+            registration = Registration(election.etcd, credentials.token, settings.directory)
+            registration.keep(lambda: Registered(credentials.run, candidacy.timeline, server.saved), settings.deadline)
+        server.run()
         lease.give_up()
 
 
@@ -132,6 +134,8 @@ class _Server:
     def __init__(
         self, candidacy: Candidacy, claim: Claim, router: Socket, store: Store, lease: Lease, agent: socket.socket
     ) -> None:
+        self.saved = 0
+        """The step of the last checkpoint that this coordinator has reported."""
         self._candidacy, self._lease, self._agent = candidacy, lease, agent
         self._coordinator = Coordinator(_config(candidacy, claim.generation, store))
         self._inbox, self._listener = Inbox(), Listener(router)
@@ -210,6 +214,7 @@ class _Server:
                 case Emit():
                     self._storage.record(effect.event)
                     self._subscribers.publish(effect.event)
+                    self.saved = effect.event.step if isinstance(effect.event, events.Saved) else self.saved
                     if self._coordinator.ended:  # Before the workers are dismissed, or their hosts would restart them.
                         self._subscribers.flush(now, at_once=True)
                 case FindCheckpoint() | CommitCheckpoint() | MarkInDoubt():
