@@ -675,3 +675,4 @@ with the same periods, and the tests' assertions are unchanged. `train` in `test
 | `test_a_plain_resume_checks_the_steps_after_its_checkpoint_also_without_hashes_of_the_data` also deletes `newest-save.json` | It imitates an older version that was killed before its last checkpoint, which would not have written that file. |
 | The simulation compares a `restored` with every checkpoint reported up to the event's time | Stricter. It used to excuse all that were reported after the search began, and so during the whole load. |
 | The simulation's count of checkpoint folders is excused once a listing has really been short | Nobody can delete what is not listed. Only the new seeds, from 41000000000, have short listings. |
+with the same periods, and the tests' assertions are unchanged. For the same reason `scheduled` in `faulty.py` keeps its scheduler in a global, not in its hook's closure. `train` in `tests/support/inprocess.py` now also makes the preflight's comparison with the whole model's optimizer.

@@ -22,7 +22,7 @@ from unbroken.numerics.state import DTYPES, State
 STEPS = 130
 SAVED = [
     *("a count", "a count in a helper", "a count in a hook", "a count beside what cannot be saved"),
-    *("containers", "a basis", "unfreezing"),
+    *("a scheduler in a hook", "containers", "late containers", "a basis", "unfreezing"),
 ]
 
 
@@ -58,7 +58,7 @@ def test_a_new_or_a_used_optimizer_resumes_with_the_same_bits(optimizer: str, tm
     assert hashes(restored(model, initial), 0, 3) == first[:3]
 
 
-@pytest.mark.parametrize("optimizer", ["a container of its own", "a basis in a library's object"])
+@pytest.mark.parametrize("optimizer", ["a default of its own", "a basis in a library's object"])
 def test_state_that_would_not_come_back_is_refused(optimizer: str) -> None:
     with pytest.raises(Refused, match=r"of layer 0 .* a checkpoint would lose"):
         planned(load("recipes", optimizer=optimizer))
@@ -123,3 +123,10 @@ def test_every_type_that_is_accepted_comes_back_from_a_shard(dtype: torch.dtype,
 def test_a_type_that_no_shard_can_hold_is_refused_by_name(dtype: str) -> None:
     with pytest.raises(Refused, match=f"Layer 1 keeps 1.scales as torch.{dtype}"):
         planned(load("recipes", buffer=dtype))
+
+
+@pytest.mark.xfail(raises=KeyError, reason="It is a known issue: journal/bugs/runs-of-early-commits.md.")
+def test_a_checkpoint_from_before_extra_state_was_saved_loads(tmp_path: Path) -> None:
+    reference.build_whole(model := empty_model(job := load("extras", forms="dict")))
+    saved = checkpoint(model, tmp_path)
+    restored(empty_model(job), {"0": {name: t for name, t in saved["0"].items() if "_extra_state" not in name}})

@@ -25,6 +25,8 @@ NEED_THE_WHOLE_MODEL = [
     {"optimizer": "layer-wise decay"},
     {"optimizer": "layer-wise decay", "schedule": "scheduler", "tied": True},
     {"optimizer": "layer-wise decay with constants"},
+    {"optimizer": "layer-wise decay, and twice the rate for biases"},
+    {"optimizer": "a rate from the largest layer"},
     {"optimizer": "the top two layers"},
 ]
 REFUSALS = [

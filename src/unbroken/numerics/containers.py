@@ -5,6 +5,7 @@ A named tuple that came back from a checkpoint as a plain tuple would fail the f
 
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Mapping, Sequence
+from enum import Enum
 from typing import Any
 
 import numpy
@@ -42,11 +43,14 @@ def to_plain(value: Any, stand_ins: Mapping[int, object], depth: int = 0) -> Any
             return {_KIND: "meta", "of": list(value.shape), "dtype": value.dtype}
         case numpy.ndarray() | numpy.generic() if value.dtype.kind in "biufc" and value.dtype.itemsize <= 8:
             return {_KIND: "array" if isinstance(value, numpy.ndarray) else "number", "of": torch.tensor(value)}
-        case tuple() if hasattr(kind, "_fields"):
-            return {_KIND: "named tuple", "of": each(value), "name": _full_name(kind)}
+        case Enum() if _is_findable(kind):
+            return {_KIND: "enum", "of": each([value.value]), "name": _full_name(kind)}
         case _ if kind in _SEQUENCES.values():
             items = each(value)
             return {_KIND: kind.__name__, "of": items if kind is torch.Size else sorted(items, key=repr)}
+        case tuple() | list() | dict() if _is_own_class(kind):
+            content = each([*(value.items() if isinstance(value, dict) else value), getattr(value, "__dict__", {})])
+            return {_KIND: "subclass", "of": content, "name": _full_name(kind)}
         case list() | tuple():
             return each(value) if isinstance(value, list) else tuple(each(value))
         case deque():
@@ -67,7 +71,7 @@ def references_to(parameters: Sequence[Tensor]) -> dict[int, object]:
 
 
 def from_plain(value: Any, parameters: Sequence[Tensor]) -> Any:
-    """The inverse of `to_plain` with `references_to(parameters)`. It imports nothing, and runs no code of the job."""
+    """The inverse of `to_plain` with `references_to(parameters)`. It imports nothing, and unpickles nothing."""
     match value:
         case list() | tuple():
             return type(value)(from_plain(item, parameters) for item in value)
@@ -88,8 +92,10 @@ def _rebuild(fields: dict[str, Any], parameters: Sequence[Tensor]) -> Any:
             return content.numpy()
         case "number":
             return content.numpy()[()]
-        case "named tuple":
-            return tuple.__new__(_named_tuple(fields["name"]), content)
+        case "enum":
+            return _class_named(fields["name"], Enum)(*content)
+        case "subclass":
+            return _instance(_class_named(fields["name"], tuple, list, dict), content[:-1], content[-1])
         case "deque":
             return deque(content, fields["limit"])
         case "defaultdict":
@@ -100,15 +106,40 @@ def _rebuild(fields: dict[str, Any], parameters: Sequence[Tensor]) -> Any:
             return _SEQUENCES[kind](content)
 
 
-def _named_tuple(name: str) -> Any:
-    kinds: list[type] = [tuple]
+def _is_own_class(kind: type) -> bool:
+    """Whether it is derived from a built-in container, as a named tuple is, and not from one with a hidden state."""
+    derived = kind not in (tuple, list, dict, Counter) and not issubclass(kind, OrderedDict | defaultdict)
+    return derived and _is_findable(kind)
+
+
+def _is_findable(kind: type) -> bool:
+    """A class that an update defines does not exist yet when a checkpoint is loaded."""
+    return "step.<locals>" not in kind.__qualname__
+
+
+def _instance(kind: Any, items: list[Any], attributes: dict[str, Any]) -> Any:
+    if hasattr(kind, "n_sequence_fields"):  # A result of PyTorch's, such as that of `linalg.eigh`.
+        return kind(items)
+    if issubclass(kind, tuple):
+        made: Any = tuple.__new__(kind, items)
+    elif issubclass(kind, list):
+        list.extend(made := list.__new__(kind), items)
+    else:
+        dict.update(made := dict.__new__(kind), items)
+    getattr(made, "__dict__", {}).update(attributes)
+    return made
+
+
+def _class_named(name: str, *bases: type) -> Any:
+    kinds = list(bases)
     for kind in kinds:
         kinds += type.__subclasses__(kind)
     for kind in reversed(kinds):  # The newest first, since a job file may have been loaded twice.
-        if hasattr(kind, "_fields") and _full_name(kind) == name:
+        if _full_name(kind) == name:
             return kind
     raise Refused(f"The optimizer's state holds a {name}, which the job does not define. Define it outside `step`.")
 
 
-def _full_name(kind: Any) -> str:
-    return f"{kind.__module__}.{kind.__qualname__}({', '.join(kind._fields)})"
+def _full_name(kind: type) -> str:
+    fields = getattr(kind, "_fields", ()) if issubclass(kind, tuple) else ()
+    return f"{kind.__module__}.{kind.__qualname__}({', '.join(map(str, fields))})"

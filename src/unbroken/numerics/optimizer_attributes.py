@@ -8,6 +8,7 @@ import random
 from collections import UserDict
 from collections.abc import Container, Iterable, Iterator, Mapping, MutableMapping, Sequence
 from contextlib import contextmanager
+from enum import Enum
 from types import CellType, FunctionType, SimpleNamespace
 from typing import Any, NamedTuple
 
@@ -15,6 +16,7 @@ import numpy
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
 
 from unbroken.device.host import tensor_digest
 from unbroken.errors import Refused
@@ -25,7 +27,7 @@ from unbroken.torch_private import OPTIMIZER_FLAGS
 Key = tuple[int, str]
 """The place of an attribute's owner, and the attribute's name."""
 _MISSING = Unsavable()
-_NO_HELPERS = (type, Optimizer, nn.Module, Tensor, dict, list, tuple)
+_NO_HELPERS = (type, Enum, Optimizer, nn.Module, Tensor, dict, list, tuple)
 
 
 class OptimizerAttributes:
@@ -62,9 +64,11 @@ class OptimizerAttributes:
     @contextmanager
     def watching(self) -> Iterator[None]:
         """Wraps an update."""
-        before = self.fingerprints(skipped=self.changed)
+        # What is left out may be large, such as a data set in a closure. The preflight still asks about counts.
+        unsaved = {k for k, v in self.current().items() if self.label(k) in self._unsaved and type(v) is not int}
+        before = self.fingerprints(skipped := self.changed | unsaved)
         yield
-        after = self.fingerprints(skipped=self.changed)
+        after = self.fingerprints(skipped)
         self.changed |= {key for key in {*before, *after} if before.get(key, _MISSING) != after.get(key, _MISSING)}
 
     def record(self, name: str, tensors: State, owner: str) -> list[Any]:
@@ -144,17 +148,18 @@ class _Variable(UserDict[str, Any]):
 
 
 def _owners(optimizers: Sequence[Optimizer]) -> list[_Owner]:
-    """Objects count only if their class is from the package of an optimizer or a hook, and so is no library's."""
+    """An object counts if it is a scheduler or from the package of an optimizer or a hook. A logger does not."""
     owners = {id(one): _Owner(type(one).__name__, one, vars(one)) for one in optimizers}
     packages = {_package(type(one)) for one in optimizers} - {"torch"}
     for owner in (queue := list(owners.values())):
-        for held in (held for _, value in _own_items(owner) for held in _contents(value)):
+        groups = owner.itself.param_groups if isinstance(owner.itself, Optimizer) else []
+        for held in (held for value in (*dict(_own_items(owner)).values(), *groups) for held in _contents(value)):
             found = []
             if isinstance(held, FunctionType) and _package(held) != "torch":
                 packages.add(_package(held))
                 cells = zip(held.__code__.co_freevars, held.__closure__ or (), strict=True)
                 found = [_Owner(held.__name__, cell, _Variable(name, cell)) for name, cell in cells]
-            elif isinstance(held, SimpleNamespace) or _package(type(held)) in packages:
+            elif isinstance(held, SimpleNamespace | LRScheduler) or _package(type(held)) in packages:
                 is_helper = hasattr(held, "__dict__") and not isinstance(held, _NO_HELPERS)
                 found = [_Owner(type(held).__name__, held, vars(held))] if is_helper else []
             queue += [owners.setdefault(id(one.itself), one) for one in found if id(one.itself) not in owners]

@@ -79,7 +79,8 @@ class Normalised(torch.optim.SGD):
 
 
 UPDATES: dict[torch.optim.Optimizer, int] = {}
-"""Counts that no checkpoint has."""
+SCHEDULERS: dict[torch.optim.Optimizer, torch.optim.lr_scheduler.LRScheduler] = {}
+"""Globals, which no checkpoint has."""
 
 
 class Forgetful(torch.optim.SGD):
@@ -102,8 +103,8 @@ class LooksAhead(torch.optim.SGD):
 
 def scheduled(named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
     optimizer = torch.optim.SGD(named)
-    scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 100)
-    optimizer.register_step_post_hook(lambda *_: scheduler.step())
+    SCHEDULERS[optimizer] = torch.optim.lr_scheduler.StepLR(optimizer, 100)
+    optimizer.register_step_post_hook(lambda *_: SCHEDULERS[optimizer].step())
     return optimizer
 
 

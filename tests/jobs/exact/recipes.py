@@ -1,6 +1,7 @@
 """Optimizers whose part for one layer is easily not the whole model's, and optimizers with state in odd places."""
 
 import collections
+import enum
 import time
 from collections.abc import Callable
 from functools import partial
@@ -52,9 +53,15 @@ def biases_first(named: Named) -> optim.Optimizer:
     return optimizer
 
 
-def decayed(named: Named, kind: Any = optim.SGD) -> optim.Optimizer:
+def decayed(named: Named, kind: Any = optim.SGD, biases: int = 1) -> optim.Optimizer:
     top = max(depth(name) for name, _ in named)
-    return kind([{"params": [p], "lr": 0.05 * 0.5 ** (top - depth(name))} for name, p in named])
+    rates = [0.05 * 0.5 ** (top - depth(name)) * (biases if p.ndim == 1 else 1) for name, p in named]
+    return kind([{"params": [p], "lr": rate} for (_, p), rate in zip(named, rates, strict=True)])
+
+
+def by_largest_layer(named: Named) -> optim.Optimizer:
+    sizes = [sum(p.numel() for name, p in named if depth(name) == index) for index in range(4)]
+    return optim.SGD(named, lr=1 / max(sizes))
 
 
 def top_two(named: Named) -> optim.Optimizer:
@@ -161,15 +168,37 @@ class Averaging(optim.SGD):
         super().step()
 
 
-class OwnTuple(tuple):
+class OwnList(list):
     first = property(lambda self: self[0])
 
 
-class OwnContainer(optim.SGD):
+Phase = enum.Enum("Phase", "SLOW FAST")
+
+
+class LateContainers(optim.SGD):
+    """Begins to keep them only after the preflight's trials have ended."""
+
+    def step(self) -> None:
+        self.state["updates"] = self.state.get("updates", 0) + 1
+        for p in self.param_groups[0]["params"] if self.state["updates"] > 110 else ():
+            kept = self.state[p].setdefault("kept", OwnList([p.grad.flatten().sort(), Phase.FAST]))
+            p.grad *= kept.first.values[0] * kept[1].value
+        super().step()
+
+
+class OwnDefault(optim.SGD):
     def step(self) -> None:
         for p in self.param_groups[0]["params"]:
-            p.grad = self.state[p].setdefault("kept", OwnTuple([p.grad.clone()])).first
+            scales = self.state[p].setdefault("scales", collections.defaultdict(lambda: 0.5))
+            p.grad *= scales[len(scales)]
         super().step()
+
+
+def holds_scheduler(named: Named) -> optim.Optimizer:
+    optimizer = optim.SGD(named, lr=0.01)
+    scheduler = optim.lr_scheduler.StepLR(optimizer, PERIOD)
+    optimizer.register_step_post_hook(lambda *_: scheduler.step())
+    return optimizer
 
 
 class LowRank(optim.SGD):
@@ -213,6 +242,8 @@ OPTIMIZERS: dict[str, Callable[[Named], optim.Optimizer]] = {
     "biases first": biases_first,
     "layer-wise decay": decayed,
     "layer-wise decay with constants": partial(decayed, kind=Anchored),
+    "layer-wise decay, and twice the rate for biases": partial(decayed, biases=2),
+    "a rate from the largest layer": by_largest_layer,
     "the top two layers": top_two,
     "only the head": lambda named: optim.SGD(unnamed(named, lambda name: depth(name) == 3), lr=0.05),
     "an empty list, and no whole model": only_the_head,
@@ -229,7 +260,9 @@ OPTIMIZERS: dict[str, Callable[[Named], optim.Optimizer]] = {
     "a generator": partial(Shrinking, where="generator"),
     "containers": Containers,
     "a named tuple": Averaging,
-    "a container of its own": OwnContainer,
+    "late containers": LateContainers,
+    "a default of its own": OwnDefault,
+    "a scheduler in a hook": holds_scheduler,
     "a basis": LowRank,
     "a basis in a library's object": partial(LowRank, keep=collections.UserDict),
     "unfreezing": Unfreezing,

@@ -71,7 +71,7 @@ def check_whole_optimizer(model: Model, by_layer: Sequence[Specs]) -> tuple[Para
         return ()
     _check_old_names(model, specs, make, own)
     difference = None if whole is None else _first_difference(own, whole)
-    if whole is None or (difference and _chooses_by_layer(specs, own, whole)):
+    if whole is None or (_chooses_by_layer(specs, own, whole) and not _follows_sizes(model, specs, whole)):
         _check_none_is_forgotten(specs, whole)
         return ()
     if difference and model.device.revision < 2:
@@ -173,13 +173,27 @@ def _first_difference(own: _Settings, whole: _Settings) -> str | None:
 def _chooses_by_layer(specs: Specs, own: _Settings, whole: _Settings) -> bool:
     """Whether `optimizer` tests which layer it got, as with `named[0]`, and so gives all one layer's settings.
 
-    Then the whole model's optimizer is right for that layer, and lacks a setting that another layer has.
+    Then the whole model's optimizer is right for that layer, and lacks a setting that another layer has. Nor does it
+    tell apart two parameters of one kind that the layers' optimizers treat alike.
     """
     keys = {key for settings in whole.values() for key in settings}
     in_whole = {item for settings in whole.values() for item in settings.items()}
     lost = any(item[0] in keys and item not in in_whole for settings in own.values() for item in settings.items())
     wrong = {spec.layer_state for spec in specs if _first_difference(own, {spec.name: whole[spec.name]})}
-    return lost and any(spec.layer_state not in wrong for spec in specs)
+    alike: dict[str, set[str]] = {}
+    for spec in (spec for spec in specs if own[spec.name]):
+        kind = repr((spec.name.partition(".")[2], len(spec.shape), own[spec.name]))
+        alike.setdefault(kind, set()).add(repr(whole[spec.name]))
+    return lost and any(spec.layer_state not in wrong for spec in specs) and all(len(s) == 1 for s in alike.values())
+
+
+def _follows_sizes(model: Model, specs: Specs, whole: _Settings) -> bool:
+    """Whether the settings come from the sizes of all parameters, in any order, as from the model's largest width."""
+    doubled = [msgspec.structs.replace(spec, shape=tuple(2 * size for size in spec.shape)) for spec in specs]
+    with suppress(JobFailed):
+        larger, backwards = (_whole_settings(model, other, stand_in) for other in (doubled, specs[::-1]))
+        return larger != whole and backwards == whole
+    return False
 
 
 def _check_none_is_forgotten(specs: Specs, whole: _Settings | None) -> None:
