@@ -1,4 +1,4 @@
-"""After --from-save, the dashboard, the metrics and TensorBoard show only what still stands."""
+"""After --from-save, the status, the dashboard, the metrics and TensorBoard show only what still stands."""
 
 from pathlib import Path
 
@@ -6,13 +6,16 @@ import pytest
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 from tests.observe.test_tensorboard import read_back
+from tests.support.checkpoint_runs import run
 from unbroken import events
 from unbroken.checkpoint import timelines
+from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.records.logs import history_log
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.comm.messages import first_generation, first_term
 from unbroken.observe.dashboard import reader
 from unbroken.observe.dashboard.view import View
+from unbroken.observe.status import status
 from unbroken.observe.tensorboard import FOLDER, update_event_files
 
 
@@ -70,3 +73,15 @@ def test_the_latest_figures_are_those_of_the_new_timeline(tmp_path: Path) -> Non
     train(store, 1, range(1, 4), 1.0)
     view = shown(dashboard)
     assert (view.step, view.saved, view.totals.saved_at, view.grad_norm, view.eval_loss) == (3, 2, 202, 3, 3)
+
+
+def test_the_status_from_before_is_not_shown(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """The host that went back died before any coordinator had written a status."""
+    run(tmp_path, "--save-every", 2, steps=6)
+    dashboard, store = reader.StoreReader(str(tmp_path)), open_store(str(tmp_path))
+    assert shown(dashboard).health == "finished"
+    go_back(store, step := saved_steps(store)[0])
+    monkeypatch.setattr("unbroken.observe.status._WAIT_SECONDS", 0)
+    report, view = status(str(tmp_path)), shown(dashboard)
+    assert (report.state, report.step, report.saved) == ("dead", step, step) and step < 6
+    assert (view.health, view.step, view.saved) == ("starting", step, step)

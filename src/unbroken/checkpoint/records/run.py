@@ -6,9 +6,11 @@ from typing import Literal, TypeVar
 
 import msgspec
 
+from unbroken.checkpoint import timelines
 from unbroken.checkpoint.catalog import LARGEST_RECORD, RUN_RECORD, saved_steps
 from unbroken.checkpoint.records.logs import decoding
 from unbroken.checkpoint.store import Owner, Store, open_store
+from unbroken.comm.messages import timeline_of
 from unbroken.errors import Damaged, Refused
 from unbroken.events import LaidOut
 from unbroken.numerics.job_file import JobFile
@@ -104,6 +106,12 @@ def read_bits(store: Store) -> BitsIdentity | None:
 
 
 def read_status(store: Store) -> Status | None:
+    """None also if the run has gone back since the status was written."""
+    status = _later_status(store)
+    return status if status and timeline_of(status.generation) >= timelines.current(store) else None
+
+
+def _later_status(store: Store) -> Status | None:
     status, ending = _read_status(store, _STATUS), _read_status(store, _ENDING)
     if status and ending and (ending.generation, ending.time) > (status.generation, status.time):
         # Only a run that was stopped can go on under an earlier coordinator, which never heard of that.

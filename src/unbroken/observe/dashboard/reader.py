@@ -59,6 +59,8 @@ class StoreReader:
         if status and status != self._status:
             self._written_after, self._written_before = self._read_at if self._status else -math.inf, now
             self._status = status
+        elif not (status or self._status_error):  # The run has gone back, and has no coordinator yet.
+            self._status = None
         self._read_at = now
 
     def _read_history(self) -> None:
