@@ -79,6 +79,16 @@ def test_the_advice_after_a_finding_works_each_time_but_an_old_flag_does_not() -
         assert catalog.saved_steps(files) == [200]
 
 
+def test_a_late_finding_does_not_stop_the_new_timeline_but_its_checkpoints_never_come_back() -> None:
+    save(files := Files(), 0, 100, 200, 300)
+    assert obeys(files, 100)
+    in_doubt.mark(files, finding(250, 350), [100], timeline=0)
+    assert not in_doubt.marked(files) and in_doubt.first_doubted_aside(files) == 300
+    with pytest.raises(Refused, match="in doubt"):
+        obeys(files, 300)
+    assert obeys(files, 200)
+
+
 def test_the_marker_alone_retracts_the_steps_in_doubt() -> None:
     """The coordinator died before its `failed` event reached the history."""
     log = logs.history_log(files := Files(), 1)

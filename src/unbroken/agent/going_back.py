@@ -29,6 +29,8 @@ def go_back(store: Store, start: Started, timeline: int | None) -> Started | Non
         if len(known) == LAST_TIMELINE:
             raise Refused(f"--from-save {step}: a run can go back only {LAST_TIMELINE} times. Use a new --dir.")
         in_doubt.refuse_if_in_doubt(store, step)
+        if step >= in_doubt.first_doubted_aside(store):
+            raise Refused(f"--from-save {step}: a spot check has put that checkpoint in doubt. Use an older one.")
         failure = in_doubt.marked(store)
         retracts_from = failure.in_doubt[0] if failure and failure.in_doubt else 0
         start = replace(start, from_save=True, timeline=len(known) + 1, retracts_from=retracts_from)
@@ -85,7 +87,7 @@ def _is_advised(store: Store, step: int) -> bool:
     if not (failure := in_doubt.marked(store)) or not failure.in_doubt:
         return False
     sound = [saved for saved in catalog.saved_steps(store) if saved < failure.in_doubt[0]]
-    return step == max(sound, default=0) or failure.message.endswith(f"--from-save {step}.")
+    return step == max(sound, default=0) or in_doubt.advises(failure, step)
 
 
 def _was_undone(store: Store, known: timelines.Timelines, step: int) -> bool:

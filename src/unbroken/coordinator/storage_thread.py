@@ -122,7 +122,7 @@ class StorageThread:
             self._finish(commit, partial(self._coordinator.checkpoint_committed, commit.manifest, newest))
         if self._refused:
             with self._cleaning:
-                catalog.reinstate(self._store)
+                catalog.reinstate(self._store, up_to=in_doubt.first_doubted_aside(self._store) - 1)
             self._refused = False
         if status := self.status:
             self.status = None

@@ -4,6 +4,7 @@ A marker file in the store keeps anything from resuming from those steps or expo
 step lifts the doubt and retracts those steps: from then on, their history and evidence are ignored.
 """
 
+import math
 import time
 from collections.abc import Iterable, Iterator, Sequence
 
@@ -81,13 +82,40 @@ def _what_was_found(failure: Failed) -> str:
 
 def marked(store: Store) -> Failed | None:
     """The failure in a marker file, unless the run has since gone back to before its steps."""
-    known, standing = timelines.read(store), []
+    known = timelines.read(store)
+    standing = [f for timeline, f in _markers(store, known) if not timelines.is_abandoned(known, timeline, _first(f))]
+    return min(reversed(standing), key=_first, default=None)
+
+
+def advises(failure: Failed, step: int) -> bool:
+    """Whether the message of a marked failure tells the user to go back to `step`."""
+    return failure.message.endswith(f"{_ADVICE}{step}.")
+
+
+def first_doubted_aside(store: Store) -> float:
+    """The first checkpoint that was set aside and must not come back, or infinity.
+
+    A host that was left behind may mark a finding after the run has gone back, so that no timeline retracts its steps.
+    """
+    markers = _markers(store, timelines.read(store))
+    for manifest in catalog.set_aside(store) if markers else ():
+        if any(manifest.timeline <= timeline and _first(failure) <= manifest.step for timeline, failure in markers):
+            return manifest.step
+    return math.inf
+
+
+def _markers(store: Store, known: timelines.Timelines) -> list[tuple[int, Failed]]:
+    """Every failure that was ever marked, with its timeline."""
+    found = []
     for timeline in range(len(known) + 1):
         with decoding(path := _marker(timeline)):
-            failure = msgspec.json.decode(data, type=Failed) if (data := store.get(path, 1 << 20)) else None
-        if failure and not (failure.in_doubt and timelines.is_abandoned(known, timeline, failure.in_doubt[0])):
-            standing.append(failure)
-    return min(reversed(standing), key=lambda failure: (failure.in_doubt or (0, 0))[0], default=None)
+            if data := store.get(path, 1 << 20):
+                found.append((timeline, msgspec.json.decode(data, type=Failed)))
+    return found
+
+
+def _first(failure: Failed) -> int:
+    return failure.in_doubt[0] if failure.in_doubt else 0
 
 
 def _marker(timeline: int) -> str:
