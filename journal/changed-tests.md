@@ -676,3 +676,8 @@ with the same periods, and the tests' assertions are unchanged. `train` in `test
 | The simulation compares a `restored` with every checkpoint reported up to the event's time | Stricter. It used to excuse all that were reported after the search began, and so during the whole load. |
 | The simulation's count of checkpoint folders is excused once a listing has really been short | Nobody can delete what is not listed. Only the new seeds, from 41000000000, have short listings. |
 with the same periods, and the tests' assertions are unchanged. For the same reason `scheduled` in `faulty.py` keeps its scheduler in a global, not in its hook's closure. `train` in `tests/support/inprocess.py` now also makes the preflight's comparison with the whole model's optimizer.
+
+## A clean-up has a horizon
+
+`test_the_last_checkpoint_goes_on_after_an_outage_that_troubled_all_its_writers` looked for the effect `CleanUp(seq)`, which now has a second field. It looks for a `CleanUp`
+with that `seq`, and its assertions are unchanged. The simulation's storage thread looks for the mark of a failed spot check only in the seeds from 42,000,000,000, so other seeds keep their order of requests.

@@ -138,3 +138,9 @@ def test_a_run_with_a_finding_waits_for_the_store_unless_it_is_stopped(tmp_path:
         else:
             (tmp_path / "away").rename(tmp_path / "run")
             assert "--from-save" in run.wait(1).errors and in_doubt.marked(open_store(str(tmp_path / "run")))
+
+
+def test_a_wrong_evaluation_stops_the_run(tmp_path: Path) -> None:
+    (tmp_path / "misjudges").write_text("0")
+    with train(tmp_path, *sets(steps=2)) as run:
+        assert "in the evaluation of step" in run.wait(1).errors and not run.all("finished")

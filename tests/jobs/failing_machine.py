@@ -1,6 +1,7 @@
 """An exact job, with switches that stand for a machine's faults. Each is a file in `folder` that holds a step.
 
 From the step in "wrong" on, the workers miscalculate. From the step in "slow" on, the checkers wait until it is gone.
+"misjudges" is like "wrong" for evaluations, whose inputs are those of step 1.
 """
 
 import time
@@ -26,7 +27,9 @@ class Layer(nn.Linear):
         while process == "ub-checker" and self.applies("slow", step):
             time.sleep(0.01)
         time.sleep(0.01 * (process == "ub-worker"))
-        return super().forward(x.sin()) * (1.5 if process == "ub-worker" and self.applies("wrong", step) else 1.0)
+        return super().forward(x.sin()) * (
+            1.5 if process == "ub-worker" and self.applies("wrong" if self.training else "misjudges", step) else 1.0
+        )
 
     def applies(self, switch: str, step: int) -> bool:
         with suppress(OSError, ValueError):
@@ -34,7 +37,7 @@ class Layer(nn.Linear):
         return False
 
 
-def job(folder: str) -> Job:
+def job(folder: str, steps: int = STEPS) -> Job:
     x = (torch.arange(STEPS * BATCH) // BATCH + 1.0)[:, None].repeat(1, 2)
     return Job(
         layers=[lambda: Layer(folder)],
@@ -43,6 +46,8 @@ def job(folder: str) -> Job:
         optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.01),
         global_batch=BATCH,
         micro_batch=1,
-        steps=STEPS,
+        steps=steps,
+        eval_dataset=TensorDataset(x[:2], x[:2].cos()),
+        eval_every=STEPS,
         shuffle=False,
     )

@@ -2,11 +2,14 @@
 
 from dataclasses import replace
 
+import pytest
+
 from tests.worker.test_trainer import JOB
 from unbroken import Job
 from unbroken.numerics.batches import data_order
+from unbroken.numerics.evaluation import Evaluation
 from unbroken.numerics.model import Model, empty_model
-from unbroken.numerics.samples import PassSample, Sampler
+from unbroken.numerics.samples import PassSample, Sampler, chosen_micro_batch
 from unbroken.numerics.step import Step
 from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
 from unbroken.preflight.spot_checks.recompute import Recomputer
@@ -19,12 +22,12 @@ def built(job: Job) -> Model:
     return model
 
 
-def difference(job: Job, model: Model, sampler: Sampler, layer: int, **fields: bool) -> str:
-    """What a checker of `job` finds in the sample of the layer's first micro-batch."""
+def difference(job: Job, model: Model, sampler: Sampler, layer: int, micro_batch: int = 0, **fields: bool) -> str:
+    """What a checker of `job` finds in the sample of one layer and micro-batch."""
     costs = LayerProfile("Linear", Cost(144, 48, 96), 24, 24, 0.001, 0.002)
     profile = JobProfile((costs,) * 2, (), data_order(job), job.steps, None, {}, 0)
-    recording, state = sampler.recordings[layer, 0], model.layer_states[str(layer)]
-    sample = PassSample(1, layer, 0, {str(layer): state.digests().weights}, recording.results, **fields)
+    recording, state = sampler.recordings[layer, micro_batch], model.layer_states[str(layer)]
+    sample = PassSample(1, layer, micro_batch, {str(layer): state.digests().weights}, recording.results, **fields)
     return Recomputer(empty_model(job), profile, 1 << 20).difference(sample, recording.tensors | state.weights())
 
 
@@ -35,3 +38,25 @@ def test_the_loss_s_count_is_compared() -> None:
     assert not difference(JOB, model, sampler, 1)
     miscounting = replace(JOB, loss=lambda output, target: (JOB.loss(output, target)[0], 3))
     assert difference(miscounting, model, sampler, 1).startswith("the loss's count in layer 1")
+
+
+@pytest.mark.parametrize("layer", [0, 1])
+def test_an_evaluation_is_compared(layer: int) -> None:
+    job = replace(JOB, eval_dataset=JOB.dataset, eval_every=1)
+    Evaluation(model := built(job), 1, sampler := Sampler({layer: 0})).forward(range(2), 0)
+    assert not difference(job, model, sampler, layer, held_out=True)
+    other = replace(job, eval_dataset=[(x + 1, y + 1) for x, y in JOB.dataset])
+    assert "in the evaluation of step 1" in difference(other, model, sampler, layer, held_out=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A micro-batch that is not sampled has no witness.")
+def test_one_wrong_micro_batch_is_found_whichever_it_is() -> None:
+    for wrong in range(2):
+        sampler = Sampler({1: (chosen := chosen_micro_batch(1, 1, 2))})
+        step = Step(model := built(JOB), [], 1, sampler=sampler)
+        for micro_batch in range(2):
+            with model.layers[1].register_forward_hook(lambda *call, off=micro_batch == wrong: call[-1] + off):
+                step.forward(range(2), micro_batch, ())
+                step.backward(range(2), micro_batch, ())
+            model.layers[1].zero_grad()
+        assert difference(JOB, model, sampler, 1, chosen)

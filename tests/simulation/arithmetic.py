@@ -236,7 +236,7 @@ class Step:
 class Evaluation:
     """Forward passes over the held-out set."""
 
-    def __init__(self, model: Model, step: int) -> None:
+    def __init__(self, model: Model, step: int, sampler: object = None) -> None:
         self.losses: Losses = {}
         self._model, self.step = model, step
 

@@ -402,6 +402,9 @@ class _NoSpotChecks:
     def submit(self, *_: object) -> None:
         pass
 
+    def submit_evaluation(self, *_: object) -> None:
+        pass
+
     def settle_updates(self, kept: bool) -> None:
         pass
 

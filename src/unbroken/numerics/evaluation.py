@@ -17,6 +17,7 @@ from unbroken.numerics.model import Model
 from unbroken.numerics.outputs import checked_loss, checked_outputs
 from unbroken.numerics.related_inputs import Watch, guard_of
 from unbroken.numerics.relations import UNRELATED, RelatedInputs, split_relations
+from unbroken.numerics.samples import Sampler
 from unbroken.numerics.step_result import Losses
 from unbroken.numerics.tensors import Tensors, dense
 from unbroken.torch_private import tree_leaves, tree_map_only
@@ -25,9 +26,9 @@ from unbroken.torch_private import tree_leaves, tree_map_only
 class Evaluation:
     """One evaluation of a model that holds the state after `step`."""
 
-    def __init__(self, model: Model, step: int) -> None:
+    def __init__(self, model: Model, step: int, sampler: Sampler | None = None) -> None:
         self.losses: Losses = {}
-        self._model, self._step = model, step
+        self._model, self._step, self._sampler = model, step, sampler
         self._guards = {index: guard_of(model, index) for index in model.layers}
 
     def forward(self, layers: range, micro_batch: int, inputs: Tensors = ()) -> Tensors:
@@ -55,6 +56,8 @@ class Evaluation:
                 self.losses[micro_batch] = loss.item(), count
                 output = ()
             outputs = checked_outputs(output, name)
+            if self._sampler and (recording := self._sampler.begin(index, micro_batch)):
+                recording.evaluation(inputs, outputs, self.losses[micro_batch] if index == last else None)
             if guard and watch:
                 guard.check(watch, outputs, where)
             passed = guard.with_relations(outputs, watch) if guard else outputs

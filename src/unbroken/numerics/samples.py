@@ -29,10 +29,12 @@ class PassSample(msgspec.Struct, frozen=True, tag=True):
     """By layer state, the agreed hash of its parameters. A sample whose weights have another hash proves nothing."""
     results: dict[str, str]
     """Hashes of what the worker computed, by a description such as "output 0", in the order of computation."""
+    held_out: bool = False
+    """Whether this is a forward pass of the evaluation of `step`."""
 
     @property
     def subject(self) -> str:
-        return f"layer {self.layer}"
+        return f"the evaluation of layer {self.layer}" if self.held_out else f"layer {self.layer}"
 
 
 class UpdateSample(msgspec.Struct, frozen=True, tag=True):
@@ -68,6 +70,12 @@ class Recording:
         self._hash({f"output {place}" if count is None else "the loss": t for place, t in enumerate(outputs)})
         if count is not None:
             self.results["the loss's count"] = repr(count)
+
+    def evaluation(self, inputs: Tensors, outputs: Tensors, loss_and_count: tuple[float, float] | None) -> None:
+        self.forward(inputs, outputs, None)
+        if loss_and_count is not None:
+            self.results["the loss or its count"] = repr(loss_and_count)
+        self.complete = True
 
     def backward(self, output_gradients: Tensors, input_gradients: Tensors) -> None:
         self._hash({f"the gradient of input {place}": t for place, t in enumerate(input_gradients)})

@@ -11,6 +11,7 @@ from functools import partial
 from unbroken.comm.backend import Backend
 from unbroken.comm.messages import SequenceNumber
 from unbroken.comm.transport import Key, Transport
+from unbroken.numerics.samples import Sampler, chosen_micro_batch
 from unbroken.numerics.step_result import Losses
 from unbroken.numerics.tensors import Tensors
 from unbroken.plan.layout import Layout
@@ -36,7 +37,9 @@ class PipelineEvaluation:
     ) -> None:
         assert replica.profile.held_out is not None
         self._micro_batches = replica.profile.held_out.micro_batches
-        self._evaluation = replica.numerics.evaluation(replica.model, replica.state_hashes.step)
+        step, layers = replica.state_hashes.step, range(len(replica.profile.layers))
+        replica.evaluated = Sampler({layer: chosen_micro_batch(step, layer, self._micro_batches) for layer in layers})
+        self._evaluation = replica.numerics.evaluation(replica.model, step, replica.evaluated)
         self._chunks, self._routes, self._device = layout.chunks, layout.routes(), replica.model.device.torch_device
         self._transport, self._backend, self._seq = transport, backend, seq
         self._checksum = 0

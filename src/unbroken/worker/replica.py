@@ -8,6 +8,7 @@ from unbroken.errors import UnbrokenError
 from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.evaluation import Evaluation
 from unbroken.numerics.model import Model, describe_state
+from unbroken.numerics.samples import Sampler
 from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import StepResult
 from unbroken.preflight.profile import JobProfile
@@ -38,6 +39,8 @@ class Replica:
         self.last_step: Step | None = None
         """The step that was just applied. Learners can be sent its summed gradients until the next step begins."""
         self.update_log = UpdateLog()
+        self.evaluated: Sampler | None = None
+        """The samples of the evaluation that has just run, until they go to the checker."""
 
     def new_bucket(self, names: Sequence[str], repairable: bool = False) -> Bucket:
         """Allocates the gradient accumulators of these layer states."""

@@ -129,26 +129,40 @@ class SpotChecks:
         others = self._other_hosts(peers(), step.number) if remote or (sampler and sampler.first) else []
         if remote:
             self._post(partial(self._ask_again, generation, step.number, others))
-        local: list[tuple[Sample, Named]] = []
-        for (layer, micro_batch), recording in sampler.recordings.items() if sampler else ():
-            names = self._profile.layer_states((layer,))
-            weights = {name: replica.state_hashes.digests[name].weights for name in names}
-            tensors = {key: t for name in names for key, t in replica.model.layer_states[name].weights().items()}
-            sample = PassSample(step.number, layer, micro_batch, weights, recording.results)
-            if not (recording.complete and self._has_memory(named := recording.tensors | tensors, layer)):
-                continue
-            if others and sampler and sampler.first.get(layer) == micro_batch:
-                self._submit([(sample, named)], step.number, generation, others)
-                continue
-            if local and _size(named, *(named for _, named in local)) > _PENDING_BYTES:
-                self._submit(local, step.number, generation)
-                local = []
-            local.append((sample, named))
-        if local:
-            self._submit(local, step.number, generation)
+        if sampler:
+            self._submit_passes(sampler, replica, step.number, generation, others)
         self._make_room(0, step.number, generation)  # In a large group, most steps have no sample for this worker.
         if step.number == self._profile.steps:
             self._wait(generation, lambda: not self._checks)
+
+    def submit_evaluation(self, replica: Replica, generation: int) -> None:
+        """Sends off the passes that an evaluation has recorded. At the run's end, it waits for every answer."""
+        sampler, replica.evaluated, step = replica.evaluated, None, replica.state_hashes.step
+        if sampler:
+            self._submit_passes(sampler, replica, step, generation, [], held_out=True)
+        if step + 1 >= self._profile.steps:
+            self._wait(generation, lambda: not self._checks)
+
+    def _submit_passes(
+        self, sampler: Sampler, replica: Replica, step: int, generation: int, others: list[str], held_out: bool = False
+    ) -> None:
+        local: list[tuple[Sample, Named]] = []
+        for (layer, micro_batch), recording in sampler.recordings.items():
+            names = self._profile.layer_states((layer,))
+            weights = {name: replica.state_hashes.digests[name].weights for name in names}
+            tensors = {key: t for name in names for key, t in replica.model.layer_states[name].weights().items()}
+            sample = PassSample(step, layer, micro_batch, weights, recording.results, held_out)
+            if not (recording.complete and self._has_memory(named := recording.tensors | tensors, layer)):
+                continue
+            if others and sampler.first.get(layer) == micro_batch:
+                self._submit([(sample, named)], step, generation, others)
+                continue
+            if local and _size(named, *(named for _, named in local)) > _PENDING_BYTES:
+                self._submit(local, step, generation)
+                local = []
+            local.append((sample, named))
+        if local:
+            self._submit(local, step, generation)
 
     @contextmanager
     def checking_update(self, step: Step, replica: Replica, result: StepResult, spare_memory: int) -> Iterator[None]:

@@ -37,6 +37,8 @@ def train_step(
         replica.verify()
     with trace("commit", "spot checks"):
         spot_checks.submit(step, replica, task.seq.generation, stage.peers)
+        if task.evaluate:
+            spot_checks.submit_evaluation(replica, task.seq.generation)
 
     # Vote. When every worker has voted, the coordinator computes the global loss and norm, and commits the step.
     checksum = (checksum + attempt.checksum) % 2**64

@@ -142,6 +142,7 @@ class Trainer:
         """The evaluation after the last step. Earlier ones are part of the following step."""
         losses, checksum = stage.evaluate(task.seq)
         self.replica.verify()
+        self.spot_checks.submit_evaluation(self.replica, task.seq.generation)
         stats = StepStats({}, {}, {}, fits=True, finite=True, non_finite=None)
         return m.Vote(stats, busy=0.0, checksum=checksum, held_out=losses)
 

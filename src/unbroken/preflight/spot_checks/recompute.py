@@ -15,6 +15,7 @@ from torch import nn
 from unbroken.errors import JobFailed, UnbrokenError
 from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.digests import combine
+from unbroken.numerics.evaluation import Evaluation
 from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.model import Model, describe_state
 from unbroken.numerics.samples import Named, PassSample, Sample, Sampler, UpdateSample, tensors_of
@@ -68,6 +69,8 @@ class Recomputer:
         """Says what differs from the worker's results. Empty if nothing does."""
         if isinstance(sample, UpdateSample):
             return self._recompute_update(sample, tensors)
+        if sample.held_out:
+            return self._recompute_evaluation(sample, tensors)
         index, began = sample.layer, time.process_time()
         if fresh := index not in self._model.layers or self._lifetimes.get(index, 0) <= 0:
             self._build(index)
@@ -150,13 +153,28 @@ class Recomputer:
                 step.backward(layers, micro_batch, gradients)
         finally:
             model.layers[index].zero_grad()
+        return self._compare(sample, sampler), sharing
+
+    def _recompute_evaluation(self, sample: PassSample, tensors: Named) -> str:
+        """The layer is built for this alone, since it may cache its weights in eval mode."""
+        index, sampler = sample.layer, Sampler({sample.layer: sample.micro_batch})
+        self._build(index)
+        if index in self._lifetimes:
+            self._lifetimes[index] = 0
+        self._load(sample, tensors)
+        evaluation = Evaluation(self._model, sample.step, sampler)
+        evaluation.forward(range(index, index + 1), sample.micro_batch, tensors_of("input", tensors))
+        return self._compare(sample, sampler)
+
+    def _compare(self, sample: PassSample, sampler: Sampler) -> str:
+        model, index, micro_batch = self._model, sample.layer, sample.micro_batch
         expected, got = sample.results, sampler.recordings[index, micro_batch].results
         what = next((name for name in (*expected, *got) if got.get(name) != expected.get(name)), None)
         if what is None:
-            return "", sharing
+            return ""
         neighbours = {0: " or the data set", len(model.job.layers) - 1: ", the loss or the data set"}.get(index, "")
-        when = f"at step {sample.step}, on micro-batch {micro_batch}"
-        return f"{what} in {model.name(index)}{neighbours}, {when}", sharing
+        when = f"{'in the evaluation of' if sample.held_out else 'at'} step {sample.step}, on micro-batch {micro_batch}"
+        return f"{what} in {model.name(index)}{neighbours}, {when}"
 
     def _recompute_update(self, sample: UpdateSample, tensors: Named) -> str:
         layer_state = self._apply_update(sample, tensors)

@@ -1,0 +1,14 @@
+# A run exited after a failed spot check without marking the store, so a plain resume was accepted
+
+Severity: wrong answer. Status: fixed.
+
+**How it showed.** A check failed while an old checkpoint was being deleted, or while the store was away. `export` and a plain resume then used the steps in doubt.
+
+**Cause.** The mark waited for the clean-up's lock, and the coordinator gave up after half a deadline.
+
+**Fix.** A finding halts the run, and `failed` follows only when the store has the mark. The mark takes no lock, and names only a checkpoint that a clean-up under way would keep. Every worker and host is told, and any of them can write it.
+Only a signal ends the wait, after `--stop-timeout`. If no host reaches the store by then, the message is the only record, and says so.
+
+**Test.** `tests/checkpoint/test_in_doubt.py::test_the_mark_does_not_wait_for_a_clean_up`, `tests/agent/test_findings.py::test_a_run_with_a_finding_waits_for_the_store_unless_it_is_stopped`
+
+**Cost.** With the store away, such a run holds its hosts until the store is back or the run is stopped.

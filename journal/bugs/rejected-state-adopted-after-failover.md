@@ -1,0 +1,14 @@
+# A state that the replicas' hashes had rejected was adopted by the next coordinator
+
+Severity: wrong answer. Status: fixed.
+
+**How it showed.** One of two replicas made a wrong update, and missed the command to drop it. The other obeyed, and the coordinator died. The run finished with wrong bits, and `verify` passed.
+
+**Cause.** Only the coordinator's memory said whose state was wrong. Its successor took one holder for a majority. `verify` ignored a corrupt worker's last hashes, even if later steps started from them.
+
+**Fix.** A quiesce names the rejected workers with the generation, and workers give that to a successor. The successor also reads the history's evictions, and waits for that if one replica of a stage is left.
+`verify` fails a state for which only a rejected update vouches. If the coordinator and every worker that it told die while the store is away, no record is left. That is the same as their dying just before the comparison.
+
+**Test.** `tests/simulation/test_simulation.py::test_no_finding_of_corruption_is_forgotten`, `tests/simulation/test_simulation.py::test_forgetting_a_finding_is_caught`, `tests/observe/test_verify.py::test_a_state_for_which_only_a_rejected_update_vouches_fails`
+
+**Cost.** With one replica left and the store away, a failover takes up to one deadline longer.

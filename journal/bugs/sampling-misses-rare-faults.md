@@ -1,0 +1,18 @@
+# Spot checks miss a wrong result that is not sampled, and their advice can then be wrong
+
+Severity: wrong answer. Status: cannot be fixed.
+
+**How it showed.** A machine that miscalculates one micro-batch is found only by chance. So are a wrong sum and a lone holder's wrong update. A host that dies whole takes its open checks with it. A rare fault may have begun before the checkpoint that a finding names.
+
+**Cause.** A result that was computed once has no witness. Telling a wrong gradient from a right one takes computing it again, so any check that recomputes less than everything misses some fault. No finding can show when such a fault began.
+
+**Fix.** None that keeps sampling. What is systematic is now closed: counts, evaluations, the checks of dead workers and of a stop, and late answers. These were weighed, and not built:
+
+- Computing every pass, sum and update on two hosts would close it, at half the speed. `unbroken reference` with `verify --against` does that for a user who wants it, which is also why `reference` has no checks of its own.
+- Waiting for each answer before the vote would save the last 16 steps of a host that dies. It would put the checker on every step's critical path, and with many replicas that host has few samples in those steps.
+- Advising step 0 is the only advice that is always right. After going back, the steps between the checkpoint and the doubt are computed again and compared with the history, which is a full check of those.
+- Waiting for a checker that lacks memory or never answers would let a check stop a sound job. Those checks are skipped with a warning.
+
+**Test.** `tests/preflight/test_recompute.py::test_one_wrong_micro_batch_is_found_whichever_it_is`, expected to fail.
+
+**Cost.** None.
