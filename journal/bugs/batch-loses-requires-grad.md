@@ -6,7 +6,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** The batch was detached as it was copied. The preflight's plain loop loaded its batches with the same function, so it agreed.
 
-**Fix.** The copy keeps `requires_grad`. The plain loop has its own loader, `preflight/checks/plain_batch.py`, and calls PyTorch's public `backward`.
+**Fix.** The copy keeps `requires_grad`. The plain loop has its own loader and builder (`preflight/checks/plain_batch.py` and `plain_model.py`), and calls PyTorch's public `backward`.
 
 **Test.** `tests/numerics/test_gradients.py::test_it_trains_as_the_plain_loop_does`, `tests/numerics/test_gradients.py::test_the_plain_loop_does_not_share_a_mistake_in_loading_a_batch`
 

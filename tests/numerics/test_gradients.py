@@ -16,7 +16,7 @@ from unbroken import Job
 from unbroken.device.interface import default_device
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics import batches, reference
-from unbroken.numerics.model import empty_model
+from unbroken.numerics.model import Model, empty_model
 from unbroken.preflight.checks.comparison import compare
 from unbroken.preflight.checks.plain_loop import Variant, run_isolated, run_plain_loop
 
@@ -55,6 +55,16 @@ def test_the_plain_loop_does_not_share_a_mistake_in_loading_a_batch(monkeypatch:
     job, layers = load("subtle", case="a batch that requires a gradient"), range(3)
     ((plain, inputs),) = run_plain_loop(empty_model(job), [layers], Variant())
     with pytest.raises(Refused, match="got another gradient"):
+        compare(job, plain, run_isolated(empty_model(job), layers, inputs), ())
+
+
+def test_the_plain_loop_does_not_share_a_mistake_in_building_a_layer(monkeypatch: pytest.MonkeyPatch) -> None:
+    build = Model._module
+    monkeypatch.setattr(Model, "_module", lambda model, index: build(model, index).eval())
+    job, layers = load("subtle", case="sparse rows"), range(2)
+    job = dataclasses.replace(job, layers=[job.layers[0], nn.Dropout])
+    ((plain, inputs),) = run_plain_loop(empty_model(job), [layers], Variant())
+    with pytest.raises(Refused, match="gave other results"):
         compare(job, plain, run_isolated(empty_model(job), layers, inputs), ())
 
 

@@ -7,7 +7,8 @@ import pytest
 
 from tests.support.inprocess import load, path, probe
 from tests.support.preflight import outcomes
-from unbroken.errors import Refused
+from unbroken.errors import JobFailed, Refused
+from unbroken.preflight.profiling.passes import LayerRunner
 
 SUBTLE = runpy.run_path(str(path("subtle")))
 REASONS = {
@@ -38,6 +39,15 @@ def test_a_gradient_through_a_global_is_found_in_a_model_that_no_process_can_hol
 def test_a_layer_that_will_act_on_the_clock_is_refused() -> None:
     with pytest.raises(Refused):
         probe(load("subtle", case="a rare look at the clock"))
+
+
+def test_an_error_that_does_not_repeat_is_not_blamed_on_the_overlap(monkeypatch: pytest.MonkeyPatch) -> None:
+    def fail_once(*_: object) -> None:
+        monkeypatch.undo()
+        raise JobFailed("A file could not be read.")
+
+    monkeypatch.setattr(LayerRunner, "forward_only", fail_once)
+    probe(load("subtle", case="a value kept in a variable"))
 
 
 def test_their_sound_twins_are_accepted() -> None:

@@ -27,18 +27,19 @@ def check_overlap(
     """Puts up to `passes` forward passes between a pass's halves, as a pipeline does. Its hash must stay `expected`."""
     if not (passes := min(passes, data_order(model.job).micro_batches - 1)):
         return
-    try:
-        if runner.overlapped(second_inputs, passes).digest == expected:
-            return
-        error = ""
-    except JobFailed as raised:
+    for _ in range(2):  # An error may be transient, such as a failed file read.
         try:
-            runner.forward_only(second_inputs)
-        except JobFailed:  # The second micro-batch fails by itself, which step 1 will report.
-            return
-        error = f"\n{raised}"
-    with suppress(JobFailed):  # The overlap need not be to blame.
+            if runner.overlapped(second_inputs, passes).digest == expected:
+                return
+            error = ""
+            break
+        except JobFailed as raised:
+            error = f"\n{raised}"
+    try:  # The overlap need not be to blame.
+        runner.forward_only(second_inputs)
         check_repeatable(model, index, {expected, runner.again().digest})
+    except JobFailed:  # Step 1 will report it.
+        return
     raise Refused(
         f"{model.name(index)} cannot be made exact: its backward pass gives other results if the next micro-batch's "
         "forward pass comes first, as it does in a pipeline. It, or the loss after it, keeps something for the "

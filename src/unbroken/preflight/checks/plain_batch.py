@@ -3,16 +3,20 @@
 This shares no code with numerics/batches.py on purpose: a mistake that both made would pass the comparison.
 """
 
+import time
 from typing import Any
 
 from torch import Tensor
 from torch.utils.data import default_collate
 
+from unbroken.errors import CallRaised
 from unbroken.numerics.batches import Batch
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.model import Model
 from unbroken.numerics.relations import batch_relations
 from unbroken.torch_private import tree_leaves, tree_map_only
+
+_RETRY_SECONDS = 0.5
 
 
 def plain_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> Batch:
@@ -21,8 +25,7 @@ def plain_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> 
     indices, examples = [], []
     for position in order.positions(step, micro_batch):
         indices.append(index := order.example(position))
-        with model.calls("the data set", f"{when}, on example {index}", "example", position):
-            examples.append(job.dataset[index])
+        examples.append(_example(model, index, position, f"{when}, on example {index}"))
     with model.calls("collate", f"{when}, on examples {indices}", "collate", step, micro_batch):
         inputs, target = (job.collate or default_collate)(examples)
     copies = {id(t): _transfer(model, t) for t in tree_leaves((inputs, target)) if isinstance(t, Tensor)}
@@ -32,6 +35,17 @@ def plain_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> 
     if isinstance(inputs, tuple | list) and any(isinstance(item, Tensor) for item in inputs):
         arguments = tuple(inputs)
     return Batch(arguments, target, tuple(indices), relations=relations)
+
+
+def _example(model: Model, index: int, position: int, where: str, attempts: int = 3) -> Any:
+    try:
+        with model.calls("the data set", where, "example", position):
+            return model.job.dataset[index]
+    except CallRaised:
+        if attempts == 1:
+            raise
+    time.sleep(_RETRY_SECONDS)  # The error may be transient, and would cost the job its comparison.
+    return _example(model, index, position, where, attempts - 1)
 
 
 def _transfer(model: Model, tensor: Tensor) -> Tensor:

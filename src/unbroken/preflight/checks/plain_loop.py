@@ -4,6 +4,9 @@
 accumulated in `.grad`. `run_isolated` runs each layer as a worker would that holds nothing else. It takes the layers
 and the micro-batches in reverse order, so a layer cannot find what an earlier layer or call left in the process.
 
+The plain loop builds its layers, loads its batches and runs its passes with none of the workers' code. It takes from
+them only what defines the job: the seeds, the order of the examples, and the checks of what a layer may return.
+
 Each micro-batch is one iteration. Between iterations 0 and 1 both functions change the weights, as an update would.
 That reveals stale copies of a weight, and whatever a branch that is initialized to zero would hide.
 """
@@ -34,6 +37,7 @@ from unbroken.preflight.checks.hooks import check_hooks
 from unbroken.preflight.checks.lr_schedules import check_against_one_optimizer, rate_at
 from unbroken.preflight.checks.optimizers import describe_optimizer, rehearse_update
 from unbroken.preflight.checks.plain_batch import plain_batch
+from unbroken.preflight.checks.plain_model import PlainModel
 from unbroken.preflight.checks.shared_storage import StorageWatcher
 from unbroken.preflight.checks.single_graph import fake_update, first_uses, random_gradients, ties_of
 from unbroken.preflight.checks.sketches import Sketch, outputs_digest, sketch, total
@@ -93,7 +97,7 @@ def run_plain_loop(
 ) -> Iterator[tuple[GroupResult, Inputs]]:
     """Takes an empty model. Only the autograd graph ends with a group: the tensors and the process carry on."""
     watcher = StorageWatcher(model.job)
-    model = Model(watcher.watched_job, model.calls, model.device)
+    model = PlainModel(watcher.watched_job, model.calls, model.device)
     activations: list[Tensors] = [(), ()]
     earlier = WeakValueDictionary[str, nn.Parameter]()
     for group in groups:
@@ -101,7 +105,7 @@ def run_plain_loop(
         model.keep(())
         watcher.release()
         gc.collect()
-        _build_together(model, group)
+        model.build_together(group)
         loop = _PlainLoop(model, group, variant, earlier)
         activations[0] = loop.run(0, activations[0])
         loop.result.rate = rate_at(model, 0)
@@ -254,14 +258,6 @@ def _iterations_in_reverse(model: Model) -> Iterator[int]:
         for name, parameter in trained.items():
             parameter.copy_(initial.pop(name))
     yield 0
-
-
-def _build_together(model: Model, group: LayerGroup) -> None:
-    """Builds layers so that a tied weight is the parameter of its first use, with that one's hooks and attributes."""
-    for index in (needed for layer in group for needed in (*first_uses(model.job, layer), layer)):
-        if index not in model.layers:
-            model.build(index, at_start=True)
-    model.keep([str(index) for index in group])
 
 
 def _build_alone(model: Model, index: int) -> None:
