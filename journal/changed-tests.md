@@ -681,3 +681,9 @@ with the same periods, and the tests' assertions are unchanged. For the same rea
 
 `test_the_last_checkpoint_goes_on_after_an_outage_that_troubled_all_its_writers` looked for the effect `CleanUp(seq)`, which now has a second field. It looks for a `CleanUp`
 with that `seq`, and its assertions are unchanged. The simulation's storage thread looks for the mark of a failed spot check only in the seeds from 42,000,000,000, so other seeds keep their order of requests.
+
+## The fuzzer's plain loop seeds NumPy as revision 2 does
+
+`tests/job_fuzzer/plain_loop.py` repeats the run's seeds, so that jobs with random draws can be compared. It gave NumPy PyTorch's seed, which was
+[a bug](bugs/numpy-and-torch-draw-the-same-numbers.md), and now adds the same constant as a run. No seed of the fuzzer and no tolerance changed.
+Also, `train` in `tests/support/inprocess.py` now passes on the sparse gradients that its probes found, as the commands do.

@@ -101,4 +101,4 @@ def _micro_batches(job: Any, step: int) -> Iterator[Any]:
 def _seed(value: int) -> None:
     torch.default_generator.manual_seed(value)
     random.seed(value)
-    numpy.random.seed(value % 2**32)
+    numpy.random.seed((value + 0x9E37_79B9) % 2**32)  # With PyTorch's seed it would draw PyTorch's numbers.

@@ -27,8 +27,7 @@ class PlainModel(Model):
         for index in indices:
             own = {name: p for name, p in modules[index].named_parameters(str(index)) if p not in tied}
             self.layers[index] = modules[index]
-            tables = {p for p in own.values() if p.ndim == 2}  # An optimizer may take only sparse gradients.
-            self.layer_states[str(index)] = self._layer_state(str(index), own, sparse=tables)
+            self.layer_states[str(index)] = self._layer_state(str(index), own, sparse=())
 
     def _call_builder(self, index: int) -> nn.Module:
         with self.calls(f"{BUILDING} layer {index}", "at set-up", "build", index):
