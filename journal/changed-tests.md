@@ -673,6 +673,9 @@ with the same periods, and the tests' assertions are unchanged. `train` in `test
 | `test_a_new_run_begins_beside_another_and_in_a_directory_that_was_deleted` first expects exit 2, and then begins again with `--forget-run` | A deleted directory cannot be told from a late mount. Its other assertions are unchanged. |
 | `test_history_hides_the_same_events_and_the_store_keeps_them_all` is now `test_history_hides_nothing_and_shows_a_rival_s_events_where_they_happened` | It required the filter that hid an old `restored`. It now requires all four events, in the order of their times. |
 | `test_a_plain_resume_checks_the_steps_after_its_checkpoint_also_without_hashes_of_the_data` also deletes `newest-save.json` | It imitates an older version that was killed before its last checkpoint, which would not have written that file. |
+| `test_kills_change_no_evaluation_and_leave_no_gap` gets its refusal of another held-out set in the reference's directory | `reference` now refuses any run's directory first. The expected message is the same. |
+| The script `upload_outlasts_its_aborted_checkpoint` waits for an attempt in which the lost worker has not written yet | More requests to the store moved the random latencies. With one seed that worker had finished, so nothing was aborted, and the planted bug did not show. The script now ensures what it had assumed. |
+| The sample of runs with relays no longer has to reach "a relay was elected". `test_a_relay_s_host_can_be_elected` scripts it | Three of its seeds reached that by chance, and none does with the new latencies. No check failed, and the seeds are the same. |
 | The simulation compares a `restored` with every checkpoint reported up to the event's time | Stricter. It used to excuse all that were reported after the search began, and so during the whole load. |
 | The simulation's count of checkpoint folders is excused once a listing has really been short | Nobody can delete what is not listed. Only the new seeds, from 41000000000, have short listings. |
 with the same periods, and the tests' assertions are unchanged. For the same reason `scheduled` in `faulty.py` keeps its scheduler in a global, not in its hook's closure. `train` in `tests/support/inprocess.py` now also makes the preflight's comparison with the whole model's optimizer.

@@ -35,7 +35,17 @@ SKIPPED = ("kubectl", "etcdctl")
 """test_etcd_tls.py gives etcdctl the same commands."""
 MAKE_RUNS_GPT = "unbroken run examples/gpt.py --dir runs/gpt --workers 4 --stages 2 --set steps=20"
 """Creates the run directory that some pages inspect."""
-NOT_SOURCE = {"JOB.py", "train.py", "DIR/chaos/", "claims/", "train/", "eval/", "throughput/", "membership/"}
+NOT_SOURCE = {
+    "JOB.py",
+    "fingerprints/",
+    "train.py",
+    "DIR/chaos/",
+    "claims/",
+    "train/",
+    "eval/",
+    "throughput/",
+    "membership/",
+}
 """Placeholders, folders of a run's directory and TensorBoard tags, which look like source paths."""
 
 

@@ -13,6 +13,7 @@ from tests.simulation.planted import BUGS, Bug
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
+from unbroken.checkpoint.manifest import folder
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
 from unbroken.coordinator import checkpointing, retries
@@ -160,7 +161,13 @@ def upload_outlasts_its_aborted_checkpoint(seed: int) -> None:
     script.until_event(events.Saved, step=2)
     script.declare("slow_store", "kill_worker")
     slow, lost = script.run.workers["h1-0-0"], script.run.workers["h2-0-0"]
-    script.until_effect(lambda e: isinstance(e, Send) and isinstance(e.message, m.Permit) and slow.name in e.workers)
+    while True:  # The attempt is aborted only if the lost worker has not written its shard yet.
+        script.until_effect(
+            lambda e: isinstance(e, Send) and isinstance(e.message, m.Permit) and slow.name in e.workers
+        )
+        attempt = script.leader.machine.checkpointing.checkpoint
+        if not any(lost.name in path for path in script.run.storage.files.list(folder(attempt.step))):
+            break
     script.run.storage.delays[slow.name] = 3.0
     lost.kill()
     script.wait(0.1)

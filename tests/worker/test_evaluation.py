@@ -87,7 +87,7 @@ def test_kills_change_no_evaluation_and_leave_no_gap(tmp_path: Path) -> None:
     log.write_text("\n".join(lines).replace(repr(expected[6][0]), "0.5"))
     result = unbroken("verify", tmp_path / "single", "--against", trial.directory, status=1).output
     assert "lacks the evaluation of step 3" in result and "the evaluation of step 6 differs" in result
-    refusal = unbroken("reference", VARIED, "--dir", trial.directory, *sets(every=2, **given), status=2).errors
+    refusal = unbroken("reference", VARIED, "--dir", tmp_path / "single", *sets(every=2, **given), status=2).errors
     assert "41 examples every 3 steps in the run" in refusal
 
 

@@ -182,3 +182,15 @@ def test_a_coordinator_freezes_as_it_commits_the_last_checkpoint(seed: int) -> N
     script.leader.freeze()
     script.finish()
     assert not script.evicted()
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_relay_s_host_can_be_elected(seed: int) -> None:
+    """In random runs, another host nearly always wins first."""
+    script = with_relays(seed)
+    script.declare("elect_relay")
+    relay, _ = relay_and_leaf(script)
+    script.leader.kill()
+    script.elect(relay)
+    assert script.world.paths["a relay was elected"]
+    script.finish()

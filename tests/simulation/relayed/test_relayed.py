@@ -18,7 +18,7 @@ from unbroken.coordinator.subscribers import Subscribers
 _PATHS = (
     *(f"fault: {kind}" for kind in (*ON_RELAYS, *UNDER_RELAYS)),
     *("host moved: relay to relay", "host moved: relay to direct", "host kept its relay in a failover"),
-    *("a relay was elected", "two coordinators at once"),
+    "two coordinators at once",
 )
 
 
