@@ -5,6 +5,7 @@ from __future__ import annotations
 import ast
 import importlib.util
 import inspect
+import os
 import sys
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -18,6 +19,8 @@ if TYPE_CHECKING:
     from torch import Tensor, nn
     from torch.optim import Optimizer
     from torch.optim.lr_scheduler import LRScheduler
+
+JOB_FILE_VARIABLE = "UNBROKEN_JOB_FILE"
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -161,7 +164,7 @@ def load_job(path: Path, settings: Sequence[str] = ()) -> Job:
     if not path.is_file():
         raise Refused(f"There is no job file at {path}.")
     try:
-        job_function = getattr(_import(path), "job", None)
+        job_function = getattr(import_job_file(path), "job", None)
         if not callable(job_function):
             raise Refused(f"{path} must define a function job() that returns an unbroken.Job.")
         _check_arguments(job_function, arguments)
@@ -185,7 +188,11 @@ def _parse_setting(setting: str) -> tuple[str, Any]:
         return name, text
 
 
-def _import(path: Path) -> object:
+def import_job_file(path: Path) -> object:
+    """Imports it as `unbroken_job`. A process that `multiprocessing` spawns finds that name through spawned/."""
+    os.environ[JOB_FILE_VARIABLE] = str(path.absolute())
+    if (spawned := str(Path(__file__).with_name("spawned"))) not in sys.path:
+        sys.path.append(spawned)
     sys.path.insert(0, str(path.resolve().parent))  # A job file may import its neighbours, as a script can.
     spec = importlib.util.spec_from_file_location("unbroken_job", path)
     if spec is None or spec.loader is None:

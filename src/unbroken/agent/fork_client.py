@@ -5,6 +5,7 @@ open files, threads and accelerators cannot be shared.
 """
 
 import os
+import secrets
 import signal
 import socket
 import subprocess
@@ -16,6 +17,7 @@ from typing import Generic, Literal, TypeVar, cast
 import msgspec
 import psutil
 
+from unbroken.agent.job_processes import kill_with_descendants
 from unbroken.agent.linux import die_with_parent, read_whole
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.coordinator.election import Candidacy
@@ -27,6 +29,8 @@ from unbroken.preflight.fingerprint import PreflightResult
 T = TypeVar("T")
 
 _FORK_TIMEOUT = 10.0  # Seconds. A warmed-up fork server that takes longer is assumed frozen, and replaced.
+_STARTED_BY = "UNBROKEN_STARTED_BY"
+"""An environment variable that all descendants of a fork server inherit, with a mark of its client."""
 _SERVER_CODE = "import gc; gc.disable(); from {} import main; main()"
 """Garbage collection would take a fifth of the import time. `warm_up` turns it on again."""
 
@@ -88,6 +92,8 @@ class RelayRole(msgspec.Struct, frozen=True, tag="ub-relayer"):
 
 
 Role = PreflightRole | DataCheckRole | WorkerRole | CheckerRole | CandidateRole | RelayRole
+JOB_ROLES = (PreflightRole, DataCheckRole, WorkerRole, CheckerRole)
+"""The roles that run the job's code."""
 
 
 class Answer(msgspec.Struct, Generic[T], frozen=True):
@@ -184,14 +190,18 @@ class ForkClient:
     ) -> None:
         """`server` is the fork server's module. Its processes print to the descriptor `log`, if one is given."""
         self._environment, self._code, self._log = warm_environment(arithmetic), _SERVER_CODE.format(server), log
+        self._environment[_STARTED_BY] = self._mark = secrets.token_hex(8)
         self._process: subprocess.Popen[bytes] | psutil.Process
         self._children: list[Child] = []
         self._socket: socket.socket
-        self._warm = False
+        self._warm = self._has_started_workers = False
         self._start()
 
     def start(self, role: msgspec.Struct, *descriptors: int) -> Child:
         """Starts a process that inherits `descriptors`. The first call waits for the fork server's imports."""
+        if isinstance(role, WorkerRole) and (role.restarted or not self._has_started_workers):
+            self._has_started_workers = True
+            self._kill_orphans(programs_too=False)
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs, open(os.memfd_create("unbroken-role"), "wb", buffering=0) as request:
             request.write(msgspec.msgpack.encode(role))
@@ -215,6 +225,22 @@ class ForkClient:
         for child in self._children:
             child.kill()
             child.wait()
+        self._kill_orphans(programs_too=True)
+
+    def _kill_orphans(self, programs_too: bool) -> None:
+        """Kills what the job started in processes that have ended, such as the preflight's or a dead worker.
+
+        A fork is of no use without its parent. Another program may be a server that all workers use, until the end.
+        """
+
+        def is_orphan(process: psutil.Process) -> bool:
+            with suppress(psutil.Error):
+                is_fork = process.name() in (role.__struct_config__.tag for role in JOB_ROLES)
+                return is_fork or (programs_too and process.environ().get(_STARTED_BY) == self._mark)
+            return False
+
+        known = {self._process.pid, *(child.pid for child in self._children if child.status is None)}
+        kill_with_descendants([p for p in psutil.Process().children() if p.pid not in known and is_orphan(p)])
 
     def _stop(self) -> None:
         self._process.kill()

@@ -16,6 +16,7 @@ import torch
 
 from unbroken.agent import fork_client
 from unbroken.agent.fork_client import Answer, DataNotReproducible, Role
+from unbroken.agent.job_processes import ignore_sigterm, let_forks_be_terminated
 from unbroken.agent.linux import fork_for, read_whole
 from unbroken.agent.preflight_runner.data_check import check_inputs
 from unbroken.agent.preflight_runner.runner import open_profiled, preflight
@@ -93,6 +94,9 @@ def _child_main(run: Callable[[], int | None]) -> NoReturn:
 
 def run_role(role: Role, agent: socket.socket, descriptors: list[int]) -> None:
     Path("/proc/self/comm").write_text(str(role.__struct_config__.tag))
+    if isinstance(role, fork_client.JOB_ROLES):
+        ignore_sigterm()
+        let_forks_be_terminated()
     match role:
         case fork_client.PreflightRole(settings):
             try:

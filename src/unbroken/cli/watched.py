@@ -5,7 +5,10 @@ import os
 import signal
 from collections.abc import Callable
 
-from unbroken.agent.linux import die_with_parent
+import psutil
+
+from unbroken.agent.job_processes import kill_with_descendants
+from unbroken.agent.linux import adopt_orphans, die_with_parent
 from unbroken.errors import JobFailed
 
 _PASSED_ON = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
@@ -14,6 +17,8 @@ _PASSED_ON = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 def watched(command: Callable[[], int]) -> int:
     """Returns the exit status, in both processes. It is 0 only if `command` has returned. Call it before any thread."""
     returned, parent = mmap.mmap(-1, 1), os.getpid()
+    earlier = psutil.Process().children()  # A shell leaves its `>(tee log)` to the command.
+    adopt_orphans()
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, _PASSED_ON)  # Until each process has its handlers.
     if child := os.fork():
         for number in _PASSED_ON:
@@ -30,6 +35,7 @@ def watched(command: Callable[[], int]) -> int:
     os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)  # The child stays a zombie, so signals can still be passed on.
     signal.pthread_sigmask(signal.SIG_BLOCK, _PASSED_ON)
     status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+    kill_with_descendants(orphan for orphan in psutil.Process().children() if orphan not in earlier)
     if status == 0 and not returned[0]:
         raise JobFailed("The job's code ended the process with status 0 before the end. Remove its call of exit.")
     return status if status >= 0 else 128 - status

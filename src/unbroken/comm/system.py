@@ -30,6 +30,10 @@ class System:
 REAL_SYSTEM = System()
 
 
+def do_nothing(*_: object) -> None:
+    """A signal handler. Unlike SIG_IGN, it is not passed on to a program that this process starts."""
+
+
 class Inbox:
     """Lets other threads hand work to a thread that waits in a poll."""
 

@@ -28,7 +28,7 @@ from unbroken.comm.distributed.backend import TorchBackend
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.sockets import Keys, Network
 from unbroken.comm.spot_checks import SpotCheckResult
-from unbroken.comm.system import Inbox, hurry_sockets
+from unbroken.comm.system import Inbox, do_nothing, hurry_sockets
 from unbroken.comm.timings import Stopwatch
 from unbroken.comm.transport import Transport
 from unbroken.device.interface import default_device
@@ -88,7 +88,7 @@ def work(
     trainer = Trainer(settings, Replica(model, profile, Numerics()), transport, backend, reader, writer, spot_checks)
 
     thread = _NetworkThread(trainer, protocol, inbox, training.tasks, network, agent, CallWatchdog(watchdog), timer)
-    signal.signal(signal.SIGTERM, lambda *_: None)
+    signal.signal(signal.SIGTERM, do_nothing)  # The job may have set another handler.
     signal.set_wakeup_fd(thread.signal_pipe)  # Python's handlers run on the training thread, which may be busy.
     threading.Thread(target=vital, args=(thread.run,), name="network", daemon=True).start()
     vital(partial(training.run, trainer, protocol, inbox))

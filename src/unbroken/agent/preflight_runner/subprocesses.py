@@ -17,6 +17,7 @@ import psutil
 import torch
 
 from unbroken.agent.fork_client import Answer
+from unbroken.agent.job_processes import unshare_file_offsets
 from unbroken.agent.linux import die_with_parent, read_whole
 from unbroken.errors import JobFailed, Refused, UnbrokenError
 from unbroken.preflight.profile import CallTimes
@@ -89,6 +90,7 @@ def in_child(
     if (child := os.fork()) == 0:
         die_with_parent(parent)
         signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent decides how to stop.
+        unshare_file_offsets()
         torch.set_num_threads(threads)
         _produce(describe, produce, theirs)
     theirs.close()
