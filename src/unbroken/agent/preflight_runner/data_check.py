@@ -29,8 +29,8 @@ _RESUME_SECONDS, _GOING_BACK_SECONDS = 1.0, 60.0
 """The time for loading recorded steps again. --from-save gets more, since it sets checkpoints aside."""
 _AHEAD_SECONDS = 5.0
 """Batches that no host has hashed yet are hashed only if all of them load within this time."""
-_TRIAL_SECONDS = 0.25
-"""How long batches are loaded before their pace counts."""
+_TRIAL_SECONDS = 0.5
+"""How far the loading may fall behind that pace. It gives up then, so a large data set costs little more than this."""
 _SAMPLED_STEPS = 256
 """The job's fingerprint has the rate of each step up to this one."""
 _LESS_THAN_THE_BATCH = {
@@ -214,7 +214,7 @@ def _hash_if_quick(reader: BatchReader, hash_of: Callable[..., int], numbers: ra
     hashes, began = list[int](), time.monotonic()
     with reader.within(2 * _AHEAD_SECONDS):
         for number in numbers:
-            share = max(_TRIAL_SECONDS, _AHEAD_SECONDS * (len(hashes) + 1) / len(numbers))
+            share = _TRIAL_SECONDS + _AHEAD_SECONDS * (len(hashes) + 1) / len(numbers)
             hashes.append(_or_zero(partial(hash_of, number, began + share)))
             if time.monotonic() > began + share:
                 return []
