@@ -1,5 +1,6 @@
 """The balancer in a closed loop with made-up times: a stall or a layer's cost is never taken for a worker's speed."""
 
+import random
 from collections.abc import Callable
 
 import pytest
@@ -19,8 +20,18 @@ Factor = Callable[[int, str, int], float]
 """By step, worker and layer: how many times its usual time a micro-batch takes."""
 
 
-def train(workers: int, stages: int, layers: int, factor: Factor, seconds: float = 0.05) -> tuple[Balancer, list[int]]:
-    """Runs 100 steps of equal layers on equal workers. Also returns the steps after which the layout changed."""
+def train(
+    workers: int,
+    stages: int,
+    layers: int,
+    factor: Factor,
+    seconds: float = 0.05,
+    wait: Callable[[str], float] = lambda _: 0,
+) -> tuple[Balancer, list[int]]:
+    """Runs 100 steps of equal layers on equal workers. Also returns the steps after which the layout changed.
+
+    `wait` gives the seconds for which a worker waits for a core in one step. They fall into its first layer.
+    """
     profile = Shape(layers, False, 8).profile(100)
     profile = replace(profile, layers=(replace(profile.layers[0], forward=seconds / 2, backward=seconds / 2),) * layers)
     membership, names, changes = Membership(5), [f"w{number}" for number in range(workers)], []
@@ -37,7 +48,10 @@ def train(workers: int, stages: int, layers: int, factor: Factor, seconds: float
         stage = layout.stage_of(worker)
         quota = layout.quotas[stage][layout.dp_groups[stage].index(worker)]
         times = {index: seconds * factor(step, worker, index) for index in layout.layers_of(stage) if quota}
-        return m.Vote(StepStats({}, {}, {}, True, True, None), quota * sum(times.values()), layer_seconds=times)
+        if queued := quota and wait(worker):
+            times[min(times)] += queued / quota
+        busy = quota * sum(times.values())
+        return m.Vote(StepStats({}, {}, {}, True, True, None), busy, layer_seconds=times, queued=queued)
 
     for step in range(1, 101):
         layout = balancer.layout
@@ -84,3 +98,15 @@ def test_a_worker_that_slows_down_is_not_taken_for_costlier_layers(workers: int,
     balancer, _ = train(workers, stages, layers, lambda step, worker, _: 2 if step >= 20 and worker == "w1" else 1)
     assert balancer.speeds.slow() == {"w1": 0.5}
     assert [layer.seconds for layer in balancer.profile.layers] == pytest.approx([0.05] * layers)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_waits_for_a_core_that_all_workers_of_a_machine_have_blame_nobody(seed: int) -> None:
+    draw = random.Random(seed)
+    balancer, changes = train(4, 2, 3, lambda *_: 1, 0.002, wait=lambda _: draw.expovariate(5))
+    assert blames_nobody(balancer, 4) and len(changes) <= 1
+
+
+def test_a_worker_that_alone_waits_for_a_core_is_slow() -> None:
+    balancer, _ = train(4, 2, 4, lambda *_: 1, wait=lambda worker: 0.4 if worker == "w1" else 0)
+    assert balancer.speeds.slow().keys() == {"w1"}

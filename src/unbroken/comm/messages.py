@@ -365,6 +365,8 @@ class Vote(_Message, frozen=True):
     """Seconds for which it waited for a core. On a host with no spare core, this is the network's processor time."""
     all_reduce: float = 0.0
     """Seconds from the end of its last pass until it had the summed gradients."""
+    queued: float = 0.0
+    """The part of `busy` for which it waited for a core."""
 
 
 class Done(_Message, frozen=True):

@@ -10,7 +10,7 @@ which of their tensors would share memory or an autograd graph in a plain loop: 
 import math
 from collections.abc import Container, Sequence, Set
 from functools import cached_property
-from statistics import median
+from statistics import median_low
 from typing import Any
 
 import torch
@@ -158,7 +158,7 @@ class Step:
     def layer_seconds(self) -> dict[int, float]:
         """By layer, the median seconds of a forward pass plus those of a backward pass."""
         return {
-            index: median(self._seconds(layer.forward_times)) + median(self._seconds(layer.backward_times))
+            index: median_low(self._seconds(layer.forward_times)) + median_low(self._seconds(layer.backward_times))
             for index, layer in self._layers.items()
             if layer.backward_times
         }

@@ -45,6 +45,7 @@ class StepTimes(NamedTuple):
     layer_seconds: dict[int, float]
     preempted: float = 0.0
     all_reduce: float = 0.0
+    queued: float = 0.0
 
 
 class StageRuntime:
@@ -73,6 +74,8 @@ class StageRuntime:
         self._chunks = [index for index, chunk in enumerate(layout.chunks) if chunk.stage == self.index]
         self._load_reports = LoadReports(transport, self._generation, offload_peers(layout, self.worker))
         self._pace = SpeedEstimator(profile, layout, self.index)
+        self._pass_seconds = self._queued_seconds = 0.0
+        """The time of this step's passes, and the part of it in which they waited for a core."""
         if replica.attempt:  # The interrupted step's sums carry over.
             self._buckets = replica.attempt.step.buckets
         else:
@@ -134,7 +137,7 @@ class StageRuntime:
         router = Router(
             self._transport, self._backend, seq, routes, repair, self._load_reports, offloads, device.torch_device
         )
-        preempted = device.preempted_seconds()
+        preempted, self._pass_seconds, self._queued_seconds = device.preempted_seconds(), 0.0, 0.0
         for pass_, inputs in attempt.sent.items():  # Empty, unless this is a repair.
             if repair and not repair.is_done(pass_):  # The worker that received these inputs was lost.
                 router.send(pass_, inputs)
@@ -146,7 +149,8 @@ class StageRuntime:
                 attempt.run(*unfinished, None)
             raise
         preempted, waited = device.preempted_seconds() - preempted, self._trace.since_last("compute")
-        return StepTimes(offloads.finish(), attempt.step.layer_seconds(), preempted, waited)
+        busy, queued = offloads.finish(), min(self._queued_seconds / (self._pass_seconds or 1.0), 1.0)
+        return StepTimes(busy, attempt.step.layer_seconds(), preempted, waited, busy * queued)
 
     def evaluate(self, seq: SequenceNumber) -> tuple[Losses, int]:
         """Runs this worker's share of the held-out set through the current state. See `PipelineEvaluation.run`."""
@@ -190,11 +194,13 @@ class StageRuntime:
 
     def _run_pass(self, pass_: Pass, split: bool, attempt: Attempt, router: Router) -> None:
         device = self._replica.model.device
-        start, began = device.mark(), time.time()
+        preempted, start, began = device.preempted_seconds(), device.mark(), time.time()
         router.send_load_reports()
         if output := attempt.run(pass_, router.take(pass_), self._splittable if split else None):
             router.send(*output, made_by=pass_)
         seconds, summing = device.seconds_between(start, device.mark()), attempt.step.summing_seconds()
+        self._pass_seconds += seconds
+        self._queued_seconds += min(device.preempted_seconds() - preempted, seconds)
         router.offloads.record(pass_, split, seconds)
         offloaded = " (offloaded)" if router.offloads.sender_of(pass_) else ""
         self._trace.add(

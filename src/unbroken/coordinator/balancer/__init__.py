@@ -10,6 +10,7 @@ import statistics
 from collections import defaultdict, deque
 from collections.abc import Iterable, Mapping, Sequence, Set
 from functools import partial
+from itertools import chain
 
 import msgspec
 
@@ -124,20 +125,21 @@ class Balancer:
         self._timed_hosts = {worker: self._membership.live[worker].peer.host for worker in votes}
         local = len({_machine(self._membership.live[worker].peer) for worker in votes}) == 1
         self._time_layers(self.layout, votes, local)
-        change = self.speeds.observe(self.layout, busy, self._membership.now, local)
+        queued = {worker: vote.queued for worker, vote in votes.items()}
+        change = self.speeds.observe(self.layout, busy, self._membership.now, local, queued)
         shifted = change > 0 and self._has_shifted(self.layout)
         self._plan_is_stale |= shifted
         return shifted and (change > _URGENT_CHANGE or change * self.step_seconds > 2 * quiesce_seconds(len(busy)))
 
     def _time_layers(self, layout: Layout, votes: Mapping[str, m.Vote], local: bool) -> None:
-        times = {worker: vote.layer_seconds for worker, vote in votes.items()}
-        if not local:  # The network's processor time is priced by the byte, not by the layer.
-            times = {w: {i: s * _running_share(votes[w]) for i, s in own.items()} for w, own in times.items()}
+        quotas = dict(zip(chain(*layout.dp_groups), chain(*layout.quotas), strict=True))
+        times = {worker: _layer_seconds(vote, quotas[worker], local) for worker, vote in votes.items()}
+        running = max(vote.busy - vote.queued for vote in votes.values())
         if not self._calibration.done:
-            if profile := self._calibration.observe(times, self.step_seconds, local):
+            if profile := self._calibration.observe(times, running, local):
                 self._link = REMOTE_BYTES_PER_SECOND if local else measured_link(profile, layout, votes)
                 self._plan_with(profile)
-        elif factors := self._drift.observe(self.profile, times, self.step_seconds):
+        elif factors := self._drift.observe(self.profile, times, running):
             layers = tuple(layer.scaled(factors.get(index, 1.0)) for index, layer in enumerate(self.profile.layers))
             self._plan_with(msgspec.structs.replace(self.profile, layers=layers))
 
@@ -246,9 +248,13 @@ class Balancer:
         return WorkerSpec(worker, peer.memory, layer_states, self.speeds.of(worker), _machine(peer))
 
 
-def _running_share(vote: m.Vote) -> float:
-    """The fraction of its passes' time in which the worker had a core."""
-    return max(1 - vote.preempted / vote.busy, 0.5) if vote.busy else 1.0
+def _layer_seconds(vote: m.Vote, quota: int, local: bool) -> dict[int, float]:
+    """The layers' times, less what the worker must have spent in them waiting for a core."""
+    if not (vote.busy and (total := quota * sum(vote.layer_seconds.values()))):
+        return {}
+    # Between machines those waits are the network's processor time, which is priced by the byte and not by the layer.
+    share = min((vote.busy - vote.queued) / total, 1.0) if local else max(1 - vote.preempted / vote.busy, 0.5)
+    return {index: seconds * share for index, seconds in vote.layer_seconds.items()}
 
 
 def _machine(peer: m.Peer) -> str:

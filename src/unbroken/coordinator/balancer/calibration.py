@@ -61,7 +61,7 @@ class Calibration:
         if not (self.done and self._errors):
             return None
         factors = self._factors(1.0 if local else _BLAME_ON_LAYERS)
-        layers = (layer.scaled(math.exp(factors.get(layer, 0.0))) for layer in self._profile.layers)
+        layers = (layer.scaled(math.exp(factors[layer])) for layer in self._profile.layers)
         self._errors.clear()
         return msgspec.structs.replace(self._profile, layers=tuple(layers))
 
@@ -87,7 +87,8 @@ class Calibration:
             else:
                 slowness = (1 - blame_on_layers) * (_weighted_mean(own) - usual)
             corrected += [(layer, error - slowness) for layer, error in own]
-        return _medians(corrected)
+        # A layer whose backward passes were all split has no time of its own, and must stay in proportion.
+        return dict.fromkeys(self._profile.layers, usual) | _medians(corrected)
 
 
 def _medians(pairs: list[tuple[LayerProfile, float]]) -> dict[LayerProfile, float]:

@@ -15,7 +15,12 @@ from unbroken.plan.layout import Layout
 from unbroken.preflight.profile import JobProfile
 
 SAMPLE_SECONDS = 0.3
-"""Shorter steps are added up into one sample, since the operating system's time slices would drown them."""
+"""Shorter steps are added up into one sample, since the operating system's time slices would drown them.
+
+Waits for a core do not count towards it. On a busy machine they are that very noise, and can be many times the work.
+"""
+_USUAL_WAITS = 3
+"""Workers of one machine share its cores. Their waits for one are luck, up to this many times the median worker's."""
 JUMP = math.log(1.35)
 """Two samples in a row that are this far from the estimate change it at once."""
 _DRIFT, _STANDARD_ERRORS, _SAMPLES = math.log(1.04), 4, range(4, 11)
@@ -76,7 +81,8 @@ class Speeds:
         self._prior, self._seconds, self._deadline = prior, [layer.seconds for layer in profile.layers], deadline
         self._records: dict[str, _SpeedHistory] = {}
         self._work: dict[str, float] = {}
-        self._busy: dict[str, float] = {}
+        self._running: dict[str, float] = {}
+        self._queued: dict[str, float] = {}
         self._persistence = _Autocorrelation()
 
     def of(self, worker: str) -> float:
@@ -91,9 +97,16 @@ class Speeds:
     def slow(self) -> dict[str, float]:
         return {worker: round(self.of(worker), 2) for worker in self._records if self.of(worker) < _SLOW}
 
-    def observe(self, layout: Layout, busy: Mapping[str, float], now: float, local: bool = False) -> float:
-        """Takes the seconds that each worker spent on a step's passes. Returns the largest change of estimate."""
-        if not (speeds := self._measure(layout, busy, local)):
+    def observe(
+        self,
+        layout: Layout,
+        busy: Mapping[str, float],
+        now: float,
+        local: bool = False,
+        queued: Mapping[str, float] | None = None,
+    ) -> float:
+        """Takes each worker's `Vote.busy` and `Vote.queued`. Returns the largest change of estimate."""
+        if not (speeds := self._measure(layout, busy, queued or {}, local)):
             return 0.0
         known = ((self._records[worker], speed) for worker, speed in speeds.items() if worker in self._records)
         self._persistence.add(
@@ -112,16 +125,21 @@ class Speeds:
             return 0.0
         return max(r.revise(-fastest, [sample - fastest for sample in r.samples]) for r in self._records.values())
 
-    def _measure(self, layout: Layout, busy: Mapping[str, float], local: bool) -> dict[str, float]:
+    def _measure(
+        self, layout: Layout, busy: Mapping[str, float], queued: Mapping[str, float], local: bool
+    ) -> dict[str, float]:
         """A sample for each worker, or none if the steps since the last sample were too short."""
         for worker, load in layout.loads(self._seconds).items():
-            if load and busy[worker] > 0:
+            if load and busy[worker] > (waited := queued.get(worker, 0.0)):
                 self._work[worker] = self._work.get(worker, 0) + load
-                self._busy[worker] = self._busy.get(worker, 0) + busy[worker]
-        if max(self._busy.values(), default=0) < SAMPLE_SECONDS:
+                self._running[worker] = self._running.get(worker, 0) + busy[worker] - waited
+                self._queued[worker] = self._queued.get(worker, 0) + waited
+        if max(self._running.values(), default=0) < SAMPLE_SECONDS:
             return {}
-        speeds = {worker: math.log(work / self._busy[worker]) for worker, work in self._work.items()}
-        self._work, self._busy = {}, {}
+        luck = _USUAL_WAITS * statistics.median_low(self._queued.values()) if local else 0.0
+        seconds = {worker: running + max(self._queued[worker] - luck, 0) for worker, running in self._running.items()}
+        speeds = {worker: math.log(work / seconds[worker]) for worker, work in self._work.items()}
+        self._work, self._running, self._queued = {}, {}, {}
         # Normalised against the estimates, so that the scale does not move when some workers slow down.
         usual = statistics.median_high(speed - math.log(self.of(worker)) for worker, speed in speeds.items())
         speeds = {worker: speed - usual for worker, speed in speeds.items()}
