@@ -30,7 +30,7 @@ from unbroken.plan.layout import Chunk, Layout, LayoutConfig
 from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
 from unbroken.worker.catch_up import StateTransfer
 from unbroken.worker.loading import CheckpointReader
-from unbroken.worker.protocol import Apply, CatchUp, Compute, Load, Stop
+from unbroken.worker.protocol import Apply, CatchUp, Compute, Load, Outcome, Stop, WorkerProtocol
 from unbroken.worker.replica import Numerics, Replica
 from unbroken.worker.spot_checks import SpotChecks, _UpdateCheck
 from unbroken.worker.trainer import Trainer
@@ -167,3 +167,19 @@ def test_a_failed_check_of_an_update_counts_only_if_the_next_layout_starts_from_
         Load(seq, m.Assign(seq, m.RecentHistory(), LAYOUT, {ME: trainer.transport.address}, 0, digests, ()))
     )
     assert bool(checks.finding) == kept
+
+
+@pytest.mark.parametrize("saved", [0, 16])
+def test_a_failed_check_of_the_last_update_before_a_stop_counts_once_it_is_saved(trainer: Trainer, saved: int) -> None:
+    trainer.spot_checks._update_checks[0] = _UpdateCheck(finding=m.Finding("the update differs.", 16, 32))
+    protocol, history = WorkerProtocol(m.Peer(ME, HERE, 0, "", 0)), m.RecentHistory()
+    for command in (
+        m.Quiesce(m.SequenceNumber(1, 0), history, (), ()),
+        m.Work(m.SequenceNumber(1, 1), history, checkpoint=True),
+    ):
+        (task,) = protocol.obey(command)
+        protocol.finished(task, Outcome(m.StateHashes(16, trainer.replica.state_hashes.digests)))
+    protocol.wrote(m.Writing(task.seq, shards=()))
+    (stop,) = protocol.obey(m.Quiesce(m.SequenceNumber(2, 0), m.RecentHistory(saved=saved), (), ()))
+    trainer.perform(stop)
+    assert bool(trainer.spot_checks.finding) == bool(saved)

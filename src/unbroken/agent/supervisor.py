@@ -28,6 +28,7 @@ _ECHO_SECONDS = 0.5  # A second SIGINT this soon is ignored, as a wrapper may fo
 _HEARTBEATS, _TICKS = 10, 100  # Per deadline.
 _IDLE_TICK_FACTOR = 2.5  # Ticks are this much longer when nothing is urgent. On one core, each interrupts training.
 _VERDICT_DEADLINES = 2  # How long a host that has marked a failed spot check waits for the `failed` event.
+_MARK_SECONDS = 1.0  # The store gets this long to take a mark even if the hand-over has used up --stop-timeout.
 _RELAY_DRAIN = 0.3  # The fraction of the deadline for which a stopping agent keeps relaying for other hosts.
 
 
@@ -123,7 +124,7 @@ class Supervisor:
     def _finish_checks(self) -> None:
         """Waits for the checkers' last answers. A failed check must be marked, and should be the run's last event."""
         limit = math.inf if self.signals.received else CHECK_SECONDS
-        self._run_until(lambda: bool(self._in_doubt or self._out_of_time or self.checkers.hurry()), limit)
+        self._run_until(lambda: self._in_doubt or self.checkers.hurry() or self._out_of_time, limit)
         if self.checkers.state.due and not self._in_doubt:
             self.feed.warn("Exiting before the last spot checks have an answer, so a wrong result could go unnoticed.")
         self.marker.take(self.checkers.finding, self._step)
@@ -131,10 +132,12 @@ class Supervisor:
 
     def _await_mark(self) -> None:
         """Only a signal lets this host exit with a finding that the store lacks, and only after --stop-timeout."""
+        self.checkers.decide_disputes(math.inf)
         self.marker.take(self.checkers.finding, self._step)
         # If the run has ended in doubt, the store has a mark, which this host's finding could only widen.
         until = time.monotonic() + (self._deadline if self._in_doubt else math.inf)
-        while self.marker.is_owed and not self._out_of_time and time.monotonic() < until:
+        at_least = time.monotonic() + _MARK_SECONDS
+        while self.marker.is_owed and time.monotonic() < (at_least if self._out_of_time else until):
             time.sleep(0.02)
         if self.marker.is_owed and (finding := self.marker.finding) and not self._in_doubt:
             safe = max(min(finding.due, max(finding.step, self._step)) - DOUBT_STEPS, 0)

@@ -31,6 +31,8 @@ class Stop(Task):
     """Leave the layout and verify the state's hashes. With `discard`, drop the state instead."""
 
     discard: bool
+    saved: bool = False
+    """Whether the generation that has just ended committed a checkpoint of the worker's state."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -116,14 +118,14 @@ class WorkerProtocol:
         opens = isinstance(command, m.Quiesce) or (isinstance(command, m.Learn) and command.state is None)
         if command.seq <= self.seq or not (follows or opens):
             return []
-        self.seq, self._quiescing = command.seq, isinstance(command, m.Quiesce)
+        previous, self.seq, self._quiescing = self.seq, command.seq, isinstance(command, m.Quiesce)
         self._remember(command.history)
         if isinstance(command, m.Assign | m.Work):
             self._suspects, self._as_of = command.suspects, command.seq
         # Corruption may have caused another worker's failure, so it is reported until the next layout.
         if not (self._quiescing and self._problem and self._problem.kind == "corrupt"):
             self._problem = None
-        tasks = self._tasks(command)
+        tasks = self._tasks(command, previous)
         self._last_task, self._answer = (tasks[-1], None) if tasks else (None, m.Done())
         return tasks
 
@@ -208,7 +210,7 @@ class WorkerProtocol:
             stateless_in=self._stateless_in,
         )
 
-    def _tasks(self, command: m.Command) -> list[Task]:
+    def _tasks(self, command: m.Command, previous: m.SequenceNumber) -> list[Task]:
         seq = command.seq
         match command:
             case m.Quiesce():
@@ -217,7 +219,9 @@ class WorkerProtocol:
                 self.finding = m.most_serious(self.finding, command.finding)
                 if discard := self._peer.id in command.discard:
                     self._prepared = None
-                return [*self._apply(command.decisions), Stop(seq, discard)]
+                wrote = self._writing is not None and self._writing.seq == previous and self._writing.shards is not None
+                saved = wrote and seq.generation == previous.generation + 1 and self._saved == self._state_hashes.step
+                return [*self._apply(command.decisions), Stop(seq, discard, saved)]
             case m.Assign():
                 self._prepared, self.layout, self._departed = None, command.layout, ()
                 self._open_checks = command.open_checks

@@ -104,6 +104,8 @@ class Trainer:
             case Stop(discard=True):
                 self._drop_state()
             case Stop():
+                if task.saved:  # After a stop, no later step shows that the run has kept the last update.
+                    self.spot_checks.settle_updates(kept=True)
                 self._leave_stage()
                 self.replica.verify()
             case Load():

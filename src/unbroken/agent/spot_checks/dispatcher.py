@@ -109,7 +109,7 @@ class CheckDispatcher:
 
     def hurry(self) -> bool:
         """The host is about to exit. Returns whether every check has ended."""
-        self._decide_disputes(math.inf)
+        self.decide_disputes(math.inf)
         arrivals = [request.arrived for checker in self._checkers for request in checker.pending]
         if min(arrivals, default=math.inf) < time.monotonic() - _HURRY_SECONDS:
             self._prioritize()
@@ -121,7 +121,7 @@ class CheckDispatcher:
         self.take_samples(workers, ready)
         for checker in list(self._checkers):
             self._read_checker(checker)
-        self._decide_disputes(now)
+        self.decide_disputes(now)
         # A closed link is always readable. Polling it would take the core that its idle-priority process needs to exit.
         children = (*workers, *(checker.child for checker in self._checkers))
         links = {child.link.fileno() for child in children if not child.has_hung_up}
@@ -243,7 +243,7 @@ class CheckDispatcher:
         if not self._trace_side_effects(request, answer):
             _answer(request, encode(msgspec.structs.replace(answer, raised={})))
 
-    def _decide_disputes(self, now: float) -> None:
+    def decide_disputes(self, now: float) -> None:
         self.finding = most_serious(self.finding, *(finding for due, finding in self._disputes if due <= now))
         self._disputes = [(due, finding) for due, finding in self._disputes if due > now]
 
