@@ -14,7 +14,7 @@ import safetensors.torch
 from torch import Tensor
 
 from unbroken.checkpoint.catalog import is_committed, newest_checkpoint
-from unbroken.checkpoint.manifest import Manifest, damaged, manifest_path
+from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
 from unbroken.checkpoint.records.run import RunRecord
 from unbroken.checkpoint.store import Store
@@ -93,8 +93,6 @@ def _is_exported(path: Path) -> bool:
 
 
 def _write(store: Store, run: RunRecord, manifest: Manifest, out: Path, rename: Rename) -> None:
-    if manifest.layer_states.keys() != set(run.layer_states):
-        raise damaged(manifest_path(manifest.step), "does not list the layer states of this model")
     created = [folder for folder in (out, *out.parents) if not folder.exists()]
     out.mkdir(parents=True, exist_ok=True)
     sync(*(folder.parent for folder in created))

@@ -82,7 +82,7 @@ def _check_checkpoint(store: Store, run: RunRecord, step: int, witnessed: Mappin
     except Damaged as error:
         problems = [str(error)]
     else:
-        problems = list(_check_manifest(manifest, run, witnessed, read_steps(store, range(step, step + 1))))
+        problems = list(_check_manifest(manifest, witnessed, read_steps(store, range(step, step + 1))))
         for shard in manifest.shards:
             try:
                 read_checked(store, shard, run)
@@ -91,12 +91,8 @@ def _check_checkpoint(store: Store, run: RunRecord, step: int, witnessed: Mappin
     return [(Promise.CHECKPOINTS, text) for text in problems] if problems and catalog.is_committed(store, step) else []
 
 
-def _check_manifest(
-    manifest: Manifest, run: RunRecord, witnessed: Mapping[str, Digests], reports: list[Stepped]
-) -> Iterator[str]:
+def _check_manifest(manifest: Manifest, witnessed: Mapping[str, Digests], reports: list[Stepped]) -> Iterator[str]:
     path = manifest_path(manifest.step)
-    if manifest.layer_states.keys() != set(run.layer_states):
-        yield f"{path} does not list the layer states of this model"
     if [report.hash for report in reports] != [manifest.hash]:
         yield f"{path} does not have the hash that the history gives for step {manifest.step}"
     for name in (name for name, digests in witnessed.items() if manifest.layer_states.get(name) != digests):
