@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
 
 **Test.** `tests/preflight/test_whole_optimizer.py::test_a_recipe_trains_as_in_the_plain_loop`, `tests/preflight/test_whole_optimizer.py::test_an_earlier_run_that_trained_wrongly_is_refused`, `tests/preflight/test_whole_optimizer.py::test_an_optimizer_may_choose_by_its_layer`
 
-**Cost.** Each layer's optimizer keeps the whole model's groups, most of them empty, and hashes their settings.
+**Cost.** Building a layer makes the whole model's optimizer, which takes 0.12 s with 744 groups. The preflight does that about a dozen times for each layer. Up to 64 empty groups are kept and hashed.

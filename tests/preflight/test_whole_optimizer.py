@@ -13,7 +13,7 @@ from tests.support.inprocess import load, path, planned, train
 from tests.support.preflight import outcomes
 from unbroken.device.interface import default_device
 from unbroken.errors import Refused
-from unbroken.numerics import reference
+from unbroken.numerics import planned_optimizer, reference
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.planned_optimizer import plan_of
 
@@ -41,6 +41,13 @@ REFUSALS = [
 @pytest.mark.parametrize("arguments", [*NEED_THE_WHOLE_MODEL, {"optimizer": "by name", "tied": True}], ids=str)
 def test_a_recipe_trains_as_in_the_plain_loop(arguments: dict[str, Any]) -> None:
     assert_plain(load("recipes", **arguments))
+
+
+def test_a_layer_does_not_keep_very_many_empty_groups(monkeypatch: Any) -> None:
+    monkeypatch.setattr(planned_optimizer, "_MAX_KEPT_GROUPS", 3)
+    assert_plain(job := load("recipes", optimizer="layer-wise decay", schedule="scheduler"))
+    (model := empty_model(planned(job))).build(3, at_start=True)
+    assert [len(group["params"]) for group in model.layer_states["3"].optimizer.param_groups] == [0, 1]
 
 
 def test_muon_beside_adamw_trains_the_layers_that_have_nothing_for_muon() -> None:

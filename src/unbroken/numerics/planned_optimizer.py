@@ -19,6 +19,9 @@ from unbroken.numerics.optimizer_state import optimizers_within
 Named = list[tuple[str, nn.Parameter]]
 NO_PARAMETERS = "empty parameter list"
 """What PyTorch's ValueError says if an optimizer is given no parameter."""
+_MAX_KEPT_GROUPS = 64
+"""Groups that become empty stay, since a scheduler may know a group by its position. But if there are more than this
+many, hashing them all for every layer would slow down each step."""
 
 
 @dataclass(frozen=True)
@@ -35,7 +38,8 @@ class _Planned:
         whole = {spec.name: own[spec.name] if spec.name in own else stand_in(spec) for spec in self.plan.whole_model}
         optimizer = self.function(list((whole | own).items()))
         others = {parameter for name, parameter in whole.items() if name not in own}
-        if not _holds_any_after_removing(optimizer, others):
+        _remove(others, optimizers := optimizers_within(optimizer))
+        if not any(group["params"] for one in optimizers for group in one.param_groups):
             raise ValueError(NO_PARAMETERS)
         return optimizer
 
@@ -58,15 +62,15 @@ def stand_in(spec: ParameterSpec) -> nn.Parameter:
     return parameter
 
 
-def _holds_any_after_removing(optimizer: Optimizer, others: set[nn.Parameter]) -> bool:
-    """Groups that become empty stay, since a scheduler may know a group by its position."""
-    groups = []
-    for one in optimizers_within(optimizer):
-        groups += one.param_groups
-        for key in [key for key in one.state if key in others]:
-            del one.state[key]
-    for group in groups:
-        kept = [parameter not in others for parameter in group["params"]]
-        for items in (group[key] for key in ("params", "param_names") if key in group):
-            items[:] = [item for item, keep in zip(items, kept, strict=False) if keep]
-    return any(group["params"] for group in groups)
+def _remove(others: set[nn.Parameter], optimizers: list[Optimizer]) -> None:
+    for optimizer in optimizers:
+        for key in [key for key in optimizer.state if key in others]:
+            del optimizer.state[key]
+        for group in optimizer.param_groups:
+            kept = [parameter not in others for parameter in group["params"]]
+            for items in (group[key] for key in ("params", "param_names") if key in group):
+                items[:] = [item for item, keep in zip(items, kept, strict=False) if keep]
+    if len(optimizers[0].param_groups) > _MAX_KEPT_GROUPS:
+        first = {id(group) for one in optimizers for group in one.param_groups[:1]}  # It may hold a count of updates.
+        for optimizer in optimizers:
+            optimizer.param_groups[:] = [g for g in optimizer.param_groups if g["params"] or id(g) in first]

@@ -39,7 +39,7 @@ def learning_rate_hashes(model: Model) -> Iterator[bytes]:
 
 def scheduler_hashes(model: Model, states: Iterable[LayerState], known: Collection[str]) -> dict[str, bytes]:
     """The hash of each step's settings, for each kind of scheduled optimizer that is not `known` yet."""
-    same_groups = bool(plan_of(model.job).whole_model)  # Then every layer has all groups, most of them empty.
+    same_groups = bool(plan_of(model.job).whole_model)  # Then all layers' optimizers are cut out of one.
     kinds = {"" if same_groups else _kind(state): state for state in states if state.scheduler}
     return {kind: _scheduled(model, state) for kind, state in kinds.items() if kind not in known}
 
