@@ -96,8 +96,8 @@ def _leave_out_unsavable(model: Model, state: LayerState, sparse: bool) -> list[
     first, second = miniature(model, state), miniature(model, state)
     ours, theirs = _attributes(first), _attributes(second)
     model.unsaved_attributes |= {ours.label(key) for key in ours.current() if _belongs_to_process(key, ours, theirs)}
-    untouched, steps, end = theirs.fingerprints(), 0, time.monotonic() + LONG_TRIAL_SECONDS
-    while steps < 3 or (steps < LONG_TRIAL_STEPS and time.monotonic() < end):
+    untouched, steps, end = theirs.fingerprints(), 0, time.process_time() + LONG_TRIAL_SECONDS
+    while steps < 3 or (steps < LONG_TRIAL_STEPS and time.process_time() < end):
         trial_update(model, first, steps, sparse)
         steps += 1
     if not ours.changed:

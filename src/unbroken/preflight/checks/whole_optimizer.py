@@ -284,8 +284,8 @@ def _compare_updates(model: Model, specs: Specs, from_whole: bool, sparse: bool)
         if _first_difference(_settings(model, parts), _whole_settings(model, specs, _miniature) or {}):
             return  # `optimizer` chooses by size.
         expected, got = _Trial(model, [whole]), _Trial(cut, parts)
-        done, end = 0, time.monotonic() + trials.LONG_TRIAL_SECONDS
-        while done < 3 or (done < steps and time.monotonic() < end):
+        done, end = 0, time.process_time() + trials.LONG_TRIAL_SECONDS  # A busy host must not decide otherwise.
+        while done < 3 or (done < steps and time.process_time() < end):
             for trial in (expected, got):
                 trial.update(done, size, sparse)
             done += 1
