@@ -138,15 +138,15 @@ def test_a_cache_is_dropped_between_two_evaluations_that_no_training_pass_separa
 
 def test_a_run_whose_steps_are_lowered_to_a_checkpoint_evaluates_it_once(tmp_path: Path) -> None:
     job = VARIED, "--json", *sets(every=100)
-    unbroken("run", *job, *sets(steps=6), "--dir", tmp_path / "run", "--save-every", 2)
-    lowered = unbroken("run", *job, *sets(steps=4), "--dir", tmp_path / "run", "--from-save", 4)
-    single = unbroken("reference", *job, *sets(steps=4), "--dir", tmp_path / "single")
-    assert scores(lowered.events) == {4: scores(single.events)[4]}
-    again = unbroken("run", *job, *sets(steps=4), "--dir", tmp_path / "run", "--workers", 0)
+    unbroken("run", *job, *sets(steps=4), "--dir", tmp_path / "run", "--save-every", 2)  # The first is never put off.
+    lowered = unbroken("run", *job, *sets(steps=2), "--dir", tmp_path / "run", "--from-save", 2)
+    single = unbroken("reference", *job, *sets(steps=2), "--dir", tmp_path / "single")
+    assert scores(lowered.events) == {2: scores(single.events)[2]}
+    again = unbroken("run", *job, *sets(steps=2), "--dir", tmp_path / "run", "--workers", 0)
     assert again.all("finished") and not again.all("evaluated")
 
     store = open_store(str(tmp_path / "single"))
     for name in store.list("history/"):
         lines = store.get(name).splitlines(keepends=True)
         store.put(name, b"".join(x for x in lines if b'"saved"' not in x and b'"evaluated"' not in x))
-    assert "lacks the evaluation of step 4" in unbroken("verify", tmp_path / "single", status=1).output
+    assert "lacks the evaluation of step 2" in unbroken("verify", tmp_path / "single", status=1).output
