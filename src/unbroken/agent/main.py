@@ -90,7 +90,8 @@ def run_agent(
             settings = replace(settings, from_save=None)
         retry(lambda: in_doubt.refuse_if_in_doubt(store, settings.from_save))
         data_check = DataCheckRole(settings, preflight.rates, live=not local)
-        changed_inputs = partial(checks.changed_inputs, fork_client, store, data_check, feed.warn)
+        unchecked: list[str] = []  # These warnings wait for `started`, since a host that is refused prints no event.
+        changed_inputs = partial(checks.changed_inputs, fork_client, store, data_check, unchecked.append)
         run = retry(lambda: register_run(store, preflight, settings.workers > 0, changed_inputs))
         feed.store = store = open_registered(settings.directory, run.id)
         if hashing := retry(lambda: read_hashing(store)):
@@ -120,6 +121,8 @@ def run_agent(
         timeline = start.timeline if start else retry(lambda: timelines.current(store))
         started = start or retry(lambda: _started_event(settings, preflight.profile.steps, store, dashboard))
         retry(lambda: _announce(started, flag, store, feed))
+        for warning in unchecked:
+            feed.warn(warning)
         _warn_of_risks(settings, etcd, feed, local)
         term = retry(lambda: _highest_term(store, timeline))
         candidacy = _candidacy(settings, credentials, preflight.profile, term, started, local)
