@@ -666,6 +666,9 @@ argument `timed`, since every step is now timed.
 Three optimizers of the tests counted their updates in a plain attribute, to stand for state that a checkpoint loses: `Forgetful` and `LooksAhead` in
 `tests/jobs/exact/faulty.py`, and `Forgetful` in `tests/jobs/late.py`. Such a count is now saved, so those jobs became exact. They now count in a global,
 with the same periods, and the tests' assertions are unchanged. `train` in `tests/support/inprocess.py` now also makes the preflight's comparison with the whole model's optimizer.
+
+The twins in the preflight's trials now have names of their own. `tests/audit/jobs/witness.py` noted those trials as updates, and the checker then expected the twins in every
+checkpoint. The witness now leaves out updates that have a twin. The checker is unchanged.
 ## The store is asked whose it is
 
 | change | why |

@@ -76,6 +76,8 @@ def watch(optimizer: torch.optim.Optimizer, named: list[tuple[str, nn.Parameter]
     def after_update(*_: object) -> None:
         if OUT and requested(f"wrong-update-{layer}"):
             largest.detach()[0] += 1e-3
+        if any(".twin." in name for name, _ in named):
+            return  # A trial of the preflight's, with made-up parameters that no real update would overwrite.
         states = {name: dict(sorted(optimizer.state.get(parameter, {}).items())) for name, parameter in named}
         moment = optimizer.state.get(largest, {}).get("exp_avg", largest)
         note(
