@@ -5,10 +5,6 @@ import os
 import signal
 from collections.abc import Callable
 
-import psutil
-
-from unbroken.agent.job_processes import kill_with_descendants
-from unbroken.agent.linux import adopt_orphans, die_with_parent
 from unbroken.errors import JobFailed
 
 _PASSED_ON = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
@@ -16,6 +12,11 @@ _PASSED_ON = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
 def watched(command: Callable[[], int]) -> int:
     """Returns the exit status, in both processes. It is 0 only if `command` has returned. Call it before any thread."""
+    import psutil
+
+    from unbroken.agent.job_processes import kill_with_descendants
+    from unbroken.agent.linux import adopt_orphans, die_with_parent
+
     returned, parent = mmap.mmap(-1, 1), os.getpid()
     earlier = psutil.Process().children()  # A shell leaves its `>(tee log)` to the command.
     adopt_orphans()
