@@ -693,3 +693,9 @@ with that `seq`, and its assertions are unchanged. The simulation's storage thre
 `tests/job_fuzzer/plain_loop.py` repeats the run's seeds, so that jobs with random draws can be compared. It gave NumPy PyTorch's seed, which was
 [a bug](bugs/numpy-and-torch-draw-the-same-numbers.md), and now adds the same constant as a run. No seed of the fuzzer and no tolerance changed.
 Also, `train` in `tests/support/inprocess.py` now passes on the sparse gradients that its probes found, as the commands do.
+
+## A rejected state after a failover
+
+The audit's script for this bug planted its wrong update through `learning_rate`. Workers now compare their rates before the update, so that run stops earlier. With the fault in
+`optimizer.step`, the script shows the bug on the old code and passes on the new. In the project, the simulation's four `tie_` faults replace it: they compare every step with an
+uninterrupted run, and `test_forgetting_a_finding_is_caught` shows that they fail without each part of the fix.
