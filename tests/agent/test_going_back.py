@@ -17,7 +17,9 @@ from unbroken.agent import going_back
 from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.records import in_doubt, logs
 from unbroken.checkpoint.store import Store
+from unbroken.comm.messages import first_generation, first_term
 from unbroken.errors import JobFailed, Refused
+from unbroken.observe.history_checks import check_steps, first_reports
 
 
 def obeys(store: Store, step: int, timeline: int | None = None) -> bool:
@@ -87,6 +89,73 @@ def test_a_late_finding_does_not_stop_the_new_timeline_but_its_checkpoints_never
     with pytest.raises(Refused, match="in doubt"):
         obeys(files, 300)
     assert obeys(files, 200)
+
+
+def record_steps(store: Store, steps: range, *more: events.Event) -> None:
+    """Adds a log to the current timeline. The hash of each step is that timeline's number."""
+    timeline = timelines.current(store)
+    log = logs.history_log(store, first_generation(first_term(timeline) + 1, 0))
+    for event in (*(events.Stepped(0, step, 1.0, 1.0, 1, str(timeline), 1.0) for step in steps), *more):
+        log.append(event)
+    log.flush()
+
+
+def standing_steps(store: Store) -> list[int]:
+    """The steps that a resume must reproduce. The other readers of the history must agree."""
+    binding = sorted(logs.read_recorded_results(store, 0, pytest.fail).steps)
+    assert binding == [event.step for event in logs.read_steps(store, range(99))]
+    assert binding == sorted(first_reports(in_doubt.without_retracted(logs.read_terms(store))))
+    return binding
+
+
+@pytest.mark.parametrize("earlier_finding", [False, True])
+def test_the_steps_of_a_late_finding_do_not_bind_the_new_timeline(earlier_finding: bool) -> None:
+    save(files := Files(), 0, 10)
+    record_steps(files, range(1, 31))
+    assert obeys(files, advice(files, 25, 30) if earlier_finding else 10)
+    for first in (15, 20):  # The second must not narrow the first.
+        in_doubt.mark(files, finding(first, 30), [10], timeline=0)
+        assert standing_steps(files) == list(range(1, 15)) and not in_doubt.marked(files)
+    record_steps(files, range(11, 19))
+    assert standing_steps(files) == list(range(1, 19))
+    evidence = [logs.Evidence("worker", step, 1, {}, {}, {}, {}) for step in (14, 15)]
+    history = [event for term in logs.read_terms(files) for event in term]
+    assert list(in_doubt.valid_evidence(evidence, history)) == evidence[:1]
+
+
+@pytest.mark.parametrize("how", ["a refused resume", "--from-save"])
+def test_a_late_finding_stops_a_run_that_has_brought_its_steps_back(how: str) -> None:
+    save(files := Files(), 0, 100, 200, 300)
+    assert obeys(files, 100)
+    if how == "--from-save":
+        assert obeys(files, 300)
+    else:
+        catalog.reinstate(files)
+    save(files, timelines.current(files), 400, 500, 600, 700, 800)
+    catalog.clean(files)
+    assert 300 not in catalog.saved_steps(files)
+    in_doubt.mark(files, finding(250, 350), [], timeline=0)
+    with pytest.raises(Refused, match="in doubt"):
+        in_doubt.refuse_if_in_doubt(files, None)
+    assert obeys(files, 0) and not in_doubt.marked(files) and timelines.read(files)[-1].retracts_from == 250
+
+
+def test_a_late_finding_spares_a_return_to_a_checkpoint_that_was_computed_again() -> None:
+    save(files := Files(), 0, 100, 200, 300)
+    assert obeys(files, 100)
+    save(files, 1, 200, 300, 400)
+    assert obeys(files, 200) and obeys(files, 400)
+    in_doubt.mark(files, finding(250, 350), [200], timeline=0)
+    assert not in_doubt.marked(files)
+
+
+def test_a_finding_after_the_end_retracts_the_end_too() -> None:
+    record_steps(files := Files(), range(1, 6), events.Finished(0, 5, "0"))
+    assert obeys(files, advice(files, 1, 5))
+    record_steps(files, range(1, 6), events.Finished(0, 5, "1"))
+    terms = in_doubt.without_retracted(logs.read_terms(files))
+    assert not list(check_steps(terms, first_reports(terms)))
+    assert [event.hash for event in logs.read_backwards(files) if isinstance(event, events.Finished)] == ["1"]
 
 
 def test_the_marker_alone_retracts_the_steps_in_doubt() -> None:

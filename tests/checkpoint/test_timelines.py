@@ -14,7 +14,7 @@ from unbroken.checkpoint.manifest import manifest_path
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.messages import LAST_TIMELINE, SequenceNumber, first_generation, first_term, timeline_of
 from unbroken.comm.settings import KEPT
-from unbroken.errors import WentBack
+from unbroken.errors import Damaged, Refused, WentBack
 from unbroken.events import Started
 
 
@@ -119,3 +119,66 @@ def test_a_manifest_that_cannot_be_read_does_not_prevent_going_back() -> None:
     assert catalog.go_back(files, start(1, 20)) and newest(files) == (20, 0)
     save(files, 1, 30)
     assert newest(files) == (30, 1)
+
+
+def test_going_back_to_a_checkpoint_that_is_being_pruned_loses_nothing() -> None:
+    """The run is live. Going back is refused, or works, or fails so that the newer checkpoints are reinstated."""
+
+    def prune(store: Store) -> int:
+        with suppress(WentBack):
+            catalog.clean(timelines.Fenced(store, 0), keep=2)
+        return 1
+
+    for before, asked, meanwhile in product(range(0, 40, 2), range(0, 24, 2), (1, 3, 1000)):
+        save(files := Files(), 0, 10, 20, 30)
+        pruner, host = Client(files, prune), Client(files, partial(catalog.go_back, start=start(1, 10)))
+        with suppress(Refused, Damaged):
+            for client, requests in ((pruner, before), (host, asked), (pruner, meanwhile), (host, 1000)):
+                client.go(requests)
+        pruner.go()
+        with suppress(Damaged):
+            assert newest(files) == (10 if host.result else 30, 0)
+        catalog.reinstate(files)
+        assert newest(files) == (30, 0)
+
+
+def gone_back(files: Files, times: int) -> Files:
+    save(files, 0, 10)
+    for timeline in range(1, times + 1):
+        assert catalog.go_back(files, start(timeline, 10))
+        catalog.settle(files)
+    return files
+
+
+@pytest.mark.parametrize("damaged", range(3))
+def test_one_damaged_record_of_the_timelines_is_no_obstacle(damaged: int) -> None:
+    known = timelines.read(files := gone_back(Files(), 2))
+    files.put([*files.list("history"), "timelines.json"][damaged], b'{"event": "sta')
+    assert timelines.read(files) == known and newest(files) == (10, 0)
+
+
+def test_the_copy_of_the_records_may_lag_or_be_of_another_run() -> None:
+    known = timelines.read(files := gone_back(Files(), 3))
+    for copy in (known[:1], [start(1, 20), start(2, 20)]):
+        timelines.keep_copy(files, copy)
+        assert timelines.read(files) == known
+
+
+def test_a_commit_takes_no_more_reads_after_going_back_many_times() -> None:
+    """A scheduler that repeats a refused --from-save begins a timeline each time."""
+
+    class Counting(Files):
+        reads = 0
+
+        def get(self, path: str, limit: int | None = None) -> bytes | None:
+            self.reads += 1
+            return super().get(path)
+
+    def reads(times: int) -> int:
+        gone_back(files := Counting(), times)
+        before = files.reads
+        save(files, times, 20)
+        catalog.clean(files)
+        return files.reads - before
+
+    assert reads(30) == reads(1)

@@ -5,14 +5,17 @@ from pathlib import Path
 import pytest
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
+from tests.agent.test_checkers import finding
 from tests.observe.test_tensorboard import read_back
 from tests.support.checkpoint_runs import run
 from unbroken import events
 from unbroken.checkpoint import timelines
 from unbroken.checkpoint.catalog import saved_steps
+from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import history_log
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.comm.messages import first_generation, first_term
+from unbroken.observe import tensorboard
 from unbroken.observe.dashboard import reader
 from unbroken.observe.dashboard.view import View
 from unbroken.observe.status import status
@@ -60,6 +63,41 @@ def test_retracted_steps_give_way_to_the_recomputed_ones(tmp_path: Path) -> None
     assert points["train/loss"] == losses and [step for step, _ in points["checkpoint/step"]] == [2, 4, 6]
     assert [(point.step, point.value) for point in running.Reload().Scalars("train/loss")] == losses
     assert [(point.step, point.loss) for point in shown(dashboard).recent] == losses
+
+
+def test_the_steps_of_a_finding_that_is_marked_late_give_way_too(tmp_path: Path) -> None:
+    train(store := open_store(str(tmp_path)), 0, range(1, 9), 1.0)
+    go_back(store, 2)
+    train(store, 1, range(3, 4), 1.0)
+    update_event_files(store)
+    assert len(shown(dashboard := reader.StoreReader(str(tmp_path))).recent) == 8
+    in_doubt.mark(store, finding(4, 9), [2], timeline=0)
+    train(store, 1, range(4, 7), 2.0, term=2)
+    update_event_files(store)
+    losses = [(step, 1.0 if step < 4 else 2.0) for step in range(1, 7)]
+    assert read_back(str(tmp_path), tmp_path / "copy")["train/loss"] == losses
+    assert [(point.step, point.loss) for point in shown(dashboard).recent] == losses
+
+
+@pytest.mark.parametrize("has_files", [False, True])
+def test_steps_that_an_older_version_retracted_give_way_too(tmp_path: Path, has_files: bool) -> None:
+    store, resumed = open_store(str(tmp_path)), events.Started(110, "", 2, None, 99, from_save=True)
+    train(store, 0, range(1, 9), 1.0)
+    for term, event in enumerate((finding(4, 9), resumed), 2):
+        (log := history_log(store, first_generation(term, 0))).append(event)
+        log.flush()
+    store.put("sound-up-to.json", b"2")
+    train(store, 0, range(3, 4), 1.0, term=4)
+    train(store, 0, range(4, 7), 2.0, term=5)
+    if has_files:
+        (data,) = tensorboard._files(store, tensorboard._Cursor(), purge=False)  # As that version wrote it.
+        store.put(f"{tensorboard._PREFIX}{0:08}", data)
+    assert update_event_files(store) == 6
+    files = store.list(FOLDER)
+    assert update_event_files(store) == 6 and store.list(FOLDER) == files
+    losses = [(step, 1.0 if step < 4 else 2.0) for step in range(1, 7)]
+    assert read_back(str(tmp_path), tmp_path / "copy")["train/loss"] == losses
+    assert [(point.step, point.loss) for point in shown(reader.StoreReader(str(tmp_path))).recent] == losses
 
 
 def test_the_latest_figures_are_those_of_the_new_timeline(tmp_path: Path) -> None:

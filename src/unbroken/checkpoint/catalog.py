@@ -221,6 +221,7 @@ def settle(store: Store) -> None:
             _write_receipt(store, read_manifest(store, start), len(known))
     if steps and manifest_path(steps[-1]) not in files and (copy := _receipt(store, steps[-1])):
         store.create(manifest_path(steps[-1]), copy)
+    timelines.keep_copy(store, known)
 
 
 def set_aside(store: Store) -> list[Manifest]:
@@ -232,8 +233,9 @@ def reinstate(store: Store, up_to: float = math.inf) -> None:
     """Makes the checkpoints that were set aside count again, on the current timeline."""
     for manifest in set_aside(store):
         if manifest.step <= up_to:
-            if timeline := timelines.current(store):  # First, or another host might move the manifest aside again.
-                _write_receipt(store, manifest, timeline)
+            if timeline := timelines.current(store):
+                timelines.note_reinstated(store, timeline, manifest.timeline, manifest.step)
+                _write_receipt(store, manifest, timeline)  # First, or another host might move the manifest aside again.
                 store.put(manifest_path(manifest.step), manifest.encode())
             else:
                 commit(store, manifest)

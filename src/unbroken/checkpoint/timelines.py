@@ -9,25 +9,42 @@ write is the whole decision. From then on the newer checkpoints do not count, an
 whether or not the writer lives to tidy up.
 """
 
+import sys
 from collections.abc import Sequence
-from itertools import count, takewhile
+from contextlib import suppress
 
 import msgspec
 
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import first_generation, first_term
 from unbroken.errors import Damaged, WentBack
-from unbroken.events import Evaluated, Event, Saved, Started, Stepped
+from unbroken.events import Evaluated, Event, Finished, Saved, Started, Stepped
 
 Timelines = Sequence[Started]
 """The events that began timelines 1, 2 and so on. So its length is the number of the current timeline."""
 
 _LARGEST = 1 << 20
+_COPY = "timelines.json"
+_UNREADABLE = msgspec.DecodeError, ValueError, RecursionError
 
 
 def read(store: Store) -> list[Started]:
     """Asks for each record by name, since a network mount may list from a stale cache."""
-    return [start for start in takewhile(bool, (_read_start(store, number) for number in count(1))) if start]
+    if (first := store.get(_path(1), _LARGEST)) is None:
+        return []
+    known = _read_copy(store, first) or [_decode(first, 1)]
+    while (data := store.get(_path(len(known) + 1), _LARGEST)) is not None:
+        known.append(_decode(data, len(known) + 1))
+    return known
+
+
+def keep_copy(store: Store, known: Timelines) -> None:
+    """One file with all the records saves a read for each, and stands in for a damaged one. It may lag behind."""
+    data = msgspec.json.encode(known)
+    with suppress(Damaged):
+        if store.get(_COPY, _LARGEST) == data:
+            return
+    store.put(_COPY, data)
 
 
 def current(store: Store) -> int:
@@ -38,6 +55,22 @@ def begin(store: Store, start: Started) -> bool:
     """Begins the timeline that `start` names. Returns False if another host began it first."""
     data, path = msgspec.json.encode(start) + b"\n", _path(start.timeline)
     return store.create(path, data) or store.get(path, _LARGEST) == data
+
+
+def reinstated(store: Store, timeline: int) -> dict[int, int]:
+    """The checkpoints that `timeline` has brought back: for each timeline that wrote some, their highest step."""
+    path = _reinstated_path(timeline)
+    try:
+        return msgspec.json.decode(store.get(path, _LARGEST) or b"{}", type=dict[int, int])
+    except _UNREADABLE:
+        return {0: sys.maxsize}  # It may have been any.
+
+
+def note_reinstated(store: Store, timeline: int, writer: int, step: int) -> None:
+    """Call before a checkpoint counts again, so that a finding that is marked at any later time can reach it."""
+    earlier = reinstated(store, timeline)
+    if step > earlier.get(writer, 0):
+        store.put(_reinstated_path(timeline), msgspec.json.encode(earlier | {writer: step}))
 
 
 def is_abandoned(timelines: Timelines, timeline: int, step: int) -> bool:
@@ -52,7 +85,7 @@ def is_retracted(timelines: Timelines, timeline: int, step: int) -> bool:
 
 def stands(timelines: Timelines, timeline: int, event: Event) -> bool:
     """False for a retracted result of `timeline`, and for the report of a checkpoint that has been abandoned."""
-    if isinstance(event, Stepped | Evaluated):
+    if isinstance(event, Stepped | Evaluated | Finished):
         return not is_retracted(timelines, timeline, event.step)
     return not (isinstance(event, Saved) and is_abandoned(timelines, timeline, event.step))
 
@@ -90,12 +123,25 @@ class Fenced:
         return self._store.list(prefix)
 
 
-def _read_start(store: Store, number: int) -> Started | None:
-    data = store.get(_path(number), _LARGEST)
+def _read_copy(store: Store, first_record: bytes) -> list[Started]:
+    """Empty if the copy is missing or damaged, or is a late write of another run that had this path."""
+    copy: list[Started] = []
+    with suppress(Damaged, *_UNREADABLE):
+        copy = msgspec.json.decode(store.get(_COPY, _LARGEST) or b"", type=list[Started])
+        if copy[:1] != [_decode(first_record, 1)]:
+            return []
+    return copy
+
+
+def _decode(data: bytes, number: int) -> Started:
     try:
-        return None if data is None else msgspec.json.decode(data, type=Started)
-    except (msgspec.DecodeError, ValueError, RecursionError):
+        return msgspec.json.decode(data, type=Started)
+    except _UNREADABLE:
         raise Damaged(f"The run's record is damaged: {_path(number)} cannot be read. Put the file back.") from None
+
+
+def _reinstated_path(timeline: int) -> str:
+    return f"reinstated.{timeline}.json"
 
 
 def _path(number: int) -> str:

@@ -4,5 +4,6 @@ run        the run's identity (job and arithmetic) and its current status
 logs       append-only logs: the coordinators' event history, and each worker's evidence for `unbroken verify`
 results    the recorded results that a resumed run must reproduce
 in_doubt   the steps that a failed spot check has put in doubt
+markers    the files that record failed spot checks, and which of them still count
 traces     the timelines that `--trace` records
 """

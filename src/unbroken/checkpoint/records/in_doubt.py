@@ -12,12 +12,13 @@ import msgspec
 from msgspec.structs import replace
 
 from unbroken.checkpoint import catalog, timelines
-from unbroken.checkpoint.records.logs import Evidence, decoding
+from unbroken.checkpoint.records import markers
+from unbroken.checkpoint.records.logs import Evidence, read_starts_and_failures
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.messages import Finding, first_generation, first_term
 from unbroken.comm.settings import DOUBT_STEPS
 from unbroken.errors import JobFailed, Refused, UnbrokenError
-from unbroken.events import Evaluated, Event, Failed, LaidOut, Saved, Started, Stepped, describe_doubt
+from unbroken.events import Evaluated, Event, Failed, Finished, LaidOut, Saved, Started, Stepped, describe_doubt
 
 _ADVICE = " Then resume with --from-save "
 _TRUSTED = "sound-up-to.json"  # Where versions without timelines kept `_trusted_step`.
@@ -39,7 +40,7 @@ def record(store: Store, finding: Finding, reached: int, steps: int, keep: int, 
         raise
     except UnbrokenError as error:  # Something else in the store is damaged, so no checkpoint can be named.
         failure = replace(failure, message=f"{failure.message} {error}")
-        store.create(_marker(timeline), msgspec.json.encode(failure))
+        store.create(markers.path(timeline), msgspec.json.encode(failure))
     return failure
 
 
@@ -59,7 +60,7 @@ def mark(
     # Steps that survived one failure are not doubted by the next, for which no older checkpoint would be left.
     floor = min(_trusted_step(store) + 1, finding.step if finding else last)
     first = max(first, floor)
-    if (earlier := marked(store)) and earlier.in_doubt:
+    if (earlier := marked(store, timeline)) and earlier.in_doubt:
         last = max(last, earlier.in_doubt[1])
         # Hosts learn of one finding at slightly different steps. Only one that is older moves the first step.
         if earlier.in_doubt[0] <= max(first, finding.due - DOUBT_STEPS + 1 if finding else 0):
@@ -69,10 +70,10 @@ def mark(
     failure = replace(failure, message=message, in_doubt=(first, last))
     if earlier and earlier.message == message:
         return failure
-    if not store.create(_marker(timeline), data := msgspec.json.encode(failure)):
-        if marked(store) != earlier:  # Another process was quicker.
+    if not store.create(markers.path(timeline), data := msgspec.json.encode(failure)):
+        if marked(store, timeline) != earlier:  # Another process was quicker.
             return mark(store, failure, checkpoints, timeline, finding)
-        store.put(_marker(timeline), data)
+        store.put(markers.path(timeline), data)
     return failure
 
 
@@ -80,11 +81,12 @@ def _what_was_found(failure: Failed) -> str:
     return failure.message.removeprefix(describe_doubt(*failure.in_doubt or (0, 0))).rsplit(_ADVICE, 1)[0]
 
 
-def marked(store: Store) -> Failed | None:
-    """The failure in a marker file, unless the run has since gone back to before its steps."""
+def marked(store: Store, also: int | None = None) -> Failed | None:
+    """The failure in a marker file, unless the run has left its steps behind. That of timeline `also` counts anyway."""
     known = timelines.read(store)
-    standing = [f for timeline, f in _markers(store, known) if not timelines.is_abandoned(known, timeline, _first(f))]
-    return min(reversed(standing), key=_first, default=None)
+    found = markers.read(store, len(known))
+    standing = [f for timeline, f in found if timeline == also or markers.stands(store, known, timeline, f)]
+    return min(reversed(standing), key=markers.first_step, default=None)
 
 
 def advises(failure: Failed, step: int) -> bool:
@@ -97,30 +99,11 @@ def first_doubted_aside(store: Store) -> float:
 
     A host that was left behind may mark a finding after the run has gone back, so that no timeline retracts its steps.
     """
-    markers = _markers(store, timelines.read(store))
-    for manifest in catalog.set_aside(store) if markers else ():
-        if any(manifest.timeline <= timeline and _first(failure) <= manifest.step for timeline, failure in markers):
+    found = markers.read(store, timelines.current(store))
+    for manifest in catalog.set_aside(store) if found else ():
+        if any(manifest.timeline <= timeline and markers.first_step(f) <= manifest.step for timeline, f in found):
             return manifest.step
     return math.inf
-
-
-def _markers(store: Store, known: timelines.Timelines) -> list[tuple[int, Failed]]:
-    """Every failure that was ever marked, with its timeline."""
-    found = []
-    for timeline in range(len(known) + 1):
-        with decoding(path := _marker(timeline)):
-            if data := store.get(path, 1 << 20):
-                found.append((timeline, msgspec.json.decode(data, type=Failed)))
-    return found
-
-
-def _first(failure: Failed) -> int:
-    return failure.in_doubt[0] if failure.in_doubt else 0
-
-
-def _marker(timeline: int) -> str:
-    """Each timeline has its own, so that a host that was left behind cannot replace a later finding."""
-    return f"in-doubt.{timeline}.json" if timeline else "in-doubt.json"
 
 
 def _trusted_step(store: Store) -> int:
@@ -161,6 +144,19 @@ def without_retracted(terms: Sequence[Sequence[Event]]) -> list[list[Event]]:
     return kept
 
 
+def retracted_by_older_versions(store: Store) -> dict[str, int]:
+    """For each log of the history that has such steps, the first that was retracted before timelines existed."""
+    if store.get(_TRUSTED, 1 << 10) is None:  # Only if it exists is it worth reading the whole history.
+        return {}
+    logs, found, position = read_starts_and_failures(store), {}, 0
+    retractions = _scan([event for events in logs.values() for event in events])[0]
+    for log, events in logs.items():
+        if later := [r.first_step for r in retractions if position + len(events) <= r.position]:
+            found[log] = min(later)
+        position += len(events)
+    return found
+
+
 def valid_evidence(evidence: Iterable[Evidence], events: Sequence[Event]) -> Iterator[Evidence]:
     """The evidence, without the records of retracted steps."""
     retractions = _scan(events)[0]
@@ -171,7 +167,7 @@ def valid_evidence(evidence: Iterable[Evidence], events: Sequence[Event]) -> Ite
 
 
 def _is_from(step: int, event: Event) -> bool:
-    return isinstance(event, Stepped | Evaluated | Saved) and event.step >= step
+    return isinstance(event, Stepped | Evaluated | Saved | Finished) and event.step >= step
 
 
 def _scan(events: Sequence[Event]) -> tuple[list[Retraction], Failed | None]:

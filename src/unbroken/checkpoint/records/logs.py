@@ -3,7 +3,8 @@
 Each coordinator writes one log of events, and together these are the run's history. Each worker writes one of evidence.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+import math
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from itertools import chain, groupby
 from typing import Any
@@ -12,11 +13,12 @@ import msgspec
 from msgspec.structs import replace
 
 from unbroken.checkpoint import timelines
+from unbroken.checkpoint.records import markers
 from unbroken.checkpoint.records.results import RecordedResults, binding_results
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import term_of, timeline_of
 from unbroken.errors import Damaged
-from unbroken.events import Event, Saved, Started, Stepped
+from unbroken.events import Evaluated, Event, Failed, Saved, Started, Stepped
 from unbroken.numerics.digests import Digests
 
 _SEGMENT_BYTES = 128 << 10
@@ -89,8 +91,19 @@ def highest_term(store: Store) -> int:
 
 
 def read_terms(store: Store) -> list[list[Event]]:
-    """The history, with a list for each coordinator."""
-    return [[event for path in paths for event in _read(store, path, Event)] for paths in _paths_by_term(store)]
+    """The history, with a list for each coordinator. A timeline's event also retracts what late findings doubt."""
+    terms = [[event for path in paths for event in _read(store, path, Event)] for paths in _paths_by_term(store)]
+    known = {start.timeline: start for start in markers.timelines_with_late_findings(store)}
+    return [[known.get(e.timeline, e) if isinstance(e, Started) else e for e in term] for term in terms]
+
+
+def read_starts_and_failures(store: Store) -> dict[str, list[Event]]:
+    """Those events of each log of timeline 0, in order."""
+    found: dict[str, list[Event]] = {}
+    for path, log, _ in _segments(store):
+        if not _timeline_of_log(log):
+            found.setdefault(log, []).extend(e for e in _read(store, path, Event) if isinstance(e, Started | Failed))
+    return found
 
 
 def read_first_segments(store: Store) -> Iterator[list[Event]]:
@@ -123,7 +136,9 @@ def read_recorded_results(store: Store, step: int, skip: Skip) -> RecordedResult
 
     Any log may have them, however many follow it: each refused resume leaves a log.
     """
-    return binding_results(event for paths in _paths_by_term(store) for event in _read_since(store, paths, step, skip))
+    terms, known = _paths_by_term(store), markers.timelines_with_late_findings(store)
+    tails = (_standing(known, paths[0], _read_since(store, paths, step, skip)) for paths in terms)
+    return binding_results(chain.from_iterable(tails))
 
 
 def _read_since(store: Store, paths: list[str], step: int, skip: Skip) -> Iterator[Event]:
@@ -152,12 +167,15 @@ def _read_events(store: Store, path: str, skip: Skip | None) -> list[Event]:
     return events
 
 
-def read_new_events(store: Store, bookmarks: Bookmarks) -> Iterator[tuple[list[Event], int]]:
+def read_new_events(
+    store: Store, bookmarks: Bookmarks, retracted: Mapping[str, int] | None = None
+) -> Iterator[tuple[list[Event], int]]:
     """Yields each segment's events past the `bookmarks`, and the number of segments left. Advances the bookmarks.
 
-    Events that no longer stand are left out. So a reader must start again when a new timeline begins.
+    Events that no longer stand are left out. So a reader must start again when `retractions` changes.
+    So are the steps of each log in `retracted`, from the one given there.
     """
-    segments, known = list(_segments(store)), timelines.read(store)
+    segments, known = list(_segments(store)), markers.timelines_with_late_findings(store)
     # A new coordinator omits events that it knows to be stored, so when its log appears, all older logs are read again.
     # Otherwise only the latest few logs can have grown, or a log that has a new segment.
     unseen = {log for _, log, number in segments if number > bookmarks.get(log, (-1,))[0]}
@@ -169,7 +187,14 @@ def read_new_events(store: Store, bookmarks: Bookmarks) -> Iterator[tuple[list[E
         events, (last, seen) = _read(store, path, Event), bookmarks.get(log, (0, 0))
         seen = seen if number == last else 0
         bookmarks[log] = number, max(len(events), seen)
-        yield _standing(known, path, events[seen:]), len(due) - done
+        first = (retracted or {}).get(log, math.inf)
+        new = (e for e in events[seen:] if not (isinstance(e, Stepped | Evaluated | Saved) and e.step >= first))
+        yield _standing(known, path, new), len(due) - done
+
+
+def retractions(store: Store) -> list[int]:
+    """For each timeline, the first step that it retracts, or 0."""
+    return [start.retracts_from for start in markers.timelines_with_late_findings(store)]
 
 
 def read_evidence(store: Store) -> Iterator[Evidence]:
@@ -203,11 +228,11 @@ def decoding(path: str) -> Iterator[None]:
 
 
 def _segments_backwards(store: Store, skip: Skip | None = None) -> Iterator[list[Event]]:
-    paths, known = store.list("history"), timelines.read(store)
+    paths, known = store.list("history"), markers.timelines_with_late_findings(store)
     return (_standing(known, path, _read_events(store, path, skip)) for path in reversed(paths))
 
 
-def _standing(known: timelines.Timelines, path: str, events: list[Event]) -> list[Event]:
+def _standing(known: timelines.Timelines, path: str, events: Iterable[Event]) -> list[Event]:
     """The `events` of the segment at `path`, without those that a later timeline has taken back."""
     timeline = _timeline_of_log(path)
     return [event for event in events if timelines.stands(known, timeline, event)]

@@ -5,8 +5,8 @@ import threading
 import time
 from collections.abc import Callable
 
-from unbroken.checkpoint import timelines
-from unbroken.checkpoint.records.logs import Bookmarks, read_new_events
+from unbroken.checkpoint.records.in_doubt import retracted_by_older_versions
+from unbroken.checkpoint.records.logs import Bookmarks, read_new_events, retractions
 from unbroken.checkpoint.records.run import Status, read_status
 from unbroken.checkpoint.store import open_store
 from unbroken.errors import UnbrokenError
@@ -65,14 +65,16 @@ class StoreReader:
 
     def _read_history(self) -> None:
         bookmarks: Bookmarks = {}
-        timeline = 0
+        known: list[int] | None = None
+        earlier: dict[str, int] = {}
         while self._wanted.wait():
             self._wanted.clear()
             try:
-                if (current := timelines.current(self._store)) != timeline:  # Some of the summary may be taken back.
+                if (current := retractions(self._store)) != known:  # Some of the summary may be taken back.
+                    earlier = retracted_by_older_versions(self._store) if known is None else earlier
                     with self._summary_lock:
-                        timeline, bookmarks, self._summary, self._unread = current, {}, Summary(), 1
-                for new_events, remaining in read_new_events(self._store, bookmarks):
+                        known, bookmarks, self._summary, self._unread = current, {}, Summary(), 1
+                for new_events, remaining in read_new_events(self._store, bookmarks, earlier):
                     with self._summary_lock:
                         # Once caught up, a few new segments are normal and are not reported as a backlog.
                         self._unread = remaining if self._unread or remaining > 10 else 0

@@ -1,0 +1,68 @@
+"""The files that mark failed spot checks, and what each one means after the run has gone back.
+
+A timeline retracts the steps that were in doubt when it began. But a host that was left behind may mark its finding
+later. If the run still builds on those steps, that finding stands like any other. Otherwise the steps are retracted, as
+if the finding had come in time.
+"""
+
+from contextlib import suppress
+
+import msgspec
+from msgspec.structs import replace
+
+from unbroken.checkpoint import timelines
+from unbroken.checkpoint.store import Store
+from unbroken.checkpoint.timelines import Timelines
+from unbroken.errors import Damaged
+from unbroken.events import Failed
+
+
+def path(timeline: int) -> str:
+    """Each timeline has its own, so that a host that was left behind cannot replace a later finding."""
+    return f"in-doubt.{timeline}.json" if timeline else "in-doubt.json"
+
+
+def read(store: Store, up_to: int) -> list[tuple[int, Failed]]:
+    """The failures that were marked on the timelines `up_to` that one, each with its timeline."""
+    found = []
+    for timeline in range(up_to + 1):
+        try:
+            if data := store.get(path(timeline), 1 << 20):
+                found.append((timeline, msgspec.json.decode(data, type=Failed)))
+        except (msgspec.DecodeError, ValueError, RecursionError) as error:
+            raise Damaged(f"The run's record is damaged: {path(timeline)} cannot be read ({error}).") from None
+    return found
+
+
+def first_step(failure: Failed) -> int:
+    return failure.in_doubt[0] if failure.in_doubt else 0
+
+
+def stands(store: Store, known: Timelines, timeline: int, failure: Failed) -> bool:
+    """Whether the run's present state may come from the steps that this failure of `timeline` doubts."""
+    if timelines.is_retracted(known, timeline, first := first_step(failure)):
+        return False
+    return _last_heir(store, known, timeline, first) == len(known)
+
+
+def timelines_with_late_findings(store: Store) -> Timelines:
+    """The run's timelines, with each `retracts_from` as it would be if every finding had been marked in time."""
+    known = timelines.read(store)
+    with suppress(Damaged):  # Whoever asks for the steps in doubt reports that.
+        for timeline, failure in read(store, len(known) - 1):
+            if timelines.is_retracted(known, timeline, first := first_step(failure)):
+                continue
+            if (last := _last_heir(store, known, timeline, first)) < len(known):
+                known[last] = replace(known[last], retracts_from=first)
+    return known
+
+
+def _last_heir(store: Store, known: Timelines, timeline: int, step: int) -> int:
+    """The last timeline that may build on the `step` of `timeline`: it kept that step, or brought it back."""
+    last = timeline
+    for later, start in enumerate(known[timeline:], timeline + 1):
+        if (last == later - 1 and start.from_step >= step) or any(
+            writer <= last and reached >= step for writer, reached in timelines.reinstated(store, later).items()
+        ):
+            last = later
+    return last
