@@ -190,6 +190,14 @@ def test_a_host_that_missed_a_finding_does_not_rejoin_by_itself() -> None:
         going_back.refuse_to_follow_after_a_finding(files, 0)
 
 
+def test_nor_does_a_host_whose_own_finding_came_late() -> None:
+    save(files := Files(), 0, 10)
+    assert obeys(files, 10)
+    in_doubt.mark(files, finding(20, 30), [10], timeline=0)
+    with pytest.raises(JobFailed, match="a spot check failed"):
+        going_back.refuse_to_follow_after_a_finding(files, 0)
+
+
 def test_a_frozen_host_rejoins_without_its_state_and_the_same_line_then_resumes(tmp_path: Path) -> None:
     directory = tmp_path / "run"
     with EtcdCluster(tmp_path / "etcd", 1) as etcd:

@@ -8,7 +8,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from unbroken.checkpoint import catalog, timelines
-from unbroken.checkpoint.records import in_doubt
+from unbroken.checkpoint.records import in_doubt, markers
 from unbroken.checkpoint.records.logs import read_first_segments
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import LAST_TIMELINE
@@ -52,7 +52,7 @@ def describe_spent(store: Store, step: int) -> str:
 
 def refuse_to_follow_after_a_finding(store: Store, timeline: int) -> None:
     """For a host that was left behind on `timeline`. It may be the faulty one, so it ends as the other hosts did."""
-    if found := [start for start in timelines.read(store)[timeline:] if start.retracts_from]:
+    if found := [start for start in markers.timelines_with_late_findings(store)[timeline:] if start.retracts_from]:
         raise JobFailed(
             f"While this host was away, a spot check failed, and the run went back to step {found[-1].from_step}. "
             "If this host and its copy of the job are sound, start it again."
