@@ -136,7 +136,8 @@ def read_recorded_results(store: Store, step: int, skip: Skip) -> RecordedResult
 
     Any log may have them, however many follow it: each refused resume leaves a log.
     """
-    terms, known = _paths_by_term(store), markers.timelines_with_late_findings(store)
+    terms = _paths_by_term(store)
+    known = markers.timelines_with_late_findings(store) if terms and _timeline_of_log(terms[-1][0]) else []
     tails = (_standing(known, paths[0], _read_since(store, paths, step, skip)) for paths in terms)
     return binding_results(chain.from_iterable(tails))
 
