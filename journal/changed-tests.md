@@ -650,6 +650,17 @@ The audit checked that change (ddf710a) too. Both logs now fail, the case of see
 `catalog.go_back` now takes the event that begins a timeline, and `in_doubt.unmark` is gone, since that event lifts the doubt. Four tests call them in the new way, with their assertions
 unchanged: the two about `--from-save` in `tests/checkpoint/test_capacity.py` (the successor now has a generation of timeline 1), `test_a_checkpoint_in_doubt_is_never_reinstated`, and
 `test_a_second_finding_soon_after_going_back_names_the_same_checkpoint`. The simulation's stand-ins fence the store and follow timelines as the real code does. Existing seeds keep their scenarios.
+
+An independent audit found those four **as strict**: only their calls changed. It then removed 21 parts of going back, one at a time, and ran the tests without real processes.
+
+| what | judgement |
+|---|---|
+| The coordinator's fenced store, the dismissal of a worker that was left behind, and the copy of a checkpoint that is being pruned | No direct test failed without them. **Each now has one** in `tests/checkpoint/test_timelines.py`. |
+| The refusal in `catalog.commit` of an abandoned checkpoint | No test fails without it, since the fence refuses the same write. |
+| The other 17 | Each fails a test. |
+| `test_retracted_steps_give_way_to_the_recomputed_ones`, for the reproducer whose job is now refused | As strict about the charts: it compares every point, also in a TensorBoard that is already running. It writes the history by hand, so the audit also ran that job on fae5830. [That found a bug](bugs/reports-keep-retracted-steps.md). |
+| A reproducer that once lacked the checkpoint of step 20 under load | Not a bug. As at fae5830, a checkpoint that falls due during another starts at a later step. |
+
 ## Messages name their receiver
 
 `test_fuzz.py` and `test_connections.py` build headers by hand, and now give them the receiver's name. Nothing else in them changed. The simulation's `run_passes` lost its

@@ -2,20 +2,28 @@
 
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from itertools import product
+from queue import SimpleQueue
 
 import pytest
 
 from tests.checkpoint.test_capacity import Client, written
 from tests.simulation.store import Files
+from tests.simulation.test_findings import CoordinatorHarness
+from tests.support.harness import PATIENCE
 from unbroken.checkpoint import attempts, catalog, timelines
-from unbroken.checkpoint.manifest import manifest_path
+from unbroken.checkpoint.manifest import folder, manifest_path
 from unbroken.checkpoint.store import Store, StoreError
+from unbroken.comm import messages as m
 from unbroken.comm.messages import LAST_TIMELINE, SequenceNumber, first_generation, first_term, timeline_of
 from unbroken.comm.settings import KEPT
+from unbroken.coordinator.coordinator import Coordinator
+from unbroken.coordinator.effects import CommitCheckpoint, Resign, Send
+from unbroken.coordinator.storage_thread import StorageThread
 from unbroken.errors import Damaged, Refused, WentBack
-from unbroken.events import Started
+from unbroken.events import Saved, Started
 
 
 def seq(timeline: int, number: int) -> SequenceNumber:
@@ -96,6 +104,30 @@ def test_a_coordinator_that_wakes_at_any_point_harms_nothing(work: Callable[[Sto
         assert newest(files) == (60, 1)
 
 
+def test_a_coordinator_that_was_left_behind_writes_nothing_and_resigns() -> None:
+    save(files := Files(), 0, 10, 20)
+    commit = CommitCheckpoint(written(files, 30, seq(0, 30)), seq(0, 30))
+    assert catalog.go_back(files, start(1, 20))
+    before, machine, calls = dict(files.data), CoordinatorHarness().machine, SimpleQueue[Callable[[], None]]()
+    storage = StorageThread(files, machine, calls.put, KEPT)
+    storage.record(Saved(0, 20, manifest_path(20)))
+    storage.submit(commit)
+    while not any(isinstance(effect, Resign) for effect in machine.effects()):
+        calls.get(timeout=PATIENCE)()
+    storage.close(PATIENCE)
+    assert files.data == before
+
+
+def test_a_worker_that_was_left_behind_is_dismissed() -> None:
+    machine = Coordinator(replace(CoordinatorHarness().machine.config, generation=seq(1, 0).generation))
+    machine.found(None)
+    machine.effects()
+    peer, health = m.Peer("old", "host", 1, "old", 1 << 30), ((), (), "", False, 0.0)
+    machine.hear(m.Report(peer, 1, seq(0, 5), None, m.StateHashes(), None, None, *health))
+    assert [effect.message for effect in machine.effects() if isinstance(effect, Send)] == [m.Shutdown()]
+    assert not machine.membership.live
+
+
 def test_only_one_of_two_hosts_begins_a_timeline() -> None:
     for requests in range(30):
         save(files := Files(), 0, 10, 20, 30)
@@ -136,7 +168,8 @@ def test_going_back_to_a_checkpoint_that_is_being_pruned_loses_nothing() -> None
             for client, requests in ((pruner, before), (host, asked), (pruner, meanwhile), (host, 1000)):
                 client.go(requests)
         pruner.go()
-        with suppress(Damaged):
+        catalog.settle(files)
+        if not host.result or sum(path.endswith(".safetensors") for path in files.list(folder(10))) == 2:
             assert newest(files) == (10 if host.result else 30, 0)
         catalog.reinstate(files)
         assert newest(files) == (30, 0)
