@@ -12,8 +12,8 @@ been taken back.
 term, so every command, claim, shard and log carries it. A host that learns of a later timeline starts again as a new process, and a coordinator
 dismisses a worker of an earlier one. A host that missed a failed spot check exits 1, since it may be the faulty one.
 
-An independent audit found that one damaged record blocked every resume, and that each look at the timelines read all their records: a scheduler that
-repeats a refused `--from-save` makes hundreds. `timelines.json` now holds a copy of them all (`tests/checkpoint/test_timelines.py`). Looking for a failed
+An independent audit found that one damaged record blocked every resume, and that each look at the timelines read all their records,
+of which there can be hundreds. `timelines.json` now holds a copy of them all (`tests/checkpoint/test_timelines.py`). Looking for a failed
 spot check still takes a read for each timeline.
 
 **Test.** `tests/agent/test_going_back.py::test_a_frozen_host_rejoins_without_its_state_and_the_same_line_then_resumes`, and the simulation's seeds

@@ -69,6 +69,15 @@ def test_a_flag_is_not_spent_by_a_resume_that_was_refused() -> None:
     assert not obeys(files, 10)
 
 
+def test_a_scheduler_that_repeats_a_refused_resume_cannot_use_up_the_timelines() -> None:
+    save(files := Files(), 0, 10, 20)
+    with pytest.raises(Refused, match="--from-save 10 --timeline 11"):
+        for _ in range(11):
+            assert obeys(files, 10)
+            catalog.reinstate(files)
+    assert catalog.saved_steps(files) == [10, 20] and obeys(files, 10, timeline=11)
+
+
 def test_the_advice_after_a_finding_works_each_time_but_an_old_flag_does_not() -> None:
     save(files := Files(), 0, 100)
     assert obeys(files, 0)

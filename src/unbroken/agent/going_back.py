@@ -16,6 +16,9 @@ from unbroken.comm.settings import DOUBT_STEPS
 from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.events import Failed, LaidOut, Started
 
+_TRIES = 10
+"""Each try begins a timeline, so a scheduler that repeated a refused resume for ever would use them all up."""
+
 
 def is_due(store: Store, step: int | None, timeline: int | None) -> bool:
     """Whether `--from-save step`, with `--timeline timeline` if that was given, has yet to be obeyed."""
@@ -68,7 +71,12 @@ def _is_due(store: Store, known: timelines.Timelines, step: int, timeline: int |
         spent = any(s.from_step == step for s in known) or step in _obeyed_by_older_versions(store)
     else:
         spent = timeline <= len(known)
-    return not spent or _is_advised(store, step) or _was_undone(store, known, step)
+    if not spent or _is_advised(store, step):
+        return True
+    if (undone := _was_undone(store, known, step)) and [s.from_step for s in known[-_TRIES:]] == [step] * _TRIES:
+        again = f"--from-save {step} --timeline {len(known) + 1}"
+        raise Refused(f"--from-save {step} has failed {_TRIES} times. Resume without it, or try again with {again}.")
+    return undone
 
 
 def _obeyed_by_older_versions(store: Store) -> set[int]:
