@@ -6,7 +6,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** The trial's twins had the originals' names, kept a rate of 0, and had small gradients. No trial varied which other parameters there were. Spot checks skipped PyTorch's classes even if they had hooks.
 
-**Fix.** Twins have their own names, a rate that is not 0, and huge gradients. Updates of miniatures under one optimizer for the whole model are compared with those under one for each layer, at three sizes of gradient. If updates draw random numbers, only the number of parameters that move is compared. Spot checks no longer skip optimizers with hooks.
+**Fix.** Twins have their own names, a rate that is not 0, and huge gradients. Updates of miniatures under one optimizer for the whole model are compared with those under one for each layer, at three sizes of gradient. If updates draw random numbers, the number of parameters that move is compared. Since an independent audit showed that a little dithering hid any other difference, so are the weights, against the spread between two seeds. Spot checks no longer skip optimizers with hooks.
 
 **Test.** `tests/preflight/test_whole_optimizer.py::test_what_would_differ_from_the_plain_loop_is_refused`
 

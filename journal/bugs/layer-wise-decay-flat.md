@@ -6,7 +6,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** Each layer's list had only that layer.
 
-**Fix.** As for [layers that were never trained](layers-never-trained.md). A function that chooses by layer on purpose is told apart, since for the whole model it loses a setting that some layer has. That is a judgement from what the function does: one that tests whether any name in its list has some word is taken to choose by layer.
+**Fix.** As for [layers that were never trained](layers-never-trained.md). A function that chooses by layer on purpose is told apart, since for the whole model it loses a setting that some layer has. An independent audit showed that this alone let `any("lora" in name ...)` and a rate from `named[-1]` train by layer in silence. So the function must also go by the first name in its list, which is tried with each layer first, or else the whole model's optimizer must fail to update where the layers' do.
 
 **Test.** `tests/preflight/test_whole_optimizer.py::test_a_recipe_trains_as_in_the_plain_loop`, `tests/preflight/test_whole_optimizer.py::test_an_earlier_run_that_trained_wrongly_is_refused`, `tests/preflight/test_whole_optimizer.py::test_an_optimizer_may_choose_by_its_layer`
 

@@ -8,6 +8,10 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** Each real update is wrapped in fingerprints of the attributes, and whatever changes becomes part of the layer state (`numerics/optimizer_attributes.py`). The run stops if that cannot be saved. The preflight leaves out attributes that differ by worker and have no effect, and tries one resume at the real size.
 
+An independent audit found two faults. A timer that was first set after the preflight's trials was hashed, so replicas disagreed. Now only counts and tensors are hashed, and other attributes are saved beside them as notes
+(`test_replicas_agree_and_share_a_checkpoint_although_a_timer_starts_late`). The price is that a flipped bit in a note shows only when it acts on the weights. And a count in a global that acts late was accepted. The preflight now tries
+other values of it, as it does for a layer's counts (`tests/preflight/test_whole_optimizer.py::test_a_count_in_a_global_is_refused_if_it_would_act_late`). [Some counts remain out of reach](optimizer-counts-out-of-reach.md).
+
 **Test.** `tests/checkpoint/test_optimizer_state.py::test_a_new_or_a_used_optimizer_resumes_with_the_same_bits`, `tests/checkpoint/test_optimizer_state.py::test_the_run_stops_at_the_update_that_first_changes_what_cannot_be_saved`, `tests/checkpoint/test_optimizer_state.py::test_an_earlier_run_whose_checkpoints_lack_state_is_refused`
 
 **Cost.** Constant attributes are hashed twice in each update. An earlier run is refused if such an attribute has an effect.

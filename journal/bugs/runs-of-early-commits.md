@@ -1,15 +1,15 @@
-# A run from before commit eed2d49 may be refused by later versions
+# A run from before commit eed2d49 was refused by later versions
 
-Severity: lost work. Status: open.
+Severity: lost work. Status: fixed.
 
-**How it showed.** Run directories were written with two early commits, and resumed with this version. One from just before eed2d49 resumes, unless a layer has
-`get_extra_state`. One from just before 39609cd is refused with or without that. The refusal (exit 2) says that a layer "computes something else".
-`export` gave the weights of all four, and the commit that began a run still resumes it. Runs of 31758e7 and later resume: see `tests/golden/`.
+**How it showed.** Run directories were written with two early commits, and resumed with this version. One from just before eed2d49 was refused if a layer had
+`get_extra_state`, and one from just before 39609cd if its optimizer was Adam. The refusal (exit 2) said that a layer "computes something else".
 
-**Cause.** Those commits changed what goes into a layer's hash, and did not raise the format's number. So a directory does not say which hashes it has.
+**Cause.** Commit 27e7ea0 stopped sorting the optimizer's dictionaries, and eed2d49 began to save extra state. Both changed a layer's hash, and neither raised the format's number.
 
-**Fix.** None. Accepting the old hashes would mean guessing the commit. And a checkpoint without extra state is right only if that state never changed, which it does not record.
+**Fix.** The two older forms are now revisions -1 and 0 of the arithmetic. If a run that recorded revision 1 has other layer hashes than the preflight finds, `run`, `join` and `replay`
+try those two, and take one only if every layer's hash then matches. Such a run's checkpoints still lack extra state, so it is refused, or stops, if that state changes.
 
-**Test.** `tests/checkpoint/test_optimizer_state.py::test_a_checkpoint_from_before_extra_state_was_saved_loads`, which is expected to fail.
+**Test.** `tests/golden/test_golden.py::test_a_run_from_before_extra_state_was_saved_resumes`, `tests/checkpoint/test_optimizer_state.py::test_an_early_run_is_refused_if_its_extra_state_changes`
 
-**Cost.** None.
+**Cost.** Up to two more preflights for such a run, and before an edited job is refused in a run of revision 1. A run from before Unbroken had its own matrix product needs `UNBROKEN_PRODUCTS=stock`, as its refusal says.

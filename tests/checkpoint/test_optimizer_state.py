@@ -1,6 +1,7 @@
 """Whatever an optimizer or a layer keeps comes back from a checkpoint as it was, or else the job is refused."""
 
 import dataclasses
+import logging.config
 from itertools import islice
 from pathlib import Path
 from typing import Any
@@ -8,8 +9,11 @@ from typing import Any
 import pytest
 import torch
 
+from tests.support.harness import JOBS
 from tests.support.inprocess import load, planned
-from unbroken.checkpoint.shards import check_round_trip, read_tensors, serialise, write_shard
+from tests.support.preflight import outcomes
+from unbroken.checkpoint.manifest import is_complete
+from unbroken.checkpoint.shards import check_round_trip, read_tensors, serialise, share_of, write_shard
 from unbroken.checkpoint.store import open_store
 from unbroken.device.interface import default_device
 from unbroken.errors import Refused
@@ -17,7 +21,7 @@ from unbroken.job import Job
 from unbroken.numerics import reference
 from unbroken.numerics.digests import Digests
 from unbroken.numerics.model import Model, empty_model
-from unbroken.numerics.state import DTYPES, State
+from unbroken.numerics.state import DTYPES, State, flatten, read_json, write_json
 
 STEPS = 130
 SAVED = [
@@ -125,8 +129,50 @@ def test_a_type_that_no_shard_can_hold_is_refused_by_name(dtype: str) -> None:
         planned(load("recipes", buffer=dtype))
 
 
-@pytest.mark.xfail(raises=KeyError, reason="It is a known issue: journal/bugs/runs-of-early-commits.md.")
-def test_a_checkpoint_from_before_extra_state_was_saved_loads(tmp_path: Path) -> None:
-    reference.build_whole(model := empty_model(job := load("extras", forms="dict")))
-    saved = checkpoint(model, tmp_path)
-    restored(empty_model(job), {"0": {name: t for name, t in saved["0"].items() if "_extra_state" not in name}})
+def test_replicas_agree_and_share_a_checkpoint_although_a_timer_starts_late(tmp_path: Path) -> None:
+    job = planned(load("recipes", optimizer="a late timer", steps=STEPS))
+    replicas = [empty_model(job), empty_model(job)]
+    assert hashes(replicas[0], 0, 112) == hashes(replicas[1], 0, 112)
+    replicas[1].layer_states["1"].optimizer.padding = " " * 10_000
+    store, shards = open_store(str(tmp_path), make=True), []
+    for place, model in enumerate(replicas):
+        share = share_of({name: state.state() for name, state in model.layer_states.items()}, place, 2)
+        shards += [write_shard(store, f"{place}-{n}", *shard) for n, shard in enumerate(serialise(share))]
+    assert is_complete(replicas[0].digests(), shards)
+    resumed = restored(empty_model(job), checkpoint(replicas[0], tmp_path / "whole"))
+    assert resumed.layer_states["0"].optimizer.times == replicas[0].layer_states["0"].optimizer.times
+
+
+def plain(kind: str, name: str, *content: object) -> object:
+    return flatten({"@kind": kind, "name": name, "of": list(content)}, "", {})
+
+
+@pytest.mark.parametrize(
+    "forged",
+    [
+        {"dtype": "save"},
+        {"dtype": "os"},
+        plain("subclass", "logging.config.ConvertingDict()", {}),
+        {"items": [["log", "/home/user/.profile"]]},
+        "job.py",
+    ],
+    ids=str,
+)
+def test_a_forged_checkpoint_gives_an_optimizer_no_function_library_object_or_path(forged: object) -> None:
+    assert logging.config.ConvertingDict  # Loaded, as any library's class may be.
+    reference.build_whole(model := empty_model(planned(load("recipes", optimizer="a count"))))
+    state = model.layer_states["0"].state()
+    state["@0"] = write_json(read_json(state["@0"]) | {"attributes": [[0, "where", [forged]]]})
+    with pytest.raises(Refused, match=r"Unbroken never|does not define"):
+        model.layer_states["0"].load(state)
+
+
+def test_an_early_run_is_refused_if_its_extra_state_changes(monkeypatch: Any) -> None:
+    monkeypatch.setattr(default_device(), "revision", 0)
+    with pytest.raises(Refused, match="The extra state of layer 0 changes"):
+        planned(load("extras", forms="dict"))
+
+
+@pytest.mark.xfail(reason="It is a known issue: journal/bugs/optimizer-counts-out-of-reach.md.")
+def test_a_count_in_a_global_dictionary_of_optimizers_is_refused_at_the_start() -> None:
+    assert outcomes(JOBS / "late.py", {"": {"trap": "optimizer"}})[""][0] == 2

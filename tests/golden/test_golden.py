@@ -30,15 +30,19 @@ def test_a_pipeline_has_the_recorded_bits(name: str, tmp_path: Path) -> None:
 
 @pytest.fixture
 def old_run(tmp_path: Path) -> Path:
-    with tarfile.open(ARCHIVE) as archive:
+    return extracted(ARCHIVE, "run", tmp_path)
+
+
+def extracted(file: Path, name: str, tmp_path: Path) -> Path:
+    with tarfile.open(file) as archive:
         archive.extractall(tmp_path, filter="data")
     if list(platform.libc_ver()) != RECORDED["libc"]:
         # The preflight would refuse a C library that rounds differently, though this job does not depend on that.
-        path = tmp_path / "run" / "arithmetic.json"
+        path = tmp_path / name / "arithmetic.json"
         fingerprints = json.loads(path.read_text())
         del fingerprints["kernels"]["C maths library"]
         path.write_text(json.dumps(fingerprints))
-    return tmp_path / "run"
+    return tmp_path / name
 
 
 @pytest.mark.parametrize(("flags", "start"), [((), ARCHIVED_STEPS), (("--from-save", 2), 2)], ids=["newest", "older"])
@@ -49,3 +53,14 @@ def test_a_checkpoint_of_that_commit_resumes(old_run: Path, flags: tuple[object,
     recorded = RECORDED["examples"][ARCHIVED]
     assert results(resumed) == {f"step {step}": recorded[f"step {step}"] for step in range(start + 1, STEPS + 1)}
     unbroken("verify", old_run)
+
+
+@pytest.mark.parametrize("name", ["before-eed2d49", "before-39609cd"])
+def test_a_run_from_before_extra_state_was_saved_resumes(name: str, tmp_path: Path) -> None:
+    """The parents of those commits wrote the directories, and ended with this hash when they ran all 6 steps."""
+    directory, job = extracted(ARCHIVE.with_name("early.tar.xz"), name, tmp_path), ARCHIVE.with_name("early_job.py")
+    flags = "--set", "steps=6", "--arithmetic", "portable", "--workers", 2, "--json"
+    resumed = unbroken("run", job, "--dir", directory, *flags)
+    assert [event["step"] for event in resumed.all("restored")] == [3]
+    assert [event["hash"] for event in resumed.all("finished")] == ["7e7dc7f8e20331693266ca7af6e29bd7"]
+    unbroken("verify", directory)

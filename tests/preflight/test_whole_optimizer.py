@@ -1,10 +1,12 @@
 """The layers' optimizers together are the plain loop's one optimizer, or else the job is refused."""
 
+import dataclasses
 import re
 from pathlib import Path
 from typing import Any
 
 import pytest
+from torch import optim
 
 from tests.numerics.test_meaning import assert_plain
 from tests.support import plain_loop
@@ -28,12 +30,16 @@ NEED_THE_WHOLE_MODEL = [
     {"optimizer": "layer-wise decay, and twice the rate for biases"},
     {"optimizer": "a rate from the largest layer"},
     {"optimizer": "the top two layers"},
+    {"optimizer": "adapters, if there are any"},
+    {"optimizer": "a rate from the last name"},
+    {"optimizer": "a rate from the first size"},
 ]
 REFUSALS = [
     ({"optimizer": "clipping at a rate of 0", "schedule": "function"}, "SGD of layer 0 .* depends on the others"),
     ({"optimizer": "clipping at a high bound"}, "SGD of layer 0 .* depends on the others"),
     ({"optimizer": "blockwise"}, r"Blockwise of layer \d .* their number or order"),
     ({"optimizer": "a random block"}, r"RandomBlock of layer \d .* their number or order"),
+    ({"optimizer": "dithering and averaging"}, r"Dithering of layer \d .* their number or order"),
     ({"optimizer": "an empty list, and no whole model"}, "0.weight would never be trained"),
 ]
 
@@ -56,7 +62,7 @@ def test_muon_beside_adamw_trains_the_layers_that_have_nothing_for_muon() -> Non
     assert plain_loop.disagreements(train(job)[0], plain_loop.train(job), tolerance=100) == []
 
 
-@pytest.mark.parametrize("optimizer", ["plain", "only the head", "by name", "anchored"])
+@pytest.mark.parametrize("optimizer", ["plain", "only the head", "by name", "anchored", "dithering"])
 def test_other_jobs_keep_their_optimizers_and_their_earlier_runs(optimizer: str, monkeypatch: Any) -> None:
     monkeypatch.setattr(default_device(), "revision", 1)
     assert plan_of(planned(load("recipes", optimizer=optimizer, tied=optimizer == "plain"))).whole_model == ()
@@ -65,6 +71,22 @@ def test_other_jobs_keep_their_optimizers_and_their_earlier_runs(optimizer: str,
 def test_an_optimizer_may_choose_by_its_layer() -> None:
     job = load("scheduled", optimizer="by layer")
     assert plain_loop.disagreements(train(job)[0], plain_loop.train(job, each_layer=True)) == []
+
+
+def test_each_layer_keeps_its_optimizer_if_the_whole_model_s_could_not_update() -> None:
+    def sparse_if_any(named: list[tuple[str, Any]]) -> optim.Optimizer:
+        return (optim.SparseAdam if any(name.startswith("0.") for name, _ in named) else optim.Adam)(named)
+
+    job = dataclasses.replace(load("optimizers", only="SparseAdam"), optimizer=sparse_if_any)
+    job = dataclasses.replace(job, layers=[job.layers[0], load("optimizers", only="Adam").layers[1]], tied=[])
+    assert plain_loop.disagreements(train(job)[0], plain_loop.train(job, each_layer=True)) == []
+
+
+def test_a_count_in_a_global_is_refused_if_it_would_act_late() -> None:
+    cases = {name: {"optimizer": name} for name in ("a count in a global", "an idle count in a global")}
+    (status, message), idle = outcomes(path("recipes"), cases).values()
+    assert status == 2 and re.search("CountsInGlobal of layer 0 .* each update changes UPDATES", message), message
+    assert idle == (0, "")
 
 
 @pytest.mark.parametrize(("arguments", "message"), REFUSALS, ids=str)

@@ -30,7 +30,14 @@ from unbroken.checkpoint.manifest import describe_beyond_the_end
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.fingerprints import read_hashing
 from unbroken.checkpoint.records.logs import highest_term
-from unbroken.checkpoint.records.run import open_registered, read_status, register_run, with_run_revision
+from unbroken.checkpoint.records.run import (
+    open_registered,
+    read_bits,
+    read_status,
+    register_run,
+    with_early_revision,
+    with_run_revision,
+)
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.etcd import Etcd, EtcdAway
 from unbroken.comm.messages import first_term, term_of
@@ -41,6 +48,7 @@ from unbroken.coordinator.election import Candidacy, Election
 from unbroken.coordinator.registration import Registration
 from unbroken.errors import Refused, WentBack
 from unbroken.plan.planner import Planner
+from unbroken.preflight.fingerprint import BitsIdentity, PreflightResult
 from unbroken.preflight.profile import JobProfile
 
 _SETTLE_SECONDS = 0.5  # How long a new cluster waits for more hosts before its first layout.
@@ -84,6 +92,7 @@ def run_agent(
         if (file := retry(lambda: with_run_revision(settings.job, store))) != settings.job:  # The store came late.
             settings = replace(settings, job=file)
             preflight = checks.preflight_job(fork_client, settings)
+        settings, preflight = _as_the_run_began(settings, preflight, retry(lambda: read_bits(store)), fork_client)
         checker = CheckerRole(settings, preflight, sources)
         flag = settings.from_save
         if not retry(lambda: going_back.is_due(store, flag, settings.timeline)):
@@ -187,6 +196,15 @@ def _candidacy(
     return Candidacy(
         settings, credentials, profile, common, revision=0, term=term, started=started, settle=settle, owns_etcd=local
     )
+
+
+def _as_the_run_began(
+    settings: Settings, preflight: PreflightResult, bits: BitsIdentity | None, fork_client: ForkClient
+) -> tuple[Settings, PreflightResult]:
+    file, preflight = with_early_revision(
+        settings.job, preflight, bits, lambda file: checks.preflight_job(fork_client, replace(settings, job=file))
+    )
+    return replace(settings, job=file), preflight
 
 
 def _with_addresses(settings: Settings) -> Settings:

@@ -7,7 +7,7 @@ import msgspec
 
 from unbroken.comm.messages import SequenceNumber, Shard, timeline_of
 from unbroken.errors import Damaged
-from unbroken.numerics.digests import Digests, combine, digest, model_hash
+from unbroken.numerics.digests import Digests, digest, model_hash, state_hash
 
 LARGEST_MANIFEST = 256 << 20
 
@@ -69,7 +69,7 @@ def is_complete(layer_states: Mapping[str, Digests], shards: Iterable[Shard]) ->
         for name, tensors in shard.tensors.items():
             found.setdefault(name, {}).update(tensors)
     agreed = {name: digests.state for name, digests in layer_states.items()}
-    return {name: combine(tensors) for name, tensors in found.items()} == agreed
+    return {name: state_hash(tensors) for name, tensors in found.items()} == agreed
 
 
 def decode_manifest(data: bytes, step: int) -> Manifest:

@@ -13,7 +13,7 @@ from unbroken.comm.messages import Shard
 from unbroken.device.host import tensor_digest
 from unbroken.device.interface import get_device
 from unbroken.errors import Refused
-from unbroken.numerics.digests import digest
+from unbroken.numerics.digests import NOTES, digest
 from unbroken.numerics.names import describe_state
 from unbroken.numerics.state import DTYPES, EXTRA, State
 from unbroken.numerics.tensors import dense
@@ -31,6 +31,7 @@ def share_of(states: Mapping[str, State], place: int, writers: int) -> dict[str,
     """The tensors that the replica at index `place` writes, out of `writers` replicas. Shares are about equal."""
     share: dict[str, State] = {}
     sizes = {(owner, name): tensor.nbytes for owner, state in states.items() for name, tensor in state.items()}
+    sizes |= {key: 0 for key in sizes if key[1].startswith(NOTES)}  # Their sizes may differ by replica.
     loads = [0] * min(writers, max(_ENOUGH_WRITERS, sum(sizes.values()) // _SMALL_SHARE))
     for owner, name in sorted(sizes, key=lambda key: (-sizes[key], key)):  # Every replica must get the same order.
         lightest = loads.index(min(loads))

@@ -11,7 +11,9 @@ REVISION = 2
 """The revision of the arithmetic that a new run gets. A run keeps the revision that it began with, so a change that
 alters any job's bits needs a new revision, and must leave the older ones as they are.
 
-1. The first.
+-1. As 0, but an optimizer's dictionaries are saved in the order of their keys.
+0. As 1, but a module's extra state is not saved. Runs of these two recorded 1: see `EARLY_REVISIONS`.
+1. The first that had a number.
 2. NumPy's seed differs from PyTorch's.
    Gradients of float64 parameters below about 1e-292 keep their bits, and do not become 0.
    A batch keeps its `requires_grad`, and any sparse gradient stays sparse for an optimizer that can tell.
@@ -19,6 +21,8 @@ alters any job's bits needs a new revision, and must leave the older ones as the
    An optimizer's state includes its changed attributes and its containers' types. It gets a tied weight under the name
    in its earliest layer, and is a part of the whole model's optimizer where that makes a difference.
 """
+EARLY_REVISIONS = (0, -1)
+"""Only the hashes of its layers tell a run of these from one of revision 1."""
 
 
 class Arithmetic(msgspec.Struct, frozen=True):

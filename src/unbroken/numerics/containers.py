@@ -3,9 +3,11 @@
 A named tuple that came back from a checkpoint as a plain tuple would fail the first update after every resume.
 """
 
+import sys
 from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from enum import Enum
+from pathlib import Path
 from typing import Any
 
 import numpy
@@ -19,6 +21,7 @@ _KIND = "@kind"
 _SEQUENCES: dict[str, Any] = {"set": set, "frozenset": frozenset, "Size": torch.Size}
 _MAPPINGS: dict[str, Any] = {"dict": dict, "OrderedDict": OrderedDict, "Counter": Counter}
 _FACTORIES: dict[str, Any] = {"None": None} | {kind.__name__: kind for kind in (int, float, list, dict, set, deque)}
+_INSTALLED = {"site-packages", "dist-packages"}
 _MAX_DEPTH = 24
 """A container that is nested deeper than this is taken to hold itself."""
 
@@ -36,11 +39,15 @@ def to_plain(value: Any, stand_ins: Mapping[int, object], depth: int = 0) -> Any
     kind = type(value)
     if kind in SCALARS:
         return value
+    if kind is list and id(value) not in stand_ins and set(map(type, value)) <= SCALARS:  # It may be a long history.
+        return list(value)
     if id(value) in stand_ins or depth > _MAX_DEPTH:
         return stand_ins.get(id(value), Unsavable())
     match value:
         case Tensor(is_meta=True):  # Made for a stand-in: see planned_optimizer.py.
             return {_KIND: "meta", "of": list(value.shape), "dtype": value.dtype}
+        case numpy.generic() if value.dtype.kind in "biuf" and value.dtype.itemsize <= 8:
+            return {_KIND: "scalar", "of": value.item(), "type": value.dtype.name}
         case numpy.ndarray() | numpy.generic() if value.dtype.kind in "biufc" and value.dtype.itemsize <= 8:
             return {_KIND: "array" if isinstance(value, numpy.ndarray) else "number", "of": torch.tensor(value)}
         case Enum() if _is_findable(kind):
@@ -88,14 +95,16 @@ def _rebuild(fields: dict[str, Any], parameters: Sequence[Tensor]) -> Any:
             return parameters[content]
         case "meta":
             return torch.empty(content, dtype=fields["dtype"], device="meta")
+        case "scalar":
+            return numpy.dtype(fields["type"]).type(+content)  # The sign refuses anything but a number.
         case "array":
             return content.numpy()
         case "number":
             return content.numpy()[()]
         case "enum":
-            return _class_named(fields["name"], Enum)(*content)
+            return _class_named(fields["name"], _is_findable, Enum)(content[0])  # More arguments would make a class.
         case "subclass":
-            return _instance(_class_named(fields["name"], tuple, list, dict), content[:-1], content[-1])
+            return _instance(_class_named(fields["name"], _is_own_class, tuple, list, dict), content[:-1], content[-1])
         case "deque":
             return deque(content, fields["limit"])
         case "defaultdict":
@@ -109,7 +118,16 @@ def _rebuild(fields: dict[str, Any], parameters: Sequence[Tensor]) -> Any:
 def _is_own_class(kind: type) -> bool:
     """Whether it is derived from a built-in container, as a named tuple is, and not from one with a hidden state."""
     derived = kind not in (tuple, list, dict, Counter) and not issubclass(kind, OrderedDict | defaultdict)
-    return derived and _is_findable(kind)
+    return derived and _is_findable(kind) and _is_harmless(kind)
+
+
+def _is_harmless(kind: type) -> bool:
+    """Whether a stranger may choose an instance's contents. A library's dictionary may import what it is asked for."""
+    if issubclass(kind, tuple) and (hasattr(kind, "_fields") or kind.__module__ == "torch.return_types"):
+        return True
+    package = kind.__module__.partition(".")[0]
+    file = getattr(sys.modules.get(package), "__file__", None) or ""
+    return package not in sys.stdlib_module_names and not _INSTALLED & set(Path(file).parts)
 
 
 def _is_findable(kind: type) -> bool:
@@ -130,12 +148,12 @@ def _instance(kind: Any, items: list[Any], attributes: dict[str, Any]) -> Any:
     return made
 
 
-def _class_named(name: str, *bases: type) -> Any:
+def _class_named(name: str, is_allowed: Callable[[type], bool], *bases: type) -> Any:
     kinds = list(bases)
     for kind in kinds:
         kinds += type.__subclasses__(kind)
     for kind in reversed(kinds):  # The newest first, since a job file may have been loaded twice.
-        if _full_name(kind) == name:
+        if _full_name(kind) == name and is_allowed(kind):
             return kind
     raise Refused(f"The optimizer's state holds a {name}, which the job does not define. Define it outside `step`.")
 

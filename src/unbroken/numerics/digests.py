@@ -6,6 +6,9 @@ from typing import Any
 import msgspec
 import xxhash
 
+NOTES = "@notes."
+"""How the name of the one tensor begins that a layer state saves but does not hash. See optimizer_attributes.py."""
+
 
 class Digests(msgspec.Struct, frozen=True, array_like=True):
     """The hashes of one layer state."""
@@ -24,6 +27,11 @@ def digest(data: Any) -> str:
 def combine(named: Mapping[str, str]) -> str:
     """One hash for many named hashes, whatever order they were gathered in."""
     return digest(msgspec.json.encode(sorted(named.items())))
+
+
+def state_hash(tensors: Mapping[str, str]) -> str:
+    """`Digests.state`, from the hashes of a layer state's tensors. The notes must be there, but may hold anything."""
+    return combine({name: "" if name.startswith(NOTES) else hashed for name, hashed in tensors.items()})
 
 
 def model_hash(layer_states: Mapping[str, Digests]) -> str:

@@ -14,7 +14,7 @@ from torch.optim import Optimizer
 from unbroken.device.host import tensor_digest
 from unbroken.device.interface import Device, default_device
 from unbroken.numerics import fixed_point
-from unbroken.numerics.digests import Digests, combine
+from unbroken.numerics.digests import Digests, combine, state_hash
 from unbroken.numerics.extra_state import ExtraState
 from unbroken.numerics.optimizer_state import OptimizerState
 from unbroken.numerics.scheduler_state import SchedulerState
@@ -87,11 +87,11 @@ class LayerState:
         """The name of the tensor of JSON bytes that holds all state other than tensors."""
         return f"{EXTRA}{self.name}"
 
-    def state(self) -> State:
-        """The state as named tensors. These are the live tensors, not copies."""
+    def state(self, notes: bool = True) -> State:
+        """The state as named tensors, live and not copied. To hash it, pass `notes=False`, which leaves those empty."""
         tensors = self.extra_state.state() if self.extra_state else {}
         record: dict[str, Any] = {_SCALES: [trainable.scale for trainable in self.trainables]}
-        record |= self.optimizer_state.record(tensors) if self.optimizer_state else {"optimizers": []}
+        record |= self.optimizer_state.record(tensors, notes) if self.optimizer_state else {"optimizers": []}
         if self.scheduler:
             record["scheduler"] = self.scheduler.record(f"{self._json_name}.scheduler", tensors)
         tensors[self._json_name] = write_json(record)
@@ -129,10 +129,10 @@ class LayerState:
 
 def hash_states(layer_states: Collection[LayerState], device: Device) -> list[Digests]:
     """Hashes all of their tensors in one call of the device."""
-    states = [layer_state.state() for layer_state in layer_states]
+    states = [layer_state.state(notes=False) for layer_state in layer_states]
     flat = iter(device.hash_tensors([tensor for state in states for tensor in state.values()]))
     hashes = [{name: next(flat) for name in state} for state in states]
     return [
-        Digests(weights=combine({name: own[name] for name in layer_state.parameters}), state=combine(own))
+        Digests(weights=combine({name: own[name] for name in layer_state.parameters}), state=state_hash(own))
         for layer_state, own in zip(layer_states, hashes, strict=True)
     ]

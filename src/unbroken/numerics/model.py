@@ -79,7 +79,7 @@ class Model:
         sparse = {m.weight for m in module.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag) and m.sparse}
         layer_state = self._layer_state(str(index), own, sparse)
         layer_state.buffers = lambda: _buffers(module, index)
-        layer_state.extra_state = ExtraState(module, index, self.calls, self.device.torch_device)
+        layer_state.extra_state = ExtraState(module, index, self.calls, self.device.torch_device, self.device.revision)
         self.layer_states[layer_state.name], self.layers[index] = layer_state, module
 
     def keep(self, names: Collection[str]) -> None:

@@ -2,9 +2,13 @@
 
 They are found by comparing fingerprints around each real update, so neither a long period nor a large size hides one.
 An attribute that no update has changed is a constant, which the job makes again.
+
+One that first changes late may be a timer, which differs by worker. So only counts and tensors are hashed. The rest are
+the layer state's notes, which any replica may save. If a note acts on an update, the weights show any difference.
 """
 
 import random
+import re
 from collections import UserDict
 from collections.abc import Container, Iterable, Iterator, Mapping, MutableMapping, Sequence
 from contextlib import contextmanager
@@ -27,6 +31,9 @@ from unbroken.torch_private import OPTIMIZER_FLAGS
 Key = tuple[int, str]
 """The place of an attribute's owner, and the attribute's name."""
 _MISSING = Unsavable()
+_LARGEST_COUNT = 2**31
+_PATH = re.compile(r"^[/~.]|\.\./|\.(py|pyc|pth|sh|so)$")
+"""Such a string is never saved or restored. A writer of the store could choose the file that an optimizer logs to."""
 _NO_HELPERS = (type, Enum, Optimizer, nn.Module, Tensor, dict, list, tuple)
 
 
@@ -55,7 +62,7 @@ class OptimizerAttributes:
         return sorted(key for key in self.changed if self.label(key) not in self._unsaved)
 
     def can_save(self, key: Key) -> bool:
-        return can_flatten(to_plain(self.namespace(key).get(key[1]), self._stand_ins()))
+        return can_flatten(_without_path(to_plain(self.namespace(key).get(key[1]), self._stand_ins())))
 
     def fingerprints(self, skipped: Container[Key] = ()) -> dict[Key, object]:
         stand_ins = self._stand_ins()
@@ -71,21 +78,23 @@ class OptimizerAttributes:
         after = self.fingerprints(skipped)
         self.changed |= {key for key in {*before, *after} if before.get(key, _MISSING) != after.get(key, _MISSING)}
 
-    def record(self, name: str, tensors: State, owner: str) -> list[Any]:
-        """The changed attributes as JSON, with their tensors moved into `tensors`. `owner` is for messages."""
-        keys, record = self.saved(), []
+    def record(self, name: str, tensors: State, owner: str) -> tuple[list[Any], list[Any]]:
+        """The changed counts, and the notes, as JSON. Tensors are moved into `tensors`. `owner` is for messages."""
+        keys, record = self.saved(), list[Any]()
         stand_ins = self._stand_ins() if keys else {}
         for key in keys:
             held = [self.namespace(key)[key[1]]] if key[1] in self.namespace(key) else []  # It may have been deleted.
             try:
-                record.append([*key, flatten(to_plain(held, stand_ins), f"{name}.{key[0]}.{key[1]}", tensors)])
+                plain = _without_path(to_plain(held, stand_ins))
+                record.append([*key, flatten(plain, f"{name}.{key[0]}.{key[1]}", tensors)])
             except Refused:
                 raise Refused(
                     f"The optimizer of {owner} cannot be made exact: its update changes the attribute "
                     f"{self.label(key)}, which cannot be saved, so a checkpoint would lose it. Keep only tensors, "
-                    "numbers, strings, and lists or dictionaries of them there, and draw from the global generators."
+                    "numbers, strings other than paths, and lists or dictionaries of them there, and draw from the "
+                    "global generators."
                 ) from None
-        return record
+        return [one for one in record if _is_count(one[2])], [one for one in record if not _is_count(one[2])]
 
     def restore(self, record: list[Any], tensors: State, device: torch.device) -> None:
         for key in set(self.saved()) - {(place, name) for place, name, _ in record}:  # The record is an earlier state.
@@ -95,9 +104,11 @@ class OptimizerAttributes:
                 self._set(key, from_plain(plain, self._parameters), like=original)
         self.changed = set()
         for place, name, held in record:
+            if _holds_path(plain := unflatten(held, tensors, device)):
+                raise Refused(f"The checkpoint sets an optimizer's {name!r} to a path, which Unbroken never saves.")
             self.changed.add(key := (place, name))
             present = self.namespace(key).pop(name, None)
-            for value in from_plain(unflatten(held, tensors, device), self._parameters):
+            for value in from_plain(plain, self._parameters):
                 self._set(key, value, like=present)
 
     def _set(self, key: Key, value: Any, like: Any) -> None:
@@ -169,6 +180,22 @@ def _owners(optimizers: Sequence[Optimizer]) -> list[_Owner]:
 def _own_items(owner: _Owner) -> list[tuple[str, Any]]:
     elsewhere = ("state", "param_groups", *OPTIMIZER_FLAGS) if isinstance(owner.itself, Optimizer) else ()
     return [item for item in owner.attributes.items() if item[0] not in elsewhere]
+
+
+def _is_count(held: list[Any]) -> bool:
+    """A larger number is more likely a time in nanoseconds."""
+    return all(isinstance(value, int) and abs(value) < _LARGEST_COUNT for value in held)
+
+
+def _holds_path(plain: object) -> bool:
+    if isinstance(plain, dict | list | tuple):
+        items = _contents(plain)
+        return not set(map(type, items)) <= {int, float} and any(map(_holds_path, items))
+    return isinstance(plain, str) and _PATH.search(plain) is not None
+
+
+def _without_path(plain: object) -> object:
+    return Unsavable() if _holds_path(plain) else plain
 
 
 def _contents(value: Any) -> Iterable[object]:

@@ -9,9 +9,20 @@ from torch.optim import Optimizer
 
 from unbroken.errors import Refused
 from unbroken.numerics.containers import from_plain, references_to, to_plain
+from unbroken.numerics.digests import NOTES
 from unbroken.numerics.names import describe_state
 from unbroken.numerics.optimizer_attributes import OptimizerAttributes
-from unbroken.numerics.state import EXTRA, State, flatten, nested, savable, unflatten
+from unbroken.numerics.state import (
+    EXTRA,
+    State,
+    flatten,
+    nested,
+    read_json,
+    savable,
+    sort_dictionaries,
+    unflatten,
+    write_json,
+)
 
 _Members = list[list[tuple[int, list[int | None]]]]
 """For each group of each optimizer: a number, equal where optimizers share a group, and its parameters' places."""
@@ -59,8 +70,8 @@ class OptimizerState:
             latest = max(known.values(), default=0) + 1
             self._arrivals[place] = {key: known.get(key, latest) for key in optimizer.state}
 
-    def record(self, tensors: State) -> dict[str, Any]:
-        """The state as JSON, with its tensors moved into `tensors`."""
+    def record(self, tensors: State, notes: bool) -> dict[str, Any]:
+        """The state as JSON, with its tensors moved into `tensors`. `notes` is as in `LayerState.state`."""
         if self.attributes and optimizers_within(self._optimizers[0]) != self._optimizers:
             raise self._unsavable("it replaces or adds an optimizer that it holds", "Make them all in its constructor")
         record: dict[str, Any] = {"optimizers": [self._record(n, tensors) for n in range(len(self._optimizers))]}
@@ -70,8 +81,11 @@ class OptimizerState:
             record["members"] = members
         if self.attributes and self._complete:
             name = f"{EXTRA}{self._name}.attributes"
-            if attributes := self.attributes.record(name, tensors, describe_state(self._name)):
-                record["attributes"] = attributes
+            counts, others = self.attributes.record(name, tensors, describe_state(self._name))
+            record |= {"attributes": counts} if counts else {}
+            tensors[NOTES + self._name] = write_json(others if notes else [])
+        if self._revision < 0:
+            sort_dictionaries(record)
         return record
 
     def restore(self, record: dict[str, Any], tensors: State) -> None:
@@ -79,7 +93,8 @@ class OptimizerState:
         for place, saved in zip(range(len(self._optimizers)), record["optimizers"], strict=True):
             self._restore(place, saved, tensors)
         if self.attributes and self._complete:
-            self.attributes.restore(record.get("attributes", []), tensors, self._parameters[0].device)
+            attributes = [*record.get("attributes", []), *read_json(tensors[NOTES + self._name])]
+            self.attributes.restore(attributes, tensors, self._parameters[0].device)
 
     def _record(self, place: int, tensors: State) -> dict[str, Any]:
         optimizer, suffix = self._optimizers[place], "#" * place
@@ -95,7 +110,7 @@ class OptimizerState:
         if common:
             record["common"] = self._flatten(common, f"{prefix}.common", tensors)
         # A user's optimizer may iterate over `state`, which is in the order of the parameters' first gradients.
-        if self._complete or (self._revision < 2 and not is_stock(self._optimizers[0])):
+        if self._complete or (0 <= self._revision < 2 and not is_stock(self._optimizers[0])):
             record |= self._record_order(place, common)
         return record
 

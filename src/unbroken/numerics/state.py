@@ -84,6 +84,8 @@ def flatten(value: object, name: str, tensors: State) -> Any:
         case Tensor() if value.layout == torch.strided:
             tensors[name] = dense(storable(value, name))
             return {"tensor": name, "strides": tensors[name].stride(), "cpu": value.is_cpu}
+        case list() if set(map(type, value)) <= SCALARS:  # A shortcut for a long history of numbers.
+            return list(value)
         case list() | tuple():
             items = [flatten(item, f"{name}.{i}", tensors) for i, item in enumerate(value)]
             return items if isinstance(value, list) else {"tuple": items}
@@ -114,10 +116,20 @@ def unflatten(value: Any, tensors: State, device: torch.device) -> Any:
         case {"items": items}:
             return {key: unflatten(item, tensors, device) for key, item in items}
         case {"dtype": name}:
-            return getattr(torch, name)
+            if not isinstance(dtype := vars(torch).get(name), torch.dtype):  # It could name any function of PyTorch's.
+                raise Refused(f"The checkpoint has {name!r} in the place of a dtype, which Unbroken never writes.")
+            return dtype
         case list():
             return [unflatten(item, tensors, device) for item in value]
     return value
+
+
+def sort_dictionaries(flat: Any) -> None:
+    """Puts the items of every dictionary within a flattened value in the order of their keys."""
+    if isinstance(flat, dict) and "items" in flat:
+        flat["items"].sort(key=lambda item: str(item[0]))
+    for inner in flat.values() if isinstance(flat, dict) else flat if isinstance(flat, list) else ():
+        sort_dictionaries(inner)
 
 
 def savable(values: Mapping[str, Any]) -> dict[str, Any]:

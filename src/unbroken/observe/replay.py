@@ -9,7 +9,7 @@ from unbroken.checkpoint.catalog import check_checkpoint_exists, is_committed, r
 from unbroken.checkpoint.manifest import damaged, manifest_path
 from unbroken.checkpoint.records.in_doubt import valid_evidence, without_retracted
 from unbroken.checkpoint.records.logs import Evidence, read_evidence, read_terms
-from unbroken.checkpoint.records.run import RunRecord, read_bits
+from unbroken.checkpoint.records.run import RunRecord, read_bits, with_early_revision
 from unbroken.checkpoint.shards import read_layer_states
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Damaged, Refused
@@ -84,6 +84,7 @@ def _choose_start(checkpoints: list[int], number: int, from_save: int | None, on
 def _load_model(store: Store, run: RunRecord, file: JobFile, last: int, start: int) -> Model:
     """Loads the model as of step `start`. Refuses a changed job or processor, which would look like corruption."""
     preflight, bits = preflight_in_child(file), read_bits(store)
+    file, preflight = with_early_revision(file, preflight, bits, preflight_in_child)
     job = with_plan(open_job(file), preflight.optimizers)
     if differences := [
         *job_differences(run.job, preflight.job),

@@ -2,6 +2,7 @@
 
 import collections
 import enum
+import os
 import time
 from collections.abc import Callable
 from functools import partial
@@ -62,6 +63,54 @@ def decayed(named: Named, kind: Any = optim.SGD, biases: int = 1) -> optim.Optim
 def by_largest_layer(named: Named) -> optim.Optimizer:
     sizes = [sum(p.numel() for name, p in named if depth(name) == index) for index in range(4)]
     return optim.SGD(named, lr=1 / max(sizes))
+
+
+def adapters_if_any(named: Named) -> optim.Optimizer:
+    """As with LoRA: a model that has adapters trains only those, and faster."""
+    adapters = unnamed(named, lambda name: name == "1.bias")
+    return optim.SGD(adapters, lr=0.1) if adapters else optim.SGD(unnamed(named), lr=0.01)
+
+
+class Dithering(optim.SGD):
+    def __init__(self, named: Named, averages: bool) -> None:
+        super().__init__(named, lr=0.01)
+        self.averages = averages
+
+    def step(self) -> None:
+        for p in (parameters := self.param_groups[0]["params"]):
+            p.grad *= (1 + 1e-3 * torch.randn_like(p)) / (len(parameters) if self.averages else 1)
+        super().step()
+
+
+class Profiled(optim.SGD):
+    """Begins to time itself only after the preflight's trials have ended."""
+
+    updates = 0
+
+    def step(self) -> None:
+        began = time.perf_counter()
+        super().step()
+        self.updates += 1
+        if self.updates > 110:
+            self.times = {"last": time.time_ns(), "mean": numpy.mean([time.perf_counter() - began])}
+            self.padding = " " * (os.getpid() % 7 * 300)
+
+
+UPDATES = 0
+
+
+class CountsInGlobal(optim.SGD):
+    def __init__(self, named: Named, acts: bool) -> None:
+        super().__init__(named, lr=0.01)
+        self.acts = acts
+
+    @torch.no_grad()
+    def step(self) -> None:
+        global UPDATES
+        UPDATES += 1
+        for p in self.param_groups[0]["params"] if UPDATES % 10_007 == 0 else ():
+            p.mul_(0.9 if self.acts else 1.0)
+        super().step()
 
 
 def top_two(named: Named) -> optim.Optimizer:
@@ -245,6 +294,14 @@ OPTIMIZERS: dict[str, Callable[[Named], optim.Optimizer]] = {
     "layer-wise decay, and twice the rate for biases": partial(decayed, biases=2),
     "a rate from the largest layer": by_largest_layer,
     "the top two layers": top_two,
+    "adapters, if there are any": adapters_if_any,
+    "a rate from the last name": lambda named: optim.SGD(named, lr=0.1 / (1 + depth(named[-1][0]))),
+    "a rate from the first size": lambda named: optim.SGD(named, lr=1 / named[0][1].numel() / (1 + depth(named[0][0]))),
+    "dithering": partial(Dithering, averages=False),
+    "dithering and averaging": partial(Dithering, averages=True),
+    "a late timer": Profiled,
+    "a count in a global": partial(CountsInGlobal, acts=True),
+    "an idle count in a global": partial(CountsInGlobal, acts=False),
     "only the head": lambda named: optim.SGD(unnamed(named, lambda name: depth(name) == 3), lr=0.05),
     "an empty list, and no whole model": only_the_head,
     "by name": by_name,

@@ -33,7 +33,7 @@ from unbroken.numerics.planned_optimizer import plan_of, with_plan
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.checks import all_rates
 from unbroken.preflight.checks.comparison import allowed_uses, compare_with_probes, layer_groups
-from unbroken.preflight.checks.counters import check_counters
+from unbroken.preflight.checks.counters import check_counters, check_optimizer_counters
 from unbroken.preflight.checks.dataset import SAMPLING_SECONDS, check_examples, sample_examples
 from unbroken.preflight.checks.layers import check_no_modes
 from unbroken.preflight.checks.lr_schedules import check_learning_rate, check_rate_after_passes, learning_rates
@@ -76,7 +76,7 @@ def _preflight(job: Job, file: JobFile, call_timeout: float, memory: int) -> Pre
         similar = partial(_probe_similar, model, probes, last, memory)
         try:
             for probed in in_child(lambda: f"layer {len(probes)}", similar, _Probed, threads, call_timeout, log):
-                if probed.probe.counts:
+                if probed.probe.counts or probed.probe.has_own_optimizer:
                     counting[len(probes)] = last
                 last = probed
                 probes.append(last.probe)
@@ -95,8 +95,9 @@ def _preflight(job: Job, file: JobFile, call_timeout: float, memory: int) -> Pre
     examples = _hash_examples(model, threads, log)
     plain = loop_check.compare(layer_groups(model.job, probes, room))
     compare_with_probes(model.job, probes, plain)
+    plan = OptimizerPlan(whole_model, probes[-1].unsaved_attributes)
     for index, before in counting.items():
-        _try_counters(model.job, probes[: index + 1], before, threads, memory)
+        _try_counters(with_plan(job, plan), probes[: index + 1], before, threads, memory)
     check_learning_rate(model, rates := learning_rates(model))
     check_rate_after_passes(rates, [record.rate for record in plain])
     resident = loaded.rss - loaded.shared + _RUNTIME_BYTES + libraries + (len(code) - most_code) * BLOCK
@@ -104,7 +105,6 @@ def _preflight(job: Job, file: JobFile, call_timeout: float, memory: int) -> Pre
     profiled = assemble(model, file, probes, kernels, examples, rates, footprint)
     profile = msgspec.structs.replace(profiled.profile, allowed_uses=allowed_uses(probes, plain))
     hashes = _hash_rates(model, probes, threads)
-    plan = OptimizerPlan(whole_model, probes[-1].unsaved_attributes)
     return msgspec.structs.replace(
         profiled, profile=profile, code=code, call_times=log.close(), rates=hashes, optimizers=plan
     )
@@ -151,7 +151,11 @@ def _try_counters(job: Job, probes: list[LayerProbe], before: _Probed | None, th
         model = empty_model(job, log.announce)
         model.sparse_dims = probes[-1].sparse_dims
         inputs = frames.unpack(*before.samples[0], model.device.torch_device) if before else ()
-        check_counters(model, len(probes) - 1, inputs)
+        if probes[-1].has_own_optimizer:
+            check_optimizer_counters(model, len(probes) - 1)
+            model.keep(())
+        if probes[-1].counts:
+            check_counters(model, len(probes) - 1, inputs)
         yield None
 
     timeout = _COUNTER_SECONDS + _COUNTER_PASSES * probes[-1].profile.seconds

@@ -2,6 +2,7 @@
 
 import secrets
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Literal, TypeVar
 
 import msgspec
@@ -11,7 +12,8 @@ from unbroken.checkpoint.catalog import LARGEST_RECORD, RUN_RECORD, saved_steps
 from unbroken.checkpoint.records.logs import decoding
 from unbroken.checkpoint.store import Owner, Store, open_store
 from unbroken.comm.messages import timeline_of
-from unbroken.errors import Damaged, Refused
+from unbroken.device.arithmetic import EARLY_REVISIONS
+from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.events import LaidOut
 from unbroken.numerics.job_file import JobFile
 from unbroken.preflight.fingerprint import BitsIdentity, JobIdentity, PreflightResult, bits_differences, job_differences
@@ -90,6 +92,18 @@ def with_run_revision(file: JobFile, store: Store) -> JobFile:
     """
     run = read_run(store)
     return msgspec.structs.replace(file, revision=min(run.job.revision, file.revision)) if run else file
+
+
+def with_early_revision(
+    file: JobFile, found: PreflightResult, bits: BitsIdentity | None, preflight: Callable[[JobFile], PreflightResult]
+) -> tuple[JobFile, PreflightResult]:
+    """`file` and what its preflight `found`, or those of an early revision if only that gives the run's `bits`."""
+    if file.revision == 1 and bits and bits.layers != found.bits.layers:
+        for early in (msgspec.structs.replace(file, revision=revision) for revision in EARLY_REVISIONS):
+            with suppress(JobFailed, Refused):
+                if (result := preflight(early)).bits.layers == bits.layers:
+                    return early, result
+    return file, found
 
 
 def open_registered(location: str, run: str) -> Store:

@@ -1,9 +1,10 @@
-"""Refuses a layer that acts on a count of its calls, without waiting for the call on which it would.
+"""Refuses a layer or optimizer that acts on a count of its calls, without waiting for the call on which it would.
 
 Each process has its own count, which starts again at a resume. So a pass is run with other values of every number that
 a pass changes. A count that is only kept, or that decides when to log, changes no result and is allowed.
 """
 
+import inspect
 import itertools
 import math
 from collections.abc import Callable
@@ -17,8 +18,11 @@ import torch
 from torch import Tensor
 
 from unbroken.errors import JobFailed, Refused
+from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.model import Model
+from unbroken.numerics.optimizer_state import optimizers_within
 from unbroken.numerics.tensors import Tensors
+from unbroken.preflight.checks import optimizers as trials
 from unbroken.preflight.profiling.passes import LayerRunner, build_layer
 from unbroken.preflight.spot_checks.side_effects import items_of, reachable_state
 from unbroken.torch_private import backward_hooks
@@ -39,10 +43,15 @@ class _Number:
 
 def numbers(model: Model, index: int) -> dict[tuple[int, object], _Number]:
     """The numbers that a layer's pass can reach, with those of the data set and the loss if it calls them."""
-    job, found = model.job, {}
+    job = model.job
     roots: list[object] = [*model.layers[index].modules(), job.layers[index]]
     roots += map(backward_hooks, model.layers[index].parameters())
     roots += [job.dataset, job.collate, job.loss] if index in (0, len(job.layers) - 1) else []
+    return _numbers_within(roots)
+
+
+def _numbers_within(roots: list[object]) -> dict[tuple[int, object], _Number]:
+    found = {}
     with suppress(Exception):  # Any object of the job's may object to being looked at. The nearest come first.
         for holder in reachable_state(roots, filled=True):
             for key, item in items_of(holder):
@@ -61,24 +70,59 @@ def check_counters(model: Model, index: int, inputs: Tensors) -> None:
     build_layer(model, index)
     runner = LayerRunner(model, index, inputs)
     runner.update(runner.first().step)  # A gate that starts at zero could hide the effect.
-    before, expected = numbers(model, index), runner.again().digest
-    after = numbers(model, index)
+    if acting := _acting_counter(partial(numbers, model, index), lambda: runner.again().digest):
+        raise _acts_on(model, index, *acting)
+
+
+def check_optimizer_counters(model: Model, index: int) -> None:
+    """The same for the counts that a layer's updates change, and that no checkpoint has, such as a global."""
+    build_layer(model, index)
+    for state in [state for state in model.layer_states.values() if state.has_own_optimizer]:
+        for sparse in trials.kinds_of_gradient(state):
+            with suppress(JobFailed):
+                if acting := _acting_on_updates(model, trials.miniature(model, state), sparse):
+                    raise Refused(
+                        f"{trials.cannot_be_exact(state)}: each update changes {acting[0]}, which a checkpoint would "
+                        f"lose, and when that is {acting[1]} the update is another. Count in `state` or `param_groups`."
+                    )
+
+
+def _acting_on_updates(model: Model, trial: LayerState, sparse: bool) -> tuple[str, float] | None:
+    def update() -> object:
+        trial.load(saved)  # This overwrites every count that is saved.
+        trials.trial_update(model, trial, 1, sparse)
+        return trial.digests()
+
+    trials.trial_update(model, trial, 0, sparse)
+    saved = {name: tensor.clone() for name, tensor in trial.state().items()}
+    optimizers = optimizers_within(trial.optimizer)
+    roots: list[object] = [*(inspect.unwrap(type(one).step) for one in optimizers), *optimizers]
+    return _acting_counter(partial(_numbers_within, roots), update)
+
+
+def _acting_counter(
+    find: Callable[[], dict[tuple[int, object], _Number]], run: Callable[[], object]
+) -> tuple[str, float] | None:
+    """The name of a number that `run` changes, and a value of it with which `run` gives another result."""
+    before, expected = find(), run()
+    after = find()
     for key in changed(before, after)[:_MOST_COUNTERS]:
         counter = after[key]
-        for value in _telling_values(counter, counter.value - before[key].value, runner):
+        for value in _telling_values(counter, counter.value - before[key].value, run):
             with suppress(JobFailed, OverflowError, RuntimeError):  # The value may be out of its range.
                 counter.write(value)
-                if runner.again().digest != expected:
-                    raise _acts_on(model, index, counter.name, value)
+                if run() != expected:
+                    return counter.name, value
         counter.write(counter.value)
+    return None
 
 
-def _telling_values(counter: _Number, increment: float, runner: LayerRunner) -> list[float]:
+def _telling_values(counter: _Number, increment: float, run: Callable[[], object]) -> list[float]:
     """Values from which one pass reaches each number that the layer compares the counter with, or divides it by."""
     operands: set[float] = set()
     with suppress(JobFailed):
         counter.write(_spy(counter.value, operands))
-        runner.again()
+        run()
     targets = [*sorted(operands - {increment}, key=abs)[-_MOST_OPERANDS:], 0, _ROUND * increment]
     values = [target + offset for target in targets for offset in (-increment, 0, increment)]
     return [type(counter.value)(value) for value in dict.fromkeys(values) if math.isfinite(value)]

@@ -24,7 +24,8 @@ _LOSS_CALLS, _LOSS_SECONDS = 1024, 0.1
 
 
 def state_hashes(model: Model) -> dict[str, str]:
-    return {name: tensor_digest(t) for state in model.layer_states.values() for name, t in state.state().items()}
+    states = [state.state(notes=False) for state in model.layer_states.values()]
+    return {name: tensor_digest(tensor) for state in states for name, tensor in state.items()}
 
 
 def check_rebuild(model: Model, index: int, second_inputs: Tensors) -> str:

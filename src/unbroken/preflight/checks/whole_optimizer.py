@@ -2,7 +2,7 @@
 
 First their settings, on stand-ins with no memory. If those differ, each layer state is to get its part of the whole
 model's optimizer: see numerics/planned_optimizer.py. Then their updates, on miniatures. If those differ, the job is
-refused. A job whose `optimizer` chooses by layer has no meaning for the whole model, and is not compared.
+refused. A job is not compared if its `optimizer` goes by the first name in its list, or fails on the whole model.
 """
 
 import math
@@ -10,6 +10,7 @@ import random
 import time
 from collections.abc import Callable, Container, Mapping, Sequence
 from contextlib import suppress
+from itertools import product
 from typing import Any
 
 import msgspec
@@ -71,7 +72,7 @@ def check_whole_optimizer(model: Model, by_layer: Sequence[Specs]) -> tuple[Para
         return ()
     _check_old_names(model, specs, make, own)
     difference = None if whole is None else _first_difference(own, whole)
-    if whole is None or (_chooses_by_layer(specs, own, whole) and not _follows_sizes(model, specs, whole)):
+    if whole is None or (_loses_a_setting(specs, own, whole) and _chooses_by_layer(model, specs, make, own)):
         _check_none_is_forgotten(specs, whole)
         return ()
     if difference and model.device.revision < 2:
@@ -170,8 +171,8 @@ def _first_difference(own: _Settings, whole: _Settings) -> str | None:
     return None
 
 
-def _chooses_by_layer(specs: Specs, own: _Settings, whole: _Settings) -> bool:
-    """Whether `optimizer` tests which layer it got, as with `named[0]`, and so gives all one layer's settings.
+def _loses_a_setting(specs: Specs, own: _Settings, whole: _Settings) -> bool:
+    """Whether `optimizer` gives the whole model one layer's settings, as it does if it tests which layer it got.
 
     Then the whole model's optimizer is right for that layer, and lacks a setting that another layer has. Nor does it
     tell apart two parameters of one kind that the layers' optimizers treat alike.
@@ -187,12 +188,41 @@ def _chooses_by_layer(specs: Specs, own: _Settings, whole: _Settings) -> bool:
     return lost and any(spec.layer_state not in wrong for spec in specs) and all(len(s) == 1 for s in alike.values())
 
 
-def _follows_sizes(model: Model, specs: Specs, whole: _Settings) -> bool:
-    """Whether the settings come from the sizes of all parameters, in any order, as from the model's largest width."""
-    doubled = [msgspec.structs.replace(spec, shape=tuple(2 * size for size in spec.shape)) for spec in specs]
+def _chooses_by_layer(model: Model, specs: Specs, make: _Make, own: _Settings) -> bool:
+    """A test such as `any("lora" in name ...)` also loses a setting, but means something in the plain loop."""
+    by_first_name = _goes_by_the_first(model, specs, make, own) and not _follows_the_first_size(model, specs)
+    return by_first_name or any(_only_the_parts_update(model, specs, sparse) for sparse in (False, True))
+
+
+def _goes_by_the_first(model: Model, specs: Specs, make: _Make, own: _Settings) -> bool:
+    """Whether each layer state has its own settings in the whole model's optimizer, if only it comes first."""
+    for name in dict.fromkeys(spec.layer_state for spec in specs):
+        first = [spec for spec in specs if spec.layer_state == name]
+        with suppress(JobFailed):  # Its optimizer may refuse other layers' parameters, as Muon does.
+            whole = _whole_settings(model, [*first, *(spec for spec in specs if spec.layer_state != name)], make)
+            if whole and _first_difference(own, {spec.name: whole[spec.name] for spec in first}):
+                return False
+    return True
+
+
+def _follows_the_first_size(model: Model, specs: Specs) -> bool:
+    """Whether other layers' settings come from the size of the first parameter, as from the embedding's width."""
+    doubled = msgspec.structs.replace(specs[0], shape=tuple(2 * size for size in specs[0].shape))
     with suppress(JobFailed):
-        larger, backwards = (_whole_settings(model, other, stand_in) for other in (doubled, specs[::-1]))
-        return larger != whole and backwards == whole
+        usual, larger = (_whole_settings(model, [first, *specs[1:]], stand_in) for first in (specs[0], doubled))
+        others = [spec.name for spec in specs if spec.layer_state != doubled.layer_state]
+        return usual is not None and larger is not None and any(usual[name] != larger[name] for name in others)
+    return False
+
+
+def _only_the_parts_update(model: Model, specs: Specs, sparse: bool) -> bool:
+    """Whether the plain loop would fail, as with SparseAdam for dense gradients, while the layers' optimizers work."""
+    with suppress(JobFailed):
+        _Trial(model, _parts(model, specs, _miniature)).update(0, 1.0, sparse)
+        try:
+            _Trial(model, [_state(model, "0", specs, _miniature)]).update(0, 1.0, sparse)
+        except JobFailed:
+            return True
     return False
 
 
@@ -219,7 +249,8 @@ def _check_old_names(model: Model, specs: Specs, make: _Make, own: _Settings) ->
 def _trained_wrongly(reason: str) -> Refused:
     return Refused(
         f"This run was begun by a version of Unbroken that did not train it as the plain loop does: {reason}. "
-        "Begin a new run in another --dir, which trains it rightly. `unbroken export` gives this run's weights."
+        "Begin a new run in another --dir, which trains it rightly. `unbroken export` gives this run's weights. "
+        "If you meant each layer to have those settings, make `optimizer` choose by each parameter's name, and resume."
     )
 
 
@@ -230,6 +261,7 @@ class _Trial:
     """Optimizers over miniatures of all parameters, whose gradients depend only on their names and the step."""
 
     def __init__(self, model: Model, states: Sequence[LayerState], noise: float = 0.0) -> None:
+        """With `noise`, the gradients differ by that share, and the updates draw other random numbers."""
         self._model, self._noise, self.states = model, noise, [trials.with_trial_rates(state) for state in states]
         self.weights = {t.name: t.parameter.detach() for state in states for t in state.trainables}
         self._start = {name: _wide(weight) for name, weight in self.weights.items()}
@@ -240,9 +272,10 @@ class _Trial:
     def update(self, step: int, size: float, sparse: bool) -> None:
         for state in (state for state in self.states if state.optimizer is not None):
             before = {trainable.name: trainable.parameter.detach().clone() for trainable in state.trainables}
-            with self._model.calls("", "", "check", step, state.name):
+            seed = "check", step, f"{state.name} {self._noise}"
+            with self._model.calls("", "", *seed):
                 untouched = _draws()
-            with self._model.calls(f"the update of {describe_state(state.name)}", "", "check", step, state.name):
+            with self._model.calls(f"the update of {describe_state(state.name)}", "", *seed):
                 for trainable in state.trainables:
                     values = _random(key := f"{trainable.name} {step}", trainable.parameter.shape)
                     values *= 1 + self._noise * values.mul(100).sin()
@@ -290,14 +323,17 @@ def _compare_updates(model: Model, specs: Specs, from_whole: bool, sparse: bool)
                 trial.update(done, size, sparse)
             done += 1
         share, name = expected.distance(got)
-        if expected.is_random or got.is_random:  # They draw other numbers, but must move as many parameters.
+        is_random = expected.is_random or got.is_random
+        if differs := share > _LEAST_DIFFERENCE:
+            again = [_Trial(model, [_state(model, "1", specs, _miniature)], _NOISE)]
+            again += [_Trial(cut, _parts(cut, specs, _miniature), _NOISE)] if is_random else []
+            for step, trial in product(range(done), again):
+                trial.update(step, size, sparse)
+            spread = max(first.distance(second)[0] for first, second in zip((expected, got), again, strict=False))
+            differs = share > _NOISE_FACTOR * spread
+        if is_random and not differs:  # Their draws may hide a difference, but they must move as many parameters.
             fewer, more = sorted((expected.moves, got.moves))
             differs = more > 1.25 * fewer and more - fewer > 5 * math.sqrt(more)
-        elif differs := share > _LEAST_DIFFERENCE:
-            noisy = _Trial(model, [_state(model, "1", specs, _miniature)], _NOISE)
-            for step in range(done):
-                noisy.update(step, size, sparse)
-            differs = share > _NOISE_FACTOR * expected.distance(noisy)[0]
         if differs:
             state = next(state for state in parts if name in state.parameters)
             raise Refused(

@@ -81,6 +81,8 @@ class LayerProbe(msgspec.Struct, frozen=True):
     """`JobProfile.sparse_dims`, for this layer and all earlier ones."""
     counts: bool = False
     """Whether a pass changes a number that it can reach. If so, `check_counters` must be run."""
+    has_own_optimizer: bool = False
+    """Whether `check_optimizer_counters` must be run."""
 
 
 def probe_layer(
@@ -175,6 +177,7 @@ def _probe(
         schedules=scheduler_hashes(model, states, known={kind for probe in earlier for kind in probe.schedules}),
         sparse_dims=dict(model.sparse_dims),
         counts=not typical and _check_updated(model, index, runner, (inputs, second_inputs)),
+        has_own_optimizer=not typical and any(state.has_own_optimizer for state in states),
     )
     return probe, (first.outputs, second_outputs)
 
