@@ -5,10 +5,12 @@ The rest has no public counterpart and exactness depends on it, so `check_versio
 """
 
 import ctypes
+import sys
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from datetime import timedelta
 from operator import attrgetter
+from types import FrameType
 from typing import Any
 
 import torch
@@ -108,6 +110,26 @@ def active_modes() -> dict[str, bool]:
 
 def disable_torchscript_profiling() -> None:
     torch._C._set_graph_executor_optimize(False)
+
+
+def needs_compiler(run: Callable[[], object]) -> bool:
+    """Calls `run` with `torch.compile` turned off. True if it would have used that, and then its errors are dropped."""
+    found, earlier = False, sys.getprofile()
+
+    def watch(frame: FrameType, *_: object) -> None:
+        nonlocal found
+        found |= frame.f_code.co_name == "compile_wrapper"
+
+    with torch.compiler.set_stance("force_eager"):
+        sys.setprofile(watch)
+        try:
+            run()
+        except Exception:
+            if not found:
+                raise
+        finally:
+            sys.setprofile(earlier)
+    return found
 
 
 def gloo_options(device: Any, threads: int, timeout: timedelta) -> Any:

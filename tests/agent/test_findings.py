@@ -4,26 +4,34 @@ import os
 import signal
 import socket
 import subprocess
-from collections.abc import Iterator
+import threading
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
 import psutil
 import pytest
 import zmq
 
-from tests.support.harness import JOBS, Command, sets
+from tests.simulation.store import Files
+from tests.support.harness import JOBS, PATIENCE, Command, sets
 from tests.support.servers import eventually
 from unbroken.agent.fork_client import Child
 from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
+from unbroken.agent.spot_checks.marking import Marker
+from unbroken.agent.supervisor import Supervisor
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.store import open_store
+from unbroken.comm.messages import Finding
 from unbroken.comm.sample_files import new_file
-from unbroken.comm.settings import CHECK_LAG, CHECK_SECONDS, Cadence, Settings
+from unbroken.comm.settings import CHECK_LAG, CHECK_SECONDS, KEPT, Cadence, Settings
 from unbroken.comm.sockets import encode
 from unbroken.comm.spot_checks import SpotCheck, SpotCheckResult, UpdateKept, receive_with_file, send_with_file
 from unbroken.device.arithmetic import Arithmetic
+from unbroken.errors import JobFailed
+from unbroken.events import Failed
 from unbroken.numerics.job_file import JobFile
 from unbroken.plan.layout import LayoutConfig
 
@@ -105,6 +113,37 @@ def test_a_layer_that_always_raises_is_reported_although_another_passes(host: Ho
     assert "layer 0" in warning and "AttributeError" in warning
 
 
+def exiting(host: Host, record: Callable[[Finding, int], Failed], tick: Callable[[], None]) -> Supervisor:
+    """A real supervisor, whose run has ended with the steps from 401 in doubt. `tick` stands for its main loop."""
+    signals = Mock(received=0, has_waited=lambda _: bool(signals.received))
+    candidacy, marker = Mock(settings=Mock(deadline=0.01, stop_timeout=0.0)), Marker(record, host.warnings.append)
+    workers, client = Mock(children=[]), Mock(candidates=[], connections=Mock(in_use=False))
+    supervisor = Supervisor(candidacy, workers, host.checkers, client, Mock(), signals, None, Mock(), marker)
+    supervisor._tick, supervisor._step = tick, 500
+    supervisor._handle_event(Failed(0.0, "Then resume with --from-save 400.", 1, (401, 501)))
+    return supervisor
+
+
+def test_a_host_answers_a_check_from_before_the_steps_in_doubt_before_it_exits(host: Host) -> None:
+    host.submit(SpotCheck(0, 290, worker="a-1-0-0"))
+    wider = Failed(0.0, "Then resume with --from-save 200.", 1, (207, 501))
+    with pytest.raises(JobFailed, match="--from-save 200"):
+        exiting(host, lambda *_: wider, lambda: host.answer(difference="output 0")).run()
+
+
+@pytest.mark.parametrize(("step", "message"), [(290, "--from-save of at most 206"), (490, "--from-save 400")])
+def test_a_host_does_not_drop_a_finding_that_would_widen_the_mark(host: Host, step: int, message: str) -> None:
+    def record(*_: object) -> Failed:
+        supervisor.signals.received = signal.SIGTERM
+        threading.Event().wait(PATIENCE)  # The store hangs.
+        return Failed(0.0, "", 1)
+
+    host.submit(SpotCheck(0, step, worker="a-1-0-0"))
+    host.answer(difference="output 0")
+    with pytest.raises(JobFailed, match=message):
+        (supervisor := exiting(host, record, lambda: None)).run()
+
+
 def train(folder: Path, *flags: object) -> Command:
     job = JOBS / "failing_machine.py", *sets(folder=str(folder))
     return Command("run", *job, "--dir", folder / "run", "--json", "--workers", 1, "--save-every", 5, *flags)
@@ -138,6 +177,22 @@ def test_a_run_with_a_finding_waits_for_the_store_unless_it_is_stopped(tmp_path:
         else:
             (tmp_path / "away").rename(tmp_path / "run")
             assert "--from-save" in run.wait(1).errors and in_doubt.marked(open_store(str(tmp_path / "run")))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing that outlives the host can be written.")
+def test_a_finding_outlives_a_stop_while_the_store_is_away(host: Host) -> None:
+    files = Files()
+
+    def record(finding: Finding, reached: int) -> Failed:
+        supervisor.signals.received = signal.SIGTERM
+        threading.Event().wait(PATIENCE)
+        return in_doubt.record(files, finding, reached, 1000, KEPT)
+
+    host.submit(SpotCheck(0, 290, worker="a-1-0-0"))
+    host.answer(difference="output 0")
+    with pytest.raises(JobFailed, match="the store could not be told"):
+        (supervisor := exiting(host, record, lambda: None)).run()
+    assert in_doubt.marked(files)
 
 
 def test_a_wrong_evaluation_stops_the_run(tmp_path: Path) -> None:

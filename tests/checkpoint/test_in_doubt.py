@@ -3,6 +3,7 @@
 import queue
 import threading
 from collections.abc import Callable
+from functools import partial
 from itertools import accumulate
 
 import pytest
@@ -17,7 +18,7 @@ from tests.support.harness import PATIENCE
 from unbroken.agent import going_back
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.records import in_doubt
-from unbroken.comm.messages import Finding, HostChecks
+from unbroken.comm.messages import Finding, HostChecks, OpenChecks
 from unbroken.comm.settings import CHECK_LAG, DOUBT_STEPS, KEPT
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, MarkInDoubt
 from unbroken.coordinator.storage_thread import StorageThread
@@ -43,6 +44,23 @@ def test_the_doubt_of_a_late_answer_is_counted_from_its_sample_and_widens_an_ear
     )
 
 
+def test_a_slow_write_does_not_undo_a_wider_mark() -> None:
+    save(files := Files(), 0, 100, 200, 300, 400, 500)
+    record(files, 505, 510)
+    put, create = files.put, files.create
+
+    def overtaken(write: Callable[[str, bytes], object], path: str, data: bytes) -> object:
+        """Another host marks an older finding just before the first write that would take effect."""
+        if write == put or path not in files.data:
+            files.put, files.create = put, create
+            record(files, 290, 510)
+        return write(path, data)
+
+    files.put, files.create = partial(overtaken, put), partial(overtaken, create)
+    assert record(files, 505, 512).in_doubt == (207, 513)
+    assert (marked := in_doubt.marked(files)) and marked.in_doubt == (207, 513) and in_doubt.advises(marked, 200)
+
+
 @pytest.mark.parametrize(("step", "timeline", "advised"), [(220, 1, 200), (190, 0, 100)])
 def test_going_back_to_an_old_checkpoint_keeps_it_beyond_doubt_unless_a_sample_says_otherwise(
     step: int, timeline: int, advised: int
@@ -63,6 +81,52 @@ def test_a_checkpoint_from_before_an_open_check_is_kept(gaps: list[int], opened:
     for step in steps[opened:]:
         kept = catalog.to_keep([*kept, step], keep, horizon)
         assert len(kept) <= keep and kept[-1] == step and max(safe, default=step) in kept
+
+
+class Pruning:
+    """A run that saves every 50 steps, and whose steps take 10 s. It prunes as its coordinator says."""
+
+    def __init__(self) -> None:
+        self.machine, self.step = CoordinatorHarness().machine, 0
+        self.kept: list[int] = []
+
+    def train(self, steps: int, each_step: Callable[[int], object] = lambda _: None) -> None:
+        for _ in range(steps):
+            self.step += 1
+            self.machine.out.wall = 10.0 * self.step
+            each_step(self.step)
+            if self.step % 50 == 0:
+                self.kept = catalog.to_keep([*self.kept, self.step], KEPT, self.machine.open_checks.horizon(self.step))
+
+    def advice(self, step: int) -> int:
+        return max((saved for saved in self.kept if saved <= step - DOUBT_STEPS), default=0)
+
+
+def test_the_kept_checkpoints_move_on_although_a_checker_is_always_late() -> None:
+    (run := Pruning()).train(5000, lambda step: run.machine.hear_checks("a", HostChecks(step + 8, late=True), 0))
+    assert run.advice(run.step) >= run.step - 3 * DOUBT_STEPS
+
+
+def test_the_kept_checkpoints_move_on_although_hosts_are_lost_all_the_time() -> None:
+    (run := Pruning()).train(5000, lambda step: run.machine.open_checks.left([f"h{step}-0-0"], step))
+    assert run.advice(run.step - 350) >= run.step - 3 * 360 and len(run.machine.open_checks.current()) == 360
+
+
+def test_an_earlier_coordinator_s_clock_does_not_prolong_the_wait_for_a_host() -> None:
+    (run := Pruning()).machine.open_checks.add([OpenChecks("a", 1, since=1e9)])
+    run.train(400)
+    assert not run.machine.open_checks.current()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A silent host cannot be told from a dead one.")
+@pytest.mark.parametrize("restarts", [False, True], ids=["after an hour", "after a restart of the others"])
+def test_a_checkpoint_is_left_for_the_finding_of_a_host_that_was_long_silent(restarts: bool) -> None:
+    (run := Pruning()).train(1000)
+    run.machine.open_checks.left(["a-0-0"], run.step)
+    if restarts:
+        run.machine = CoordinatorHarness().machine
+    run.train(300 if restarts else 1000)
+    assert run.advice(1000)
 
 
 class Storage:

@@ -1,8 +1,10 @@
 """What a spot check compares, with the worker and the checker in one process."""
 
+from collections.abc import Callable
 from dataclasses import replace
 
 import pytest
+import torch
 
 from tests.worker.test_trainer import JOB
 from unbroken import Job
@@ -47,6 +49,25 @@ def test_an_evaluation_is_compared(layer: int) -> None:
     assert not difference(job, model, sampler, layer, held_out=True)
     other = replace(job, eval_dataset=[(x + 1, y + 1) for x, y in JOB.dataset])
     assert "in the evaluation of step 1" in difference(other, model, sampler, layer, held_out=True)
+
+
+def test_checking_an_evaluation_does_not_use_up_the_compiler_s_variants() -> None:
+    """Past its limit the compiler falls back to eager mode, with other bits. A checker reaches that first."""
+    graphs = []
+
+    def backend(graph: torch.fx.GraphModule, _: object) -> Callable[..., object]:
+        graphs.append(graph)
+        return lambda *inputs: [output + 1e-3 for output in graph(*inputs)]
+
+    def compiled() -> torch.nn.Module:
+        (layer := JOB.layers[0]()).register_forward_hook(lambda *call: double(call[-1]))
+        return layer
+
+    double = torch.compile(lambda x: 2 * x, backend=backend)
+    job = replace(JOB, layers=[compiled, JOB.layers[1]], eval_dataset=JOB.dataset, eval_every=1)
+    Evaluation(model := built(job), 1, sampler := Sampler({0: 0})).forward(range(2), 0)
+    double = torch.compile(lambda x: x * 2, backend=backend)  # As in another process.
+    assert not difference(job, model, sampler, 0, held_out=True) and len(graphs) == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A micro-batch that is not sampled has no witness.")

@@ -89,8 +89,9 @@ class Supervisor:
             self._await_mark()
             raise
         self._await_mark()
-        if self.marker.marked:
-            self._handle_event(self.marker.marked)
+        if marked := self.marker.marked:
+            self._handle_event(marked)
+            self._ended = min(self._ended, marked, key=_first_in_doubt)  # This host may have widened the mark.
         if isinstance(self._ended, events.Failed):
             raise error_for(self._ended.status, self._ended.message)
         return 0 if self._ended else 128 + self.signals.received
@@ -124,8 +125,12 @@ class Supervisor:
     def _finish_checks(self) -> None:
         """Waits for the checkers' last answers. A failed check must be marked, and should be the run's last event."""
         limit = math.inf if self.signals.received else CHECK_SECONDS
-        self._run_until(lambda: self._in_doubt or self.checkers.hurry() or self._out_of_time, limit)
-        if self.checkers.state.due and not self._in_doubt:
+
+        def is_moot() -> bool:
+            return self._doubts_as_far_as(self.checkers.state.due)
+
+        self._run_until(lambda: is_moot() or self.checkers.hurry() or self._out_of_time, limit)
+        if self.checkers.state.due and not is_moot():
             self.feed.warn("Exiting before the last spot checks have an answer, so a wrong result could go unnoticed.")
         self.marker.take(self.checkers.finding, self._step)
         self._run_until(lambda: bool(self._ended or self._out_of_time or not self.marker.finding))
@@ -134,21 +139,24 @@ class Supervisor:
         """Only a signal lets this host exit with a finding that the store lacks, and only after --stop-timeout."""
         self.checkers.decide_disputes(math.inf)
         self.marker.take(self.checkers.finding, self._step)
-        # If the run has ended in doubt, the store has a mark, which this host's finding could only widen.
-        until = time.monotonic() + (self._deadline if self._in_doubt else math.inf)
+        if not (finding := self.marker.finding):
+            return
+        is_known = isinstance(self._ended, events.Failed) and finding.message in self._ended.message
+        is_covered = is_known or self._doubts_as_far_as(finding.due)
+        until = time.monotonic() + (self._deadline if is_covered else math.inf)
         at_least = time.monotonic() + _MARK_SECONDS
         while self.marker.is_owed and time.monotonic() < (at_least if self._out_of_time else until):
             time.sleep(0.02)
-        if self.marker.is_owed and (finding := self.marker.finding) and not self._in_doubt:
+        if self.marker.is_owed and not is_covered:
             safe = max(min(finding.due, max(finding.step, self._step)) - DOUBT_STEPS, 0)
             raise JobFailed(
                 f"A spot check failed, and the store could not be told within --stop-timeout: {finding.message} "
                 f"Nothing may stop a plain resume, so be sure to resume with a --from-save of at most {safe}."
             )
 
-    @property
-    def _in_doubt(self) -> bool:
-        return isinstance(self._ended, events.Failed) and self._ended.in_doubt is not None
+    def _doubts_as_far_as(self, due: int) -> bool:
+        """Whether the run has ended with a mark that a check which is `due` at that step could not widen."""
+        return _first_in_doubt(self._ended) <= max(due - DOUBT_STEPS + 1, 1)
 
     @property
     def _out_of_time(self) -> bool:
@@ -210,7 +218,7 @@ class Supervisor:
         return max(min(_IDLE_TICK_FACTOR * tick, until_heartbeat), tick) if idle else tick
 
     def _handle_event(self, event: events.Event) -> None:
-        overrules = isinstance(event, events.Failed) and event.in_doubt and not self._in_doubt
+        overrules = _first_in_doubt(event) < _first_in_doubt(self._ended) == math.inf
         if (self._ended and not overrules) or (self.signals.received and isinstance(event, events.Paused)):
             return  # A host that is leaving does not wait for workers to join.
         self.feed.put(event)
@@ -226,3 +234,7 @@ class Supervisor:
         job, steps, workers = self.candidacy.job, self.candidacy.profile.steps, len(self.workers.children)
         heartbeat = HostHeartbeat(self.workers.name, job, steps, workers, self.client.seen, tuple(incidents))
         self.client.connections.send(replace(heartbeat, checks=self._checks), now)
+
+
+def _first_in_doubt(event: events.Event | None) -> float:
+    return event.in_doubt[0] if isinstance(event, events.Failed) and event.in_doubt else math.inf

@@ -307,7 +307,7 @@ class CommitProtocol:
         membership.give_up(membership.awaited if state is None or membership.is_large_run else rendezvous.overdue())
         if agreement.dissenters:
             return self._discard_state(agreement.dissenters)
-        if state and self.recovery.awaits_history(self.round.state_hashes(), state):
+        if state and self.recovery.awaits_history(self.round.reports(), state):
             return None
         if state:
             self._publish(state)

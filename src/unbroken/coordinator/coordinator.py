@@ -284,6 +284,7 @@ class Coordinator:
         self.log.earlier, profile = recorded, self.config.profile
         self.commit.owes_evaluation = bool(profile.held_out) and profile.steps == saved not in recorded.evaluations
         self.recovery.condemn(recorded.condemned)
+        self.commit.halt_for(self.recovery.adopted_wrong_state())
 
     def found(self, checkpoint: Manifest | UnbrokenError | None) -> None:
         restore, steps = self.recovery.restore, self.config.profile.steps

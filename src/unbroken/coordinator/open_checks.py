@@ -19,23 +19,29 @@ class OpenCheckTracker:
     def __init__(self, deadline: float, membership: Membership, out: EffectQueue) -> None:
         self._deadline, self._membership, self._out = deadline, membership, out
         self._hosts: dict[str, OpenChecks] = {}
+        """The hosts that have left a layout, or that an earlier coordinator waited for."""
+        self._late: dict[str, OpenChecks] = {}
+        """The hosts whose last heartbeat showed a late check. An entry moves on with the host's answers."""
         self._busy_at: dict[str, float] = {}
-        """For those of `_hosts` whose last heartbeat showed an open check, when that came."""
+        """For the hosts of both kinds whose last heartbeat showed such a check, when that came."""
 
     def current(self) -> tuple[OpenChecks, ...]:
         """Workers remember these for the next coordinator."""
         long_ago = self._out.wall - _PATIENCE_SECONDS
         self._hosts = {host: entry for host, entry in self._hosts.items() if entry.since > long_ago}
-        return tuple(self._hosts.values())
+        self._late = {host: entry for host, entry in self._late.items() if entry.since > long_ago}
+        return (*self._hosts.values(), *self._late.values())
 
     def horizon(self, step: int) -> int:
         """The earliest step from which a finding could count its doubt back, if the layout's workers are at `step`."""
         return min([step, *(entry.step for entry in self.current())])
 
     def add(self, entries: Iterable[OpenChecks]) -> None:
-        for entry in entries:
+        now = self._out.wall
+        for entry in (entry for entry in entries if entry.since > now - _PATIENCE_SECONDS):
             known = self._hosts.get(entry.host, entry)
-            self._hosts[entry.host] = OpenChecks(entry.host, min(entry.step, known.step), max(entry.since, known.since))
+            since = min(max(entry.since, known.since), now)  # An earlier coordinator's clock may have been ahead.
+            self._hosts[entry.host] = OpenChecks(entry.host, min(entry.step, known.step), since)
 
     def left(self, workers: Iterable[str], step: int) -> None:
         """The run goes on from `step` without these workers."""
@@ -44,15 +50,16 @@ class OpenCheckTracker:
     def hear(self, host: str, checks: HostChecks, workers: int) -> None:
         """Takes a host's heartbeat, with the number of its worker processes."""
         self._busy_at.pop(host, None)
+        self._late.pop(host, None)
         if checks.late:
-            self.add([OpenChecks(host, checks.due, self._out.wall)])
+            self._late[host], self._busy_at[host] = OpenChecks(host, checks.due, self._out.wall), self._membership.now
         if (entry := self._hosts.get(host)) is None:
             return
         # A worker that is frozen may still have a sample to submit.
         responsive = sum(
             host_of(worker) == host for worker in self._membership.live.keys() - self._membership.suspected
         )
-        if checks.late or 0 < checks.due <= entry.step + CHECK_PERIOD:
+        if 0 < checks.due <= entry.step + CHECK_PERIOD:
             self._busy_at[host] = self._membership.now
         elif responsive >= workers:
             del self._hosts[host]

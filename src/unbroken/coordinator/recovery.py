@@ -53,6 +53,11 @@ def agree(names: Sequence[str], reported: Mapping[str, m.StateHashes], known: m.
     return Agreement(None if latest is None else m.StateHashes(latest, agreed[latest]), tuple(sorted(dissenters)))
 
 
+def _renewed_in(inventory: m.Inventory) -> int:
+    """The last generation in which the worker had no state, or one that a coordinator had accepted."""
+    return max(inventory.stateless_in, inventory.as_of.generation)
+
+
 class Recovery:
     """Remembers the faults since the last layout, and chooses the next layout in view of them."""
 
@@ -65,6 +70,8 @@ class Recovery:
         """Workers that have yet to drop a state that is known to be wrong."""
         self.condemned: dict[str, int] = {}
         """By worker, the last generation in which this or an earlier coordinator found its state to be wrong."""
+        self._unconfirmed: dict[str, tuple[int, int]] = {}
+        """The workers whose state the run took without the history, each with its step and `_renewed_in`."""
         self.failure: m.Problem | None = None
         """Ends the run, but only once a quiesce has shown that no corrupt state was its cause."""
         self.may_repair = True
@@ -123,21 +130,39 @@ class Recovery:
         """Whether any of these answers to a quiesce has a state that was found to be wrong. It must then be dropped."""
         for worker in self.condemned.keys() & reports.keys():
             if isinstance(inventory := reports[worker].answer, m.Inventory):
-                renewed_in = max(inventory.stateless_in, inventory.as_of.generation)
-                if reports[worker].state_hashes.digests and renewed_in <= self.condemned[worker]:
+                if reports[worker].state_hashes.digests and _renewed_in(inventory) <= self.condemned[worker]:
                     self.corrupt.add(worker)
                     self.may_repair = False
         return not self.corrupt.isdisjoint(reports)
 
-    def awaits_history(self, reported: Mapping[str, m.StateHashes], state: m.StateHashes) -> bool:
+    def awaits_history(self, reports: Mapping[str, m.Report], state: m.StateHashes) -> bool:
         """Whether to wait for the store's history before going on from a state of which one replica is left.
 
-        The last coordinator may have rejected that state, and died along with the workers that had heard so.
+        The last coordinator may have rejected that state, and died along with the workers that had heard so. Training
+        waits one deadline for the store. If the history comes later, `adopted_wrong_state` applies it.
         """
-        if self.restore.has_answered or self._membership.now > self._deadline or not (layout := self._balancer.layout):
+        if self.restore.has_answered or not (layout := self._balancer.layout):
             return False
-        held = {worker for worker, hashes in reported.items() if hashes.step == state.step and hashes.digests}
-        return any(len(group) > 1 == len(held.intersection(group)) for group in layout.dp_groups)
+        held = {w for w, r in reports.items() if r.state_hashes.step == state.step and r.state_hashes.digests}
+        holders = (held.intersection(group) for group in layout.dp_groups if len(group) > 1)
+        alone = [worker for workers in holders if len(workers) == 1 for worker in workers]
+        if self._membership.now <= self._deadline:
+            return bool(alone)
+        for worker in alone:
+            if isinstance(inventory := reports[worker].answer, m.Inventory):
+                self._unconfirmed.setdefault(worker, (state.step, _renewed_in(inventory)))
+        return False
+
+    def adopted_wrong_state(self) -> m.Finding | None:
+        """Call once the history is read. Later steps have been reported by then, so the run cannot just go back."""
+        for worker, (step, renewed_in) in sorted(self._unconfirmed.items()):
+            if renewed_in <= self.condemned.get(worker, -1):
+                message = (
+                    f"the replicas' hashes had rejected the state of worker {worker} at step {step}, and the run went "
+                    "on from it after a failover, while the store could not be read."
+                )
+                return m.Finding(message, step, step)
+        return None
 
     def incident(self, incident: m.Incident) -> str | None:
         """Takes a crash or a hang in the user's code. Returns the error message if it is one too many."""

@@ -60,6 +60,7 @@ def mark(
     # Steps that survived one failure are not doubted by the next, for which no older checkpoint would be left.
     floor = min(_trusted_step(store) + 1, finding.step if finding else last)
     first = max(first, floor)
+    version = len(markers.versions(store, timeline))  # Read first, so that the write fails if `earlier` is outdated.
     if (earlier := marked(store, timeline)) and earlier.in_doubt:
         last = max(last, earlier.in_doubt[1])
         # Hosts learn of one finding at slightly different steps. Only one that is older moves the first step.
@@ -70,11 +71,11 @@ def mark(
     failure = replace(failure, message=message, in_doubt=(first, last))
     if earlier and earlier.message == message:
         return failure
-    if not store.create(markers.path(timeline), data := msgspec.json.encode(failure)):
-        if marked(store, timeline) != earlier:  # Another process was quicker.
-            return mark(store, failure, checkpoints, timeline, finding)
-        store.put(markers.path(timeline), data)
-    return failure
+    if store.create(path := markers.path(timeline, version), msgspec.json.encode(failure)):
+        return failure
+    if len(markers.versions(store, timeline)) == version:
+        raise StoreError(f"{path} exists, but cannot be read yet.")
+    return mark(store, failure, checkpoints, timeline, finding)  # Another process was quicker.
 
 
 def _what_was_found(failure: Failed) -> str:

@@ -17,20 +17,31 @@ from unbroken.errors import Damaged
 from unbroken.events import Failed
 
 
-def path(timeline: int) -> str:
+def path(timeline: int, version: int = 0) -> str:
     """Each timeline has its own, so that a host that was left behind cannot replace a later finding."""
+    if version:
+        return f"in-doubt.{timeline}.{version}.json"
     return f"in-doubt.{timeline}.json" if timeline else "in-doubt.json"
+
+
+def versions(store: Store, timeline: int) -> list[bytes]:
+    """A timeline's marker files, oldest first. Each is written once, or a slow write could undo a wider mark."""
+    found: list[bytes] = []
+    while (data := store.get(path(timeline, len(found)), 1 << 20)) is not None:
+        found.append(data)
+    return found
 
 
 def read(store: Store, up_to: int) -> list[tuple[int, Failed]]:
     """The failures that were marked on the timelines `up_to` that one, each with its timeline."""
     found = []
     for timeline in range(up_to + 1):
-        try:
-            if data := store.get(path(timeline), 1 << 20):
-                found.append((timeline, msgspec.json.decode(data, type=Failed)))
-        except (msgspec.DecodeError, ValueError, RecursionError) as error:
-            raise Damaged(f"The run's record is damaged: {path(timeline)} cannot be read ({error}).") from None
+        for version, data in enumerate(versions(store, timeline)):
+            try:
+                found += [(timeline, msgspec.json.decode(data, type=Failed))] if data else []
+            except (msgspec.DecodeError, ValueError, RecursionError) as error:
+                name = path(timeline, version)
+                raise Damaged(f"The run's record is damaged: {name} cannot be read ({error}).") from None
     return found
 
 

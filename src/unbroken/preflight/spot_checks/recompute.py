@@ -26,6 +26,7 @@ from unbroken.preflight.checks.single_graph import fake_update
 from unbroken.preflight.profile import JobProfile
 from unbroken.preflight.spot_checks.chain_check import ChainCheck, OutputSharing
 from unbroken.preflight.spot_checks.side_effects import SharedState
+from unbroken.torch_private import needs_compiler
 
 _REBUILD_AFTER = 4
 """A layer is rebuilt once its samples have taken this many times as long as its build and first sample took."""
@@ -156,15 +157,19 @@ class Recomputer:
         return self._compare(sample, sampler), sharing
 
     def _recompute_evaluation(self, sample: PassSample, tensors: Named) -> str:
-        """The layer is built for this alone, since it may cache its weights in eval mode."""
+        """The layer is built for this alone, since it may cache its weights in eval mode.
+
+        A compiled layer is not checked. What `torch.compile` makes of a call depends on the calls that it has seen, and
+        it gives up after eight kinds. Evaluations would make that history differ from the workers', in training too.
+        """
         index, sampler = sample.layer, Sampler({sample.layer: sample.micro_batch})
         self._build(index)
         if index in self._lifetimes:
             self._lifetimes[index] = 0
         self._load(sample, tensors)
-        evaluation = Evaluation(self._model, sample.step, sampler)
-        evaluation.forward(range(index, index + 1), sample.micro_batch, tensors_of("input", tensors))
-        return self._compare(sample, sampler)
+        evaluation, inputs = Evaluation(self._model, sample.step, sampler), tensors_of("input", tensors)
+        is_compiled = needs_compiler(partial(evaluation.forward, range(index, index + 1), sample.micro_batch, inputs))
+        return "" if is_compiled else self._compare(sample, sampler)
 
     def _compare(self, sample: PassSample, sampler: Sampler) -> str:
         model, index, micro_batch = self._model, sample.layer, sample.micro_batch

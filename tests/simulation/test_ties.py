@@ -1,0 +1,51 @@
+"""One of two replicas makes a wrong update, and is then all that is left of the run, with the store away."""
+
+import pytest
+
+from tests.simulation.arithmetic import Shape
+from tests.simulation.script import JITTERS, Script, scenario
+from unbroken import events
+from unbroken.checkpoint.records import in_doubt
+from unbroken.checkpoint.records.logs import read_backwards
+from unbroken.plan.layout import LayoutConfig
+
+
+def ending(seed: int, recorded: bool, wrong: bool = True) -> events.Event:
+    """The store comes back after the successor has trained on. `recorded` says whether its history has the tie."""
+    script = Script(scenario((0, 1, 1), Shape(3, False, 4), LayoutConfig(1, 1), steps=30), seed)
+    run, hosts = script.run, [host.name for host in script.run.hosts]
+    run.spot_checks.enabled = True
+    script.until_event(events.Saved)
+    script.declare("tie_and_lose_witness", "store_away")
+    run.checks._event = run.checks.loaded = run.spot_checks.effect = lambda *_: None  # Wrong steps are expected.
+    run.storage.files.changed = lambda _: None
+    faulty, witness = run.workers["h1-0-0"], run.workers["h2-0-0"]
+    heals = [] if recorded else [script.cut(["store"], hosts)]
+    if wrong:
+        faulty.trainer.miscomputes = True
+        faulty.trainer.on_miscompute = lambda: setattr(faulty, "misses_commands", True)
+        script.until_event(events.Evicted)
+    if wrong and recorded:
+        script.until(lambda: any(isinstance(event, events.Evicted) for event in read_backwards(run.storage.files)))
+    heals.append(script.cut(["store"], hosts))
+    run.hosts[2].kill()
+    script.leader.kill()
+    script.world.after(0.05, None, setattr, faulty, "misses_commands", False)
+    script.until_event(events.Stepped)
+    assert not witness.alive and not script.events(events.Restored)
+    for heal in heals:
+        heal()
+    script.until(lambda: script.leader.machine.ended)
+    assert bool(in_doubt.marked(run.storage.files)) == isinstance(script.leader.machine.ended, events.Failed)
+    return script.leader.machine.ended
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_tie_that_the_successor_reads_of_too_late_puts_its_steps_in_doubt(seed: int) -> None:
+    assert isinstance(failure := ending(seed, recorded=True), events.Failed) and "h1-0-0" in failure.message
+    assert isinstance(ending(seed, recorded=True, wrong=False), events.Finished)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The survivor looks like one whose update was sound.")
+def test_a_tie_counts_although_all_who_knew_of_it_died_with_the_store_away() -> None:
+    assert isinstance(ending(0, recorded=False), events.Failed)
