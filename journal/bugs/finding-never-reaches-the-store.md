@@ -12,3 +12,7 @@ Only a signal ends the wait, after `--stop-timeout`. If no host reaches the stor
 **Test.** `tests/checkpoint/test_in_doubt.py::test_the_mark_does_not_wait_for_a_clean_up`, `tests/agent/test_findings.py::test_a_run_with_a_finding_waits_for_the_store_unless_it_is_stopped`
 
 **Cost.** With the store away, such a run holds its hosts until the store is back or the run is stopped.
+
+**Found by an independent audit.** Two ways were left to lose an older finding, after which the advised checkpoint held the wrong step. A slow write could replace a wider mark, so each version of the mark is now a new file, written once
+(`test_a_slow_write_does_not_undo_a_wider_mark`). And once the run had ended in doubt, a host dropped its older open checks, and an older finding that it could not mark. It now waits for both
+(`test_a_host_answers_a_check_from_before_the_steps_in_doubt_before_it_exits`, and the test after it). [One case](finding-lost-in-a-stop-without-the-store.md) remains.

@@ -12,3 +12,6 @@ Severity: wrong answer. Status: fixed.
 **Test.** `tests/simulation/test_simulation.py::test_no_finding_of_corruption_is_forgotten`, `tests/simulation/test_simulation.py::test_forgetting_a_finding_is_caught`, `tests/observe/test_verify.py::test_a_state_for_which_only_a_rejected_update_vouches_fails`
 
 **Cost.** With one replica left and the store away, a failover takes up to one deadline longer.
+
+**Found by an independent audit.** If the store was away for more than that deadline, the successor trained on, and ignored the tie when it read it at last. The run finished with wrong bits.
+It now stops as after a failed spot check (`tests/simulation/test_ties.py`). [One case](tie-dies-with-all-who-knew.md) remains.

@@ -16,3 +16,6 @@ Severity: wrong answer. Status: cannot be fixed.
 **Test.** `tests/preflight/test_recompute.py::test_one_wrong_micro_batch_is_found_whichever_it_is`, expected to fail.
 
 **Cost.** None.
+
+**An independent audit** agrees for passes, sums and updates: with no second computation there is nothing to compare. So "cannot be fixed" means "not without computing everything twice", which is possible, and is not built.
+The comparison after going back stops a run whose recomputed steps differ, but it covers only the steps after the advised checkpoint. The evaluations of compiled layers are a systematic gap that [remains](spot-checks-ignore-count-and-evaluations.md).

@@ -5,6 +5,7 @@ The rest has no public counterpart and exactness depends on it, so `check_versio
 """
 
 import ctypes
+import importlib
 import sys
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -110,6 +111,12 @@ def active_modes() -> dict[str, bool]:
 
 def disable_torchscript_profiling() -> None:
     torch._C._set_graph_executor_optimize(False)
+
+
+def raise_recompile_limit() -> None:
+    """Past this many variants of a function, `torch.compile` runs it eagerly, with other bits. The default is 8."""
+    config = importlib.import_module("torch._dynamo").config
+    config.recompile_limit = config.accumulated_recompile_limit
 
 
 def needs_compiler(run: Callable[[], object]) -> bool:

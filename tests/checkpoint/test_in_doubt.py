@@ -2,6 +2,7 @@
 
 import queue
 import threading
+import time
 from collections.abc import Callable
 from functools import partial
 from itertools import accumulate
@@ -20,7 +21,7 @@ from unbroken.checkpoint import catalog
 from unbroken.checkpoint.records import in_doubt
 from unbroken.comm.messages import Finding, HostChecks, OpenChecks
 from unbroken.comm.settings import CHECK_LAG, DOUBT_STEPS, KEPT
-from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, MarkInDoubt
+from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, MarkInDoubt
 from unbroken.coordinator.storage_thread import StorageThread
 from unbroken.events import Failed, Finished, Started
 
@@ -119,13 +120,11 @@ def test_an_earlier_coordinator_s_clock_does_not_prolong_the_wait_for_a_host() -
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A silent host cannot be told from a dead one.")
-@pytest.mark.parametrize("restarts", [False, True], ids=["after an hour", "after a restart of the others"])
-def test_a_checkpoint_is_left_for_the_finding_of_a_host_that_was_long_silent(restarts: bool) -> None:
+@pytest.mark.parametrize("noticed", [True, False], ids=["for over an hour", "since all the others were killed"])
+def test_a_checkpoint_is_left_for_the_finding_of_a_host_that_was_silent(noticed: bool) -> None:
     (run := Pruning()).train(1000)
-    run.machine.open_checks.left(["a-0-0"], run.step)
-    if restarts:
-        run.machine = CoordinatorHarness().machine
-    run.train(300 if restarts else 1000)
+    run.machine.open_checks.left(["a-0-0"] * noticed, run.step)
+    run.train(1000 if noticed else 300)
     assert run.advice(1000)
 
 
@@ -137,9 +136,14 @@ class Storage:
         self._calls: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
         self.thread = StorageThread(files, self.machine, self._calls.put, KEPT)
 
-    def ending(self) -> Failed:
-        while not self.machine.ended:
+    def until(self, condition: Callable[[], object]) -> None:
+        deadline = time.monotonic() + PATIENCE
+        while not condition():
+            assert time.monotonic() < deadline
             self._calls.get(timeout=PATIENCE)()
+
+    def ending(self) -> Failed:
+        self.until(lambda: self.machine.ended)
         self.thread.close(0)
         assert isinstance(self.machine.ended, Failed) and self.machine.ended.in_doubt
         return self.machine.ended
@@ -154,6 +158,27 @@ def test_the_mark_does_not_wait_for_a_clean_up() -> None:
     storage.thread.submit(MarkInDoubt(finding(6), 6))
     assert storage.ending().in_doubt == (1, 7) and in_doubt.marked(files)
     may_go_on.set()
+
+
+def test_the_mark_names_a_checkpoint_that_a_clean_up_for_a_lost_host_will_keep() -> None:
+    save(files := Files(), 0, 100, 200, 800, 1000)
+    delete, deleting, may_go_on = files.delete, threading.Event(), threading.Event()
+    files.delete = lambda path: (deleting.set(), may_go_on.wait(), delete(path))
+    (storage := Storage(files)).thread.clean_up(CleanUp(seq(0, 1001), 250, (OpenChecks("a", 250, 0.0),)))
+    assert deleting.wait(PATIENCE)
+    failure = in_doubt.record(files, finding(1001), 1001, 10**6, KEPT)
+    may_go_on.set()
+    storage.thread.close(PATIENCE)
+    assert catalog.saved_steps(files) == [100, 200, 1000] and in_doubt.advises(failure, 200)
+
+
+def test_a_restarted_run_still_waits_for_a_host_that_was_lost_before() -> None:
+    save(files := Files(), 0, 2)
+    (before := Storage(files)).thread.clean_up(CleanUp(seq(0, 3), 1, (OpenChecks("a", 1, 0.0),)))
+    before.thread.close(PATIENCE)
+    (after := Storage(files)).thread.submit(FindCheckpoint())
+    after.until(lambda: after.machine.open_checks.horizon(3) == 1)
+    after.thread.close(PATIENCE)
 
 
 @pytest.mark.parametrize("commits", [False, True])

@@ -2,12 +2,15 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from unittest.mock import DEFAULT, patch
 
 import pytest
 import torch
 
 from tests.worker.test_trainer import JOB
 from unbroken import Job
+from unbroken.device.arithmetic import Arithmetic
+from unbroken.device.interface import default_device
 from unbroken.numerics.batches import data_order
 from unbroken.numerics.evaluation import Evaluation
 from unbroken.numerics.model import Model, empty_model
@@ -81,3 +84,16 @@ def test_one_wrong_micro_batch_is_found_whichever_it_is() -> None:
                 step.backward(range(2), micro_batch, ())
             model.layers[1].zero_grad()
         assert difference(JOB, model, sampler, 1, chosen)
+
+
+def test_a_layer_is_compiled_however_many_other_layers_its_process_has() -> None:
+    """Layers of one class with a number of their own each need a variant for training, and one for evaluation."""
+
+    def backend(graph: torch.fx.GraphModule, _: object) -> Callable[..., object]:
+        return lambda *inputs: [output + 1 for output in graph(*inputs)]
+
+    with torch._dynamo.config.patch(recompile_limit=8):
+        with patch.multiple("unbroken.device.cpu.device", kernels=DEFAULT, least_squares=DEFAULT):
+            default_device().configure(Arithmetic())
+        compiled = torch.compile(lambda x, name: x * len(name), backend=backend)
+        assert [compiled(torch.zeros(()), "a" * length).item() for length in range(2, 14)] == [1] * 12

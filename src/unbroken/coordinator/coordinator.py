@@ -95,7 +95,8 @@ class Coordinator:
 
     def effects(self) -> list[Effect]:
         if not (self.ended or self.commit.finding) and (seq := self.checkpointing.clean_up_if_due()):
-            self.out.request(CleanUp(seq, self.open_checks.horizon(max(self.log.progress, self.commit.state.step) + 1)))
+            horizon = self.open_checks.horizon(max(self.log.progress, self.commit.state.step) + 1)
+            self.out.request(CleanUp(seq, horizon, self.open_checks.current()))
         return self.out.collect()
 
     # Time.

@@ -7,7 +7,7 @@ from typing import Literal
 from msgspec import Struct
 
 from unbroken.checkpoint.manifest import Manifest
-from unbroken.comm.messages import Finding, SequenceNumber, ToWorker
+from unbroken.comm.messages import Finding, OpenChecks, SequenceNumber, ToWorker
 from unbroken.events import Event, Failed, Finished, Warned
 
 Topic = Literal[
@@ -57,6 +57,8 @@ class CleanUp(Struct, frozen=True):
     seq: SequenceNumber
     horizon: int
     """The earliest step from which a failed spot check could still count its doubt back."""
+    open_checks: tuple[OpenChecks, ...] = ()
+    """Those that hold `horizon` back."""
 
 
 class MarkInDoubt(Struct, frozen=True):

@@ -129,10 +129,10 @@ class Recovery:
     def find_condemned(self, reports: Mapping[str, m.Report]) -> bool:
         """Whether any of these answers to a quiesce has a state that was found to be wrong. It must then be dropped."""
         for worker in self.condemned.keys() & reports.keys():
-            if isinstance(inventory := reports[worker].answer, m.Inventory):
-                if reports[worker].state_hashes.digests and _renewed_in(inventory) <= self.condemned[worker]:
-                    self.corrupt.add(worker)
-                    self.may_repair = False
+            inventory, has_state = reports[worker].answer, reports[worker].state_hashes.digests
+            if isinstance(inventory, m.Inventory) and has_state and _renewed_in(inventory) <= self.condemned[worker]:
+                self.corrupt.add(worker)
+                self.may_repair = False
         return not self.corrupt.isdisjoint(reports)
 
     def awaits_history(self, reports: Mapping[str, m.Report], state: m.StateHashes) -> bool:

@@ -9,12 +9,13 @@ from unbroken.checkpoint import attempts, catalog, timelines
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import history_log, read_recorded_results
+from unbroken.checkpoint.records.open_checks import read_open_checks, write_open_checks
 from unbroken.checkpoint.records.results import unbound
 from unbroken.checkpoint.records.run import Status
 from unbroken.checkpoint.records.status_writer import StatusWriter
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.timeouts import StoreWatchdog
-from unbroken.comm.messages import SequenceNumber, timeline_of
+from unbroken.comm.messages import OpenChecks, SequenceNumber, timeline_of
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, MarkInDoubt
 from unbroken.errors import Damaged, Refused, UnbrokenError, WentBack, vital
@@ -50,6 +51,7 @@ class StorageThread:
         self._clean_up_due = threading.Event()
         self._cleaning = threading.Lock()
         self._latest_clean_up = CleanUp(SequenceNumber(0, 0), 0)
+        self._stored_checks: tuple[OpenChecks, ...] = ()
         self._watchdog = StoreWatchdog(
             store, coordinator.config.deadline, lambda *silence: post(partial(coordinator.store_silent, *silence))
         )
@@ -183,6 +185,8 @@ class StorageThread:
             self._post(partial(self._coordinator.out.warn, "history", unbound(damage)))
 
         if not self._has_read_recorded and not isinstance(checkpoint, UnbrokenError):
+            self._stored_checks = read_open_checks(self._store)
+            self._post(partial(self._coordinator.open_checks.add, self._stored_checks))
             step = checkpoint.step if checkpoint else 0
             self._post(partial(self._coordinator.must_reproduce, read_recorded_results(self._store, step, warn), step))
             self._has_read_recorded = True
@@ -211,6 +215,9 @@ class StorageThread:
             try:
                 if self._in_doubt:
                     return
+                # Before looking for a mark, so that whoever writes one too late for that sees these.
+                if request.open_checks != self._stored_checks and write_open_checks(self._store, request.open_checks):
+                    self._stored_checks = request.open_checks
                 if failure := in_doubt.marked(self._store):
                     self._post(partial(self._coordinator.found_doubt, failure))
                 else:

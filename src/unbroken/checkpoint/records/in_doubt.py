@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.records import markers
 from unbroken.checkpoint.records.logs import Evidence, read_starts_and_failures
+from unbroken.checkpoint.records.open_checks import read_open_checks
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.messages import Finding, first_generation, first_term
 from unbroken.comm.settings import DOUBT_STEPS
@@ -32,16 +33,22 @@ def record(store: Store, finding: Finding, reached: int, steps: int, keep: int, 
     failure = _failure(finding, reached, steps)
     try:
         # A clean-up that began before the mark may delete checkpoints yet. No later one does, so this loop ends.
-        listed = None
-        while listed != (checkpoints := catalog.saved_steps(store)):
-            listed, failure = checkpoints, _failure(finding, max([reached, *checkpoints]), steps)
-            failure = mark(store, failure, catalog.to_keep(listed, keep, finding.due), timeline, finding)
+        named = None
+        while named != (checkpoints := _surviving(store, keep, finding.due)):
+            named, failure = checkpoints, _failure(finding, max([reached, *checkpoints]), steps)
+            failure = mark(store, failure, checkpoints, timeline, finding)
     except StoreError:
         raise
     except UnbrokenError as error:  # Something else in the store is damaged, so no checkpoint can be named.
         failure = replace(failure, message=f"{failure.message} {error}")
         store.create(markers.path(timeline), msgspec.json.encode(failure))
     return failure
+
+
+def _surviving(store: Store, keep: int, due: int) -> list[int]:
+    """The checkpoints that a clean-up under way will keep."""
+    horizon = min([due, *(entry.step for entry in read_open_checks(store))])
+    return catalog.to_keep(catalog.saved_steps(store), keep, horizon)
 
 
 def _failure(finding: Finding, reached: int, steps: int) -> Failed:

@@ -160,7 +160,7 @@ class Recomputer:
         """The layer is built for this alone, since it may cache its weights in eval mode.
 
         A compiled layer is not checked. What `torch.compile` makes of a call depends on the calls that it has seen, and
-        it gives up after eight kinds. Evaluations would make that history differ from the workers', in training too.
+        it gives up after too many kinds. Evaluations would make that history differ from the workers', in training too.
         """
         index, sampler = sample.layer, Sampler({sample.layer: sample.micro_batch})
         self._build(index)

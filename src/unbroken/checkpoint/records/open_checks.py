@@ -1,0 +1,29 @@
+"""The open spot checks that the latest clean-up allowed for (coordinator/open_checks.py).
+
+The file outlives a restart of the run. It also tells whoever marks a finding which checkpoints a clean-up under way
+will keep. It is only a hint: without it, a finding's advice may be older than need be, but is never unsound.
+"""
+
+from contextlib import suppress
+
+import msgspec
+
+from unbroken.checkpoint.store import Store, StoreError
+from unbroken.comm.messages import OpenChecks
+from unbroken.errors import Damaged
+
+_PATH, _LARGEST = "open-checks.json", 16 << 20
+
+
+def read_open_checks(store: Store) -> tuple[OpenChecks, ...]:
+    with suppress(Damaged, msgspec.DecodeError, ValueError, RecursionError):
+        return msgspec.json.decode(store.get(_PATH, _LARGEST) or b"[]", type=tuple[OpenChecks, ...])
+    return ()
+
+
+def write_open_checks(store: Store, entries: tuple[OpenChecks, ...]) -> bool:
+    """False on failure. A full store must be cleaned up all the same."""
+    with suppress(StoreError):
+        store.put(_PATH, msgspec.json.encode(entries))
+        return True
+    return False
