@@ -713,3 +713,11 @@ Also, `train` in `tests/support/inprocess.py` now passes on the sparse gradients
 The audit's script for this bug planted its wrong update through `learning_rate`. Workers now compare their rates before the update, so that run stops earlier. With the fault in
 `optimizer.step`, the script shows the bug on the old code and passes on the new. In the project, the simulation's four `tie_` faults replace it: they compare every step with an
 uninterrupted run, and `test_forgetting_a_finding_is_caught` shows that they fail without each part of the fix.
+
+## An independent audit of the comparison of data and rates
+
+| change | judgement |
+|---|---|
+| `flaky.py` spares the start-up check | As strict. The steps meet the same errors as before. |
+| `test_edited_resume.py` deletes `fingerprints/` | As strict. Both cases reach the same check with the same assertions, and `test_data_check.py` covers the earlier refusal. |
+| The audit's own: `two_stages` in `test_inputs.py` wraps its statistics in votes, the simulation's evaluation has an empty `witness`, and two hooks on `evaluate` take its new argument | Only the interfaces changed. No assertion did. |

@@ -10,4 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Test.** `tests/coordinator/test_inputs.py::test_a_host_whose_data_goes_stale_stops_the_run`
 
-**Cost.** One host with a bad copy stops the run, since two hosts cannot show which of them is right.
+**Cost.** A bad copy on one of only two hosts stops the run, since they cannot show which of them is right.
+
+**What an independent audit found.** One bad host stopped a run of any size. Now every worker loads the disputed micro-batch in the second attempt. Hosts that most hosts outvote exit 2, and the step is computed anew without them. They must exit, or they could later train alone. A majority of newcomers outvotes no earlier host, since newcomers may share one stale image; a new coordinator takes all hosts for equally old. Tests: `tests/coordinator/test_inputs.py::test_a_host_that_is_outvoted_exits_and_the_others_compute_the_step_anew`, `tests/coordinator/test_inputs.py::test_who_is_outvoted`. If a spot check happens to sample the bad batch, the run still ends in doubt, as after any failed check.

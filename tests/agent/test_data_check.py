@@ -1,8 +1,10 @@
 """A starting host compares every rate, and every batch that it has time for, with the run's. It says what it skips."""
 
 import threading
+import time
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +21,7 @@ from unbroken.agent.preflight_runner.batch_reader import BatchReader
 from unbroken.agent.preflight_runner.data_check import InputCheck
 from unbroken.checkpoint.records import fingerprints, logs
 from unbroken.checkpoint.store import Store, open_store
+from unbroken.device.interface import default_device
 from unbroken.errors import Refused
 from unbroken.job import Job
 from unbroken.numerics.batch_hashes import BatchHasher
@@ -151,6 +154,53 @@ def test_an_example_may_be_mended_after_the_job_has_failed_on_it(store: Store) -
         start(store, JOB)
 
 
+def test_after_a_failure_only_a_copy_that_mends_it_is_taken_and_the_old_one_cannot_return(store: Store) -> None:
+    start(store, JOB)
+    train(store, JOB, 4)
+    record(store, events.Failed(0, "not finite", 1))
+    with pytest.raises(Refused, match="the batch of step 51 is not"):
+        start(store, replace(JOB, dataset=edited(1000)))
+    start(store, mended := replace(JOB, dataset=edited(80)))
+    with pytest.raises(Refused, match="the batch of step 5 is not"):
+        start(store, JOB)
+    assert start(store, mended) == []
+
+
+class Hooked:
+    """The examples of `JOB`, as `hook` changes them."""
+
+    def __init__(self, hook: Callable[[int, Tensor], object]) -> None:
+        self._hook = hook
+
+    def __len__(self) -> int:
+        return len(X)
+
+    def __getitem__(self, index: int) -> tuple[object, Tensor]:
+        return self._hook(index, X[index]), X[index]
+
+
+def test_one_bad_read_of_the_first_host_turns_no_later_host_away(store: Store) -> None:
+    errors = {1500: 1.0}
+    start(store, replace(JOB, dataset=Hooked(lambda index, x: x + errors.pop(index, 0.0))))
+    assert not errors
+    start(store, JOB)
+
+
+def test_a_cache_that_the_batches_refer_to_is_not_hashed(store: Store) -> None:
+    cache: dict[int, Tensor] = {}
+    dataset = Hooked(lambda index, x: Graph(cache.setdefault(index, x), cache))
+    start(store, replace(JOB, dataset=dataset, collate=lambda rows: tuple(zip(*rows, strict=True)), steps=2))
+    assert fingerprints.read_hashing(store) == fingerprints.Hashing(Hashed.BATCH_WITHOUT_OBJECTS, since=0)
+
+
+def test_a_busy_host_checks_as_much_as_an_idle_one(store: Store, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Each example waits for a core for longer than the whole check may take."""
+    waits = list[float]()
+    monkeypatch.setattr(time, "monotonic", lambda: sum(waits))
+    monkeypatch.setattr(type(default_device()), "preempted_seconds", lambda _: sum(waits))
+    assert start(store, replace(JOB, dataset=Hooked(lambda _, x: waits.append(1e7) or x), steps=5)) == []
+
+
 def test_data_that_is_too_slow_to_compare_gets_a_warning(store: Store, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(data_check, "_AHEAD_SECONDS", 0)
     monkeypatch.setattr(data_check, "_TRIAL_SECONDS", 0)
@@ -196,6 +246,12 @@ def test_an_object_may_name_its_file_in_any_folder_and_what_cannot_be_read_is_na
     assert hasher.opaque == {"lock"}
 
 
+def test_a_key_within_an_object_counts_by_its_contents_and_not_by_its_address() -> None:
+    keys = [Hooked(min), Hooked(min)]
+    first, second = (BatchHasher()((), Graph({key: X})) for key in keys)
+    assert 0 != first == second != BatchHasher()((), Graph({keys[0]: -X}))
+
+
 def test_a_history_that_hashed_objects_by_their_type_still_matches(store: Store) -> None:
     train(store, job := in_objects(X, Graph), 3, Hashed.BATCH_WITHOUT_OBJECTS)
     assert start(store, job, 3) == []
@@ -228,3 +284,29 @@ def test_results_stay_binding_however_many_logs_follow_and_whichever_is_damaged(
         record(store, events.Failed(0, "refused", 2))
     assert sorted(logs.read_recorded_results(store, 0, (damaged := list[str]()).append).steps) == [1, 3, 4]
     assert len(damaged) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/large-data-set-on-a-host-alone.md")
+@pytest.mark.parametrize("field", ["dataset", "eval_dataset"])
+def test_an_edit_of_data_that_is_too_slow_to_hash_is_refused(
+    store: Store, monkeypatch: pytest.MonkeyPatch, field: str
+) -> None:
+    monkeypatch.setattr(data_check, "_AHEAD_SECONDS", 0)
+    monkeypatch.setattr(data_check, "_TRIAL_SECONDS", 0)
+    start(store, job := replace(JOB, eval_dataset=JOB.dataset, eval_every=5))
+    with pytest.raises(Refused):
+        start(store, replace(job, **{field: edited(1234)}))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/rates-beyond-the-table.md")
+def test_rates_beyond_the_table_may_not_change(store: Store, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(all_rates, "_MAX_STEPS", 1000)
+    record(store, stepped(1020, rates=rates_of(decays(1010, False)).after(1020)))
+    with pytest.raises(Refused):
+        InputCheck(store, 1020, print).check_rates(rates_of(decays(1011, False)), live=False)
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/process-id-in-a-batch.md")
+def test_an_object_in_a_batch_may_note_which_process_loaded_it(store: Store) -> None:
+    for process in (1, 2):
+        start(store, in_objects(X, partial(Graph, source=process)))

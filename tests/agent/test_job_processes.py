@@ -1,6 +1,7 @@
 """A job may use processes and open files as a plain script does."""
 
 import random
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -8,7 +9,8 @@ from pathlib import Path
 import pytest
 
 from tests.support import preflight
-from tests.support.harness import JOBS, PATIENCE, sets, unbroken
+from tests.support.harness import JOBS, PATIENCE, Command, sets, unbroken
+from tests.support.servers import eventually
 
 JOB = JOBS / "helpers.py"
 
@@ -31,3 +33,21 @@ def test_a_job_may_spawn_a_pool_for_its_own_functions() -> None:
 def test_a_data_set_may_keep_a_file_open(tmp_path: Path) -> None:
     (path := tmp_path / "records").write_bytes(random.Random(0).randbytes(8 + 32 * 2048))
     assert preflight.outcomes(JOB, {"job": {"habit": "open file", "path": str(path)}}) == {"job": (0, "")}
+
+
+def test_a_stop_saves_although_its_signal_ends_the_process_that_an_example_waits_for(tmp_path: Path) -> None:
+    flags = "--json", "--workers", 1, "--save-every", 10**6
+    with Command(
+        "run",
+        JOB,
+        "--dir",
+        tmp_path / "run",
+        *flags,
+        *sets(habit="pool", path=str(busy := tmp_path / "busy"), steps=10**6),
+    ) as run:
+        run.wait_for("step")
+        busy.touch()
+        eventually(busy.read_text, "the pool to take an example")
+        run.signal_all(signal.SIGTERM)
+        run.wait(128 + signal.SIGTERM)
+    assert [event["step"] for event in run.all("saved")] == [max(run.bits())], run.story()

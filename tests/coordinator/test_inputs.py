@@ -7,14 +7,13 @@ from pathlib import Path
 import pytest
 
 from tests.support.harness import JOBS, Command, sets, unbroken
-from unbroken.comm.messages import host_of
-from unbroken.coordinator.inputs import input_difference
+from unbroken.comm.messages import Vote, host_of
+from unbroken.coordinator.inputs import Difference, Disputes, input_difference
 from unbroken.job import Job, load_job
 from unbroken.numerics.batches import data_order
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.numerics.step import Step
-from unbroken.numerics.step_result import StepStats
 from unbroken.worker.witnesses import witnesses
 
 JOB = JOBS / "copies.py"
@@ -23,7 +22,7 @@ TOKEN = {"UNBROKEN_TOKEN": "a token that both hosts know"}
 
 def two_stages(first: Job, last: Job, rates: tuple[int, int] = (1, 1)) -> str:
     """The difference that the votes of a two-stage pipeline show at step 3."""
-    votes, outputs = dict[str, StepStats](), ()
+    votes, outputs = dict[str, Vote](), ()
     for index, job in enumerate((first, last)):
         model = empty_model(job)
         model.rates = RateHashes(constant=rates[index])
@@ -31,8 +30,8 @@ def two_stages(first: Job, last: Job, rates: tuple[int, int] = (1, 1)) -> str:
         step = Step(model, [], 3)
         outputs = step.forward(range(index, index + 1), 0, outputs)
         model.layer_states.clear()  # There are no gradient sums to take the norms of.
-        votes[f"host{index}-0-0"] = step.stats()
-    return input_difference(3, votes, data_order(first))
+        votes[f"host{index}-0-0"] = Vote(step.stats(), 0.0)
+    return found.message if (found := input_difference(3, votes, data_order(first))) else ""
 
 
 def test_stages_with_other_targets_or_other_rates_are_told_apart() -> None:
@@ -84,3 +83,58 @@ def test_a_job_that_pads_in_uninitialised_memory_trains_in_stages_and_resumes(tm
         flags = "--json", "--workers", 2, "--stages", 2, *sets(pads=True, steps=steps)
         run = unbroken("run", JOB, "--dir", tmp_path, *flags)
         assert max(run.bits()) == steps and "Only the examples are compared" in run.all("warning")[0]["message"]
+
+
+def test_padding_that_appears_only_after_the_start_stops_no_run(tmp_path: Path) -> None:
+    flags = "--json", "--workers", 2, "--stages", 2, "--schedule", "1f1b", *sets(pads_later=True, steps=10)
+    run = unbroken("run", JOB, "--dir", tmp_path, *flags)
+    assert max(run.bits()) == 10
+
+
+def test_a_stale_held_out_set_gives_no_evaluation(tmp_path: Path) -> None:
+    words = JOB, "--dir", tmp_path / "run", "--json", "--workers", 1, "--max-stages", 1, *sets(eval_every=2)
+    with Command("run", *words, env=TOKEN) as first:
+        join = "join", *words, "--etcd", first.wait_for("started")["etcd"]
+        with Command(*join, env=TOKEN | {"STALE_HELD_OUT": str(tmp_path / "stale")}):
+            first.wait_for("layout", lambda event: len(event["workers"]) == 2)
+            (tmp_path / "stale").touch()
+            assert "micro-batch 0 of the held-out set" in first.wait_for("failed")["message"]
+            first.wait(2)
+
+
+def test_a_host_that_is_outvoted_exits_and_the_others_compute_the_step_anew(tmp_path: Path) -> None:
+    words = JOB, "--dir", tmp_path / "run", "--json", "--workers", 1, "--max-stages", 1
+    words += "--deadline", 30  # On a busy machine, a sound host must not be suspected just when its vote is needed.
+    with Command("run", *words, env=TOKEN) as first:
+        join = "join", *words, "--etcd", first.wait_for("started")["etcd"]
+        first.wait_for("step")
+        with Command(*join, env=TOKEN), Command(*join, env=TOKEN | {"STALE": str(tmp_path / "stale")}) as stale:
+            first.wait_for("layout", lambda event: len(event["workers"]) == 3)
+            (tmp_path / "stale").touch()
+            assert "This host differs from most" in stale.wait(2).errors
+            eviction = first.wait_for("evicted", lambda event: "other data" in event["reason"])
+            layout = first.wait_for("layout", since=first.events.index(eviction))
+            assert not layout["repaired"]
+            first.wait_for("step", since=first.events.index(layout))
+
+
+@pytest.mark.parametrize(
+    ("values", "first_steps", "outvoted"),
+    [
+        ("a1 b1 c2", "000", "c"),
+        ("a1 b1 c1 c2", "009", "c"),  # One worker of a host.
+        ("a1 b2", "09", ""),
+        ("a1 b2 c3", "000", ""),
+        ("a1 a1 a1 b2", "00", ""),  # A host's workers share its copy.
+        ("a1 a2 b1 b2 c1", "000", ""),
+        ("a1 b2 c2", "099", ""),  # Two newcomers with the same stale copy.
+    ],
+)
+def test_who_is_outvoted(values: str, first_steps: str, outvoted: str) -> None:
+    disputes = Disputes()
+    for host, step in zip("abc", first_steps, strict=False):
+        disputes.laid_out([f"{host}-0-0"], int(step))
+    difference = Difference(("batch", 1), "", [(f"{host}-0-0", value) for host, value in values.split()])
+    assert disputes.open(10, difference) and not disputes.open(10, difference)
+    assert disputes.outvoted(difference) == set(outvoted)
+    assert disputes.of(11) is None and disputes.open(11, difference)

@@ -2,6 +2,7 @@
 
 import os
 import time
+from dataclasses import replace
 from pathlib import Path
 
 import torch
@@ -13,11 +14,14 @@ from unbroken import Job
 class Rows:
     """Too long to be hashed ahead. Once the file in STALE exists, a part of each target is another."""
 
+    def __init__(self, variable: str = "STALE") -> None:
+        self.variable = variable
+
     def __len__(self) -> int:
         return 10**9
 
     def __getitem__(self, index: int) -> tuple[Tensor, Tensor]:
-        stale = Path(os.environ.get("STALE", "/nowhere")).exists()
+        stale = Path(os.environ.get(self.variable, "/nowhere")).exists()
         return torch.randn(4), torch.tensor([index % 3, float(stale)])
 
 
@@ -34,10 +38,29 @@ def padded(examples: list[tuple[Tensor, Tensor]]) -> tuple[Tensor, Tensor]:
     return torch.stack([x for x, _ in examples]), targets
 
 
-def job(steps: int = 10**5, decay_at: int = 90_000, pads: bool = False) -> Job:
+def padded_later(examples: list[tuple[int, int]]) -> tuple[Tensor, Tensor]:
+    """Only from step 6 on is there uninitialised padding, and it differs in each process."""
+    litter = [torch.full((len(examples), 1024), float(os.getpid())) for _ in range(20)]
+    del litter
+    targets = (torch.empty if examples[0][0] >= 80 else torch.zeros)(len(examples), 1024)
+    targets[:, 0] = 1.0
+    return torch.randn(len(examples), 4), targets
+
+
+def job(
+    steps: int = 10**5,
+    decay_at: int = 90_000,
+    pads: bool = False,
+    pads_later: bool = False,
+    eval_every: int | None = None,
+) -> Job:
+    if pads_later:
+        return replace(job(steps), dataset=[(index, 0) for index in range(160)], collate=padded_later, shuffle=False)
     return Job(
         layers=[lambda: Slow(4, 4), lambda: Slow(4, 1)],
         dataset=Rows(),
+        eval_dataset=torch.utils.data.Subset(Rows("STALE_HELD_OUT"), range(2)) if eval_every else None,
+        eval_every=eval_every,
         collate=padded if pads else None,
         # The loss reads no column that differs, so that no spot check can notice a difference first.
         loss=lambda output, target: ((output - target[:, :1]).square().sum(), len(target)),

@@ -27,10 +27,10 @@ def garble_evaluations(folder: str) -> None:
     send, evaluate = ZeroMQBackend.send, StageRuntime.evaluate
     step = 0
 
-    def note_step(stage: Any, seq: Any) -> Any:
+    def note_step(stage: Any, *arguments: Any) -> Any:
         nonlocal step
         step = stage._replica.state_hashes.step
-        return evaluate(stage, seq)
+        return evaluate(stage, *arguments)
 
     def garble(backend: Any, generation: int, peer: str, key: Any, tensors: Any = ()) -> None:
         if key[:2] == ("held-out", "inputs") and not os.path.exists(mark := f"{folder}/{step}"):

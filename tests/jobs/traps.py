@@ -38,7 +38,7 @@ def _is_vote(_: object, report: Any) -> bool:
     return type(getattr(report, "answer", None)).__name__ == "Vote"
 
 
-def _is_at_the_end(stage: Any, _: object) -> bool:
+def _is_at_the_end(stage: Any, *_: Any) -> bool:
     return stage._replica.state_hashes.step == stage._replica.profile.steps
 
 

@@ -238,7 +238,11 @@ class Evaluation:
 
     def __init__(self, model: Model, step: int, sampler: object = None) -> None:
         self.losses: Losses = {}
+        self.batch_hashes: set[tuple[int, int]] = set()
         self._model, self.step = model, step
+
+    def witness(self, micro_batches: Collection[int]) -> None:
+        """All hosts have the same data."""
 
     def forward(self, layers: range, micro_batch: int, inputs: Tensors = ()) -> Tensors:
         value = inputs[0].item() if layers[0] else micro_batch

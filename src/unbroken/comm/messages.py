@@ -233,6 +233,13 @@ class Learner(msgspec.Struct, frozen=True):
     """Whether the learner needs a snapshot. After that, it is sent each step's update."""
 
 
+class Disputed(msgspec.Struct, frozen=True):
+    """The micro-batches that differed between workers in an earlier attempt at this step. All workers load them."""
+
+    batches: tuple[int, ...] = ()
+    held_out: tuple[int, ...] = ()
+
+
 class Work(_Message, frozen=True):
     """The command of normal training: apply `decision`, start a checkpoint, send to `learners`, and compute a step."""
 
@@ -251,6 +258,7 @@ class Work(_Message, frozen=True):
     evaluate: bool = False
     """Evaluate the state on the held-out set. Without `compute`, the vote has only that result."""
     suspects: Suspects = Suspects()
+    disputed: Disputed | None = None
 
 
 class Learn(_Message, frozen=True):
@@ -367,6 +375,8 @@ class Vote(_Message, frozen=True):
     """Seconds from the end of its last pass until it had the summed gradients."""
     queued: float = 0.0
     """The part of `busy` for which it waited for a core."""
+    held_out_batches: tuple[tuple[int, int], ...] = ()
+    """The number and the hash of each micro-batch that it loaded of the held-out set."""
 
 
 class Done(_Message, frozen=True):

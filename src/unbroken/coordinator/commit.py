@@ -35,7 +35,7 @@ from unbroken.coordinator.catch_up import CatchUpTracker
 from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.effects import EffectQueue, MarkInDoubt
-from unbroken.coordinator.inputs import describe_unhashed_rates, input_difference
+from unbroken.coordinator.inputs import Difference, Disputes, describe_unhashed_rates, input_difference
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.open_checks import OpenCheckTracker
@@ -82,7 +82,7 @@ class CommitProtocol:
     _evaluated_at_end: bool = False
     _warned_of_range: bool = False
     _warned_of_rates: bool = False
-    _inputs_differed_after: int | None = None
+    _disputes: Disputes = field(default_factory=Disputes)
 
     def advance(self) -> None:
         """Starts the next round, if every member has answered this one."""
@@ -114,6 +114,8 @@ class CommitProtocol:
                         self.round.request_confirmation(self._workers_in_pairs())
                     if not self.round.unanswered:
                         self._after_votes(command)
+                case m.Work(evaluate=True) if difference := self._input_difference():
+                    self._inputs_differ(difference)
                 case m.Work(evaluate=True) if not self._checksums_balance():
                     self._recompute(_CHANGED_ON_THE_WAY)
                 case m.Work(evaluate=True):
@@ -152,6 +154,7 @@ class CommitProtocol:
             quotas=self.balancer.rebalance_quotas() if decision and compute else (),
             evaluate=final_evaluation or (compute and held_out is not None and held_out.is_due(step, steps)),
             suspects=self.membership.suspects(),
+            disputed=self._disputes.of(step + 1),
         )
         self.round.start(command)
 
@@ -166,10 +169,9 @@ class CommitProtocol:
 
     def _after_votes(self, command: m.Work) -> None:
         """Checks that the votes are consistent, and decides the step."""
-        votes = {w: report.answer for w, report in self.round.reports().items() if isinstance(report.answer, m.Vote)}
+        votes = self._votes()
         assert votes.keys() == self.round.members
-        used = {worker: vote.stats for worker, vote in votes.items()}
-        if difference := input_difference(self.state.step + 1, used, self.config.profile.order):
+        if difference := self._input_difference():
             return self._inputs_differ(difference)
         if not self._checksums_balance():
             return self._recompute(_CHANGED_ON_THE_WAY)
@@ -193,13 +195,25 @@ class CommitProtocol:
         answers = (report.answer for report in self.round.reports().values())
         return sum(answer.checksum for answer in answers if isinstance(answer, m.Vote)) % 2**64 == 0
 
-    def _inputs_differ(self, difference: str) -> None:
-        """One bad read gets a second attempt. If hosts really differ, only the user knows which of them is right."""
-        if self._inputs_differed_after == self.state.step:
-            raise Refused(f"{difference} The step was not applied.")
-        self._inputs_differed_after = self.state.step
-        self.out.emit(events.Warned(self.out.wall, f"{difference} The step is tried once more."))
-        self._recompute("workers used different data or rates")
+    def _votes(self) -> dict[str, m.Vote]:
+        return {w: report.answer for w, report in self.round.reports().items() if isinstance(report.answer, m.Vote)}
+
+    def _input_difference(self) -> Difference | None:
+        return input_difference(self.state.step + 1, self._votes(), self.config.profile.order)
+
+    def _inputs_differ(self, difference: Difference) -> None:
+        """One bad read gets a second attempt. Then hosts that are outvoted must leave, or else the run stops."""
+        if self._disputes.open(self.state.step + 1, difference):
+            self.out.emit(events.Warned(self.out.wall, f"{difference.message} The step is tried once more."))
+            return self._recompute("workers used different data or rates")
+        hosts, live = self._disputes.outvoted(difference), self.membership.live
+        workers = {worker for worker in live if m.host_of(worker) in hosts}
+        if not hosts or not self.balancer.usable(live.keys() - workers):
+            raise Refused(f"{difference.message} The step was not applied.")
+        refusal = f"This host differs from most of the run's hosts, which go on without it. {difference.message}"
+        self.membership.turned_away |= dict.fromkeys(hosts, refusal)
+        self.recovery.may_repair = False  # The others' sums have the gradients of the wrong data in them.
+        return self.evict(dict.fromkeys(sorted(workers), Eviction(Reason.OUTVOTED)))
 
     def _decide(self, command: m.Work, result: StepResult) -> None:
         """Commits the step, in memory only. The decision travels in the next command, which saves a round trip."""
@@ -394,6 +408,7 @@ class CommitProtocol:
         self.state, self.balancer.layout, self.round.members = agreement.state, layout, set(layout.workers)
         self.dismiss(self.membership.leaving - self.round.members)
         self.rendezvous.laid_out(previous)
+        self._disputes.laid_out(layout.workers, command.step)
         self.membership.laid_out(layout.workers, previous.workers if previous else ())
         if self.laid_out is None and command.step > self.log.saved:
             self.checkpointing.inherit(self.log.saved, command.step)

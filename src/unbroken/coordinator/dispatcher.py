@@ -121,6 +121,8 @@ class Dispatcher:
         elif heartbeat.job != self._candidacy.job:
             refusal = m.Refusal("--deadline or --exchange is not that of the live run. Use the same.")
             self._connections.send(route, refusal)
+        elif message := self._membership.turned_away.get(heartbeat.host):
+            self._connections.send(route, m.Refusal(message))
         else:
             present = tuple(filter(None, (coordinator.commit.paused or coordinator.commit.laid_out, coordinator.ended)))
             self.subscribers.hear(route, heartbeat, self._membership.now, present)

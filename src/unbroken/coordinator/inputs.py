@@ -1,32 +1,76 @@
-"""Compares what the workers used for one step: their learning rates, and the micro-batches that they loaded."""
+"""Compares what the workers used for one step: their learning rates, and the micro-batches that they loaded.
 
-from collections.abc import Iterable, Mapping
+A difference is tried once more, in case it was one bad read. Every worker then loads the disputed micro-batch, with
+new memory zeroed, so that uninitialised padding no longer differs and a majority can show who is right.
+"""
 
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Literal, NamedTuple
+
+from unbroken.comm.messages import Disputed, Vote, host_of
 from unbroken.numerics.data_order import DataOrder
-from unbroken.numerics.step_result import StepStats
 
 _SAME_JOB = "Give every host the same job files and the same --set."
+_SAME_DATA = (
+    "Give every host the same copy of the data set. If they have it, the data set or collate depends on earlier "
+    "reads, or on its process. An object in a batch can leave such an attribute out of its __getstate__."
+)
+_MAX_DISPUTES = 2
+"""For one step. Data that differs somewhere else in each attempt is not one host's bad copy."""
+
+Subject = tuple[Literal["rates", "batch", "held-out"], int]
+"""What differs, and in which micro-batch."""
 
 
-def input_difference(step: int, votes: Mapping[str, StepStats], order: DataOrder) -> str:
-    """Says which workers differ in what, or returns ""."""
-    if pair := _two_that_differ((worker, stats.rate) for worker, stats in votes.items()):
-        return f"At step {step}, workers {pair} got different values from learning_rate. {_SAME_JOB}"
-    if pair := _two_that_differ((worker, stats.rates) for worker, stats in votes.items() if stats.rates):
-        return f"Up to step {step}, workers {pair} have different schedules for the learning rate. {_SAME_JOB}"
-    loads: dict[int, list[tuple[str, object]]] = {}
-    for worker, stats in votes.items():
-        for micro_batch, hashed in stats.batches:
-            loads.setdefault(micro_batch, []).append((worker, hashed))
-    for micro_batch, loaded in loads.items():
-        if pair := _two_that_differ(loaded):
-            examples = [order.example(position) for position in order.positions(step, micro_batch)]
-            return (
-                f"At step {step}, workers {pair} loaded different data for the examples {examples}. Give every host "
-                "the same copy of the data set. If they have it, the data set or collate depends on earlier reads, or "
-                "leaves memory uninitialised, as torch.empty does."
-            )
-    return ""
+class Difference(NamedTuple):
+    subject: Subject
+    message: str
+    values: list[tuple[str, str]]
+    """Each worker with what it had. As text, so that NaN equals NaN."""
+
+
+class Disputes:
+    """Remembers what has differed in the step that the run is at, and since when each host has trained."""
+
+    def __init__(self) -> None:
+        self._step, self._subjects = 0, list[Subject]()
+        self._first_steps: dict[str, int] = {}
+
+    def laid_out(self, workers: Iterable[str], step: int) -> None:
+        step = max([step, *self._first_steps.values()])  # A restore must not make a newcomer the earliest.
+        for worker in workers:
+            self._first_steps.setdefault(host_of(worker), step)
+
+    def of(self, step: int) -> Disputed | None:
+        if step != self._step:
+            return None
+        batches, held_out = ([n for kind, n in self._subjects if kind == wanted] for wanted in ("batch", "held-out"))
+        return Disputed(tuple(batches), tuple(held_out))
+
+    def open(self, step: int, difference: Difference) -> bool:
+        """Returns whether the difference is new, and so gets another attempt."""
+        self._step, self._subjects = step, self._subjects if step == self._step else []
+        is_new = difference.subject not in self._subjects and len(self._subjects) < _MAX_DISPUTES
+        self._subjects += [difference.subject] * is_new
+        return is_new
+
+    def outvoted(self, difference: Difference) -> set[str]:
+        """The hosts that differ from most hosts. Newcomers may share a stale copy, so they outvote no earlier host."""
+        seen: dict[str, set[str]] = defaultdict(set)
+        for worker, value in difference.values:
+            seen[host_of(worker)].add(value)
+        common, count = Counter(map(frozenset, seen.values())).most_common(1)[0]
+        if difference.subject not in self._subjects or len(common) > 1 or 2 * count <= len(seen):
+            return set()
+        odd = {host for host, values in seen.items() if values != common}
+        since = min(self._first_steps[host] for host in seen.keys() - odd)
+        return odd if all(self._first_steps[host] >= since for host in odd) else set()
+
+
+def input_difference(step: int, votes: Mapping[str, Vote], order: DataOrder) -> Difference | None:
+    """Of all the differences, the one that most workers have a value for."""
+    return max(_differences(step, votes, order), key=lambda difference: len(difference.values), default=None)
 
 
 def describe_unhashed_rates(step: int) -> str:
@@ -36,6 +80,31 @@ def describe_unhashed_rates(step: int) -> str:
     )
 
 
-def _two_that_differ(values: Iterable[tuple[str, object]]) -> str:
-    workers = {repr(value): worker for worker, value in values}  # As text, so that NaN equals NaN.
+def _differences(step: int, votes: Mapping[str, Vote], order: DataOrder) -> Iterator[Difference]:
+    if pair := _two_that_differ(values := [(worker, repr(vote.stats.rate)) for worker, vote in votes.items()]):
+        message = f"At step {step}, workers {pair} got different values from learning_rate. {_SAME_JOB}"
+        yield Difference(("rates", 0), message, values)
+    if pair := _two_that_differ(
+        values := [(w, repr(vote.stats.rates)) for w, vote in votes.items() if vote.stats.rates]
+    ):
+        message = f"Up to step {step}, workers {pair} have different schedules for the learning rate. {_SAME_JOB}"
+        yield Difference(("rates", 0), message, values)
+    loads: dict[Subject, list[tuple[str, str]]] = defaultdict(list)
+    for worker, vote in votes.items():
+        for micro_batch, hashed in vote.stats.batches:
+            loads["batch", micro_batch].append((worker, repr(hashed)))
+        for micro_batch, hashed in vote.held_out_batches:
+            loads["held-out", micro_batch].append((worker, repr(hashed)))
+    for (kind, micro_batch), values in loads.items():
+        if pair := _two_that_differ(values):
+            when, what = f"After step {step - 1}", f"micro-batch {micro_batch} of the held-out set"
+            if kind == "batch":
+                examples = [order.example(position) for position in order.positions(step, micro_batch)]
+                when, what = f"At step {step}", f"the examples {examples}"
+            message = f"{when}, workers {pair} loaded different data for {what}. {_SAME_DATA}"
+            yield Difference((kind, micro_batch), message, values)
+
+
+def _two_that_differ(values: Iterable[tuple[str, str]]) -> str:
+    workers = {value: worker for worker, value in values}
     return " and ".join(sorted(workers.values())[:2]) if len(workers) > 1 else ""

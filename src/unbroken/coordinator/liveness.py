@@ -84,6 +84,7 @@ class Reason(Enum):
     NEVER_REPORTED = "it did not report to the new coordinator"
     ERRORS = "errors keep recurring on {}"
     CORRUPT = "corrupt: {}"
+    OUTVOTED = "its host has other data or learning rates than most hosts"
     LEFT = "it left"
 
 

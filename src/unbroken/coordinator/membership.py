@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Container, Iterable, Sequence, Set
 from dataclasses import dataclass, field
 
-from unbroken.comm.messages import Report, StateHashes, Suspects
+from unbroken.comm.messages import Report, StateHashes, Suspects, host_of
 from unbroken.comm.timings import heartbeat, timeout_scale
 from unbroken.coordinator.liveness import Eviction, EvictionLog, Liveness, LivenessTable, Reason
 
@@ -65,6 +65,8 @@ class Membership:
         """The live workers whose reports ask to leave."""
         self.departed: set[str] = set()
         """Workers known to have left on purpose since the last layout. No successor should wait for them."""
+        self.turned_away: dict[str, str] = {}
+        """Hosts that must exit, with the message for each. None of their workers is heard again."""
         self.extended: frozenset[str] = frozenset()
         """The workers that the previous coordinator was already waiting for."""
         self.world_size = 0
@@ -88,6 +90,8 @@ class Membership:
     def hear(self, report: Report, needed: bool) -> bool:
         """Returns whether this is a new report from a live worker. A `needed` worker skips its backoff."""
         worker = report.peer.id
+        if self.turned_away and host_of(worker) in self.turned_away:
+            return False
         record = self._records.get(worker)
         if record is None:
             record = self._records[worker] = _Record(report, self.now)
@@ -247,7 +251,7 @@ class Membership:
 
     def to_probe(self, worker: str) -> dict[str, str]:
         """The peers that an evicted worker was cut off from, with their addresses."""
-        peers = self._records[worker].must_reach
+        peers = record.must_reach if (record := self._records.get(worker)) else ()
         return {peer: self.live[peer].peer.address for peer in sorted(peers) if peer in self.live}
 
     def may_rejoin(self, present: Container[str]) -> list[StateHashes]:

@@ -80,6 +80,8 @@ class _Deep(_Shallow):
             # An object may name the file that it came from, and the same data may be in another folder.
             if isinstance(value, os.PathLike) or (isinstance(value, str) and os.sep in value and os.path.exists(value)):
                 value = os.path.basename(value)
+            if isinstance(value, Mapping) and not all(isinstance(key, str | int) for key in value):
+                return self(sorted(map(self, value.items())))  # The text of such a key may have its address in it.
         return super().__call__(value)
 
     def _other(self, value: object) -> str:

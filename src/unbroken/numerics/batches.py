@@ -1,7 +1,7 @@
 """Loads a micro-batch. The data set's random draws are seeded by position, so every process loads the same batch."""
 
 import time
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -11,8 +11,10 @@ from torch.utils.data import default_collate
 from unbroken.device.interface import Device
 from unbroken.errors import CallRaised, Refused
 from unbroken.job import Job
+from unbroken.numerics import new_memory
 from unbroken.numerics.data_order import DataOrder, HeldOut
 from unbroken.numerics.model import Model
+from unbroken.numerics.names import COLLATE, DATA_SET, HELD_OUT_SET
 from unbroken.numerics.relations import UNRELATED, Relations, batch_relations
 from unbroken.torch_private import tree_map_only
 
@@ -45,17 +47,23 @@ def held_out(job: Job) -> HeldOut | None:
 
 def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> Batch:
     when, indices, examples = f"at step {step}", [], []
-    for position in order.positions(step, micro_batch):
-        indices.append(index := order.example(position))
-        examples.append(_load(model, model.job.dataset, index, "the data set", when, "example", position))
-    return _collate(model, examples, indices, when, step, micro_batch)
+    with _memory(model):
+        for position in order.positions(step, micro_batch):
+            indices.append(index := order.example(position))
+            examples.append(_load(model, model.job.dataset, index, DATA_SET, when, "example", position))
+        return _collate(model, examples, indices, when, step, micro_batch)
 
 
 def load_held_out(model: Model, micro_batch: int, when: str) -> Batch:
     dataset, size = model.job.eval_dataset, model.job.micro_batch
     indices = list(range(micro_batch * size, min((micro_batch + 1) * size, len(dataset))))
-    examples = [_load(model, dataset, index, "the held-out set", when, "held-out example", index) for index in indices]
-    return _collate(model, examples, indices, when, "held-out", micro_batch)
+    with _memory(model):
+        examples = [_load(model, dataset, index, HELD_OUT_SET, when, "held-out example", index) for index in indices]
+        return _collate(model, examples, indices, when, "held-out", micro_batch)
+
+
+def _memory(model: Model) -> AbstractContextManager[None]:
+    return new_memory.filled_with(0) if model.loads_into_zeros else nullcontext()
 
 
 def _load(model: Model, dataset: Any, index: int, name: str, when: str, *key: int | str) -> Any:
@@ -70,7 +78,7 @@ def _load(model: Model, dataset: Any, index: int, name: str, when: str, *key: in
 
 
 def _collate(model: Model, examples: list[Any], indices: list[int], when: str, *key: int | str) -> Batch:
-    with model.calls("collate", f"{when}, on examples {indices}", "collate", *key):
+    with model.calls(COLLATE, f"{when}, on examples {indices}", "collate", *key):
         collated = (model.job.collate or default_collate)(examples)
     if not isinstance(collated, tuple | list) or len(collated) != 2:
         raise Refused("Each example of the data set must be a pair (input, target), and so must a collated batch.")

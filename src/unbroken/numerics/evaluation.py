@@ -3,7 +3,7 @@
 The seeds leave out the step, so every evaluation sees the same examples and the same random draws.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 from contextlib import contextmanager, suppress
 from typing import Any
 
@@ -12,7 +12,7 @@ from torch import Tensor, nn
 
 from unbroken.errors import CallRaised
 from unbroken.numerics import split_backward
-from unbroken.numerics.batches import load_held_out
+from unbroken.numerics.batches import Batch, load_held_out
 from unbroken.numerics.model import Model
 from unbroken.numerics.outputs import checked_loss, checked_outputs
 from unbroken.numerics.related_inputs import Watch, guard_of
@@ -28,15 +28,16 @@ class Evaluation:
 
     def __init__(self, model: Model, step: int, sampler: Sampler | None = None) -> None:
         self.losses: Losses = {}
+        self.batch_hashes: set[tuple[int, int]] = set()
+        """The micro-batch and the hash of each load."""
         self._model, self._step, self._sampler = model, step, sampler
         self._guards = {index: guard_of(model, index) for index in model.layers}
 
     def forward(self, layers: range, micro_batch: int, inputs: Tensors = ()) -> Tensors:
         """Like `Step.forward`, without gradients. The last layer's loss goes into `losses`."""
         model, last = self._model, len(self._model.job.layers) - 1
-        when = f"in the evaluation of step {self._step}"
-        where = f"{when}, on micro-batch {micro_batch}"
-        batch = load_held_out(model, micro_batch, when) if layers[0] == 0 or layers[-1] == last else None
+        where = f"in the evaluation of step {self._step}, on micro-batch {micro_batch}"
+        batch = self._load(micro_batch) if layers[0] == 0 or layers[-1] == last else None
         for index in layers:
             name, module, guard = model.name(index), model.layers[index], self._guards[index]
             inputs, relations = split_relations(inputs) if guard else (inputs, UNRELATED)
@@ -63,6 +64,16 @@ class Evaluation:
             passed = guard.with_relations(outputs, watch) if guard else outputs
             inputs = tuple(t if t is None else dense(t) for t in passed)
         return inputs
+
+    def witness(self, micro_batches: Set[int]) -> None:
+        """Loads these micro-batches if it has not yet, only for their hashes."""
+        for micro_batch in sorted(micro_batches - {loaded for loaded, _ in self.batch_hashes}):
+            self._load(micro_batch)
+
+    def _load(self, micro_batch: int) -> Batch:
+        batch = load_held_out(self._model, micro_batch, f"in the evaluation of step {self._step}")
+        self.batch_hashes.add((micro_batch, batch.hash))
+        return batch
 
 
 def drop_caches(model: Model, index: int, arguments: Sequence[Any], where: str) -> None:

@@ -49,6 +49,8 @@ class Model:
         self.allowed_uses: Mapping[int, InputUses] | None = None
         """By layer, from the preflight. Setting it turns on the checks of related_inputs.py in every forward pass."""
         self.hasher = BatchHasher()
+        self.loads_into_zeros = False
+        """Whether new memory is zeroed while a batch is loaded, so that uninitialised padding is alike everywhere."""
         self.rates = RateHashes()
         """From the preflight, for the steps' records."""
         self.sparse_dims: Mapping[str, int] = {}

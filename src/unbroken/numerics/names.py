@@ -2,6 +2,8 @@
 
 BUILDING = "the builder of"
 """The prefix of the names of calls that only set things up, and so may take longer than the deadline."""
+LOADING = DATA_SET, HELD_OUT_SET, COLLATE = "the data set", "the held-out set", "collate"
+"""The calls that load a batch."""
 
 
 def layer_name(index: int, kind: str) -> str:

@@ -5,8 +5,10 @@ stage's memory. This cannot deadlock: all workers go in rising order, so the low
 """
 
 from collections import deque
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import partial
+from typing import NamedTuple
 
 from unbroken.comm.backend import Backend
 from unbroken.comm.messages import SequenceNumber
@@ -17,6 +19,7 @@ from unbroken.numerics.tensors import Tensors
 from unbroken.plan.layout import Layout
 from unbroken.worker.attempt import copies_to_send, message_hash
 from unbroken.worker.replica import Replica
+from unbroken.worker.witnesses import witnesses
 
 _IN_FLIGHT_LIMIT = 2
 """How many outputs of one model chunk may be unacknowledged."""
@@ -31,6 +34,17 @@ class _ChunkQueue:
     unacknowledged: list[int] = field(default_factory=list)
 
 
+class EvaluationShare(NamedTuple):
+    """One worker's results."""
+
+    losses: Losses
+    """Of the micro-batches whose last chunk ran here."""
+    checksum: int = 0
+    """Like an `Attempt`'s."""
+    batches: tuple[tuple[int, int], ...] = ()
+    """The number and the hash of each micro-batch that was loaded."""
+
+
 class PipelineEvaluation:
     def __init__(
         self, replica: Replica, layout: Layout, transport: Transport, backend: Backend, seq: SequenceNumber
@@ -42,10 +56,9 @@ class PipelineEvaluation:
         self._evaluation = replica.numerics.evaluation(replica.model, step, replica.evaluated)
         self._chunks, self._routes, self._device = layout.chunks, layout.routes(), replica.model.device.torch_device
         self._transport, self._backend, self._seq = transport, backend, seq
-        self._checksum = 0
+        self._workers, self._checksum = layout.workers, 0
 
-    def run(self) -> tuple[Losses, int]:
-        """Returns the losses of the micro-batches whose last chunk ran here, and a checksum like an `Attempt`'s."""
+    def run(self, disputed: Iterable[int]) -> EvaluationShare:
         me, generation = self._transport.me, self._seq.generation
         queues = [
             _ChunkQueue(chunk, deque(m for m in range(self._micro_batches) if self._owner(chunk, m) == me))
@@ -59,7 +72,13 @@ class PipelineEvaluation:
             else:
                 self._transport.take(generation, self._key("ack", queue.chunk, acknowledged), self._device)
                 queue.unacknowledged.remove(acknowledged)
-        return self._evaluation.losses, self._checksum % 2**64
+        self._evaluation.witness({*self._witnessed(), *disputed})
+        return EvaluationShare(self._evaluation.losses, self._checksum % 2**64, tuple(self._evaluation.batch_hashes))
+
+    def _witnessed(self) -> list[int]:
+        """As in a step, two hosts load each micro-batch."""
+        first, last = ([self._owner(chunk, m) for m in range(self._micro_batches)] for chunk in (0, -1))
+        return [m for m, pair in enumerate(witnesses(self._workers, first, last, 0)) if self._transport.me in pair]
 
     def _ready(self, queues: list[_ChunkQueue]) -> tuple[_ChunkQueue, int | None] | None:
         """A queue with a micro-batch that has been acknowledged, or with None if its next pass can run."""

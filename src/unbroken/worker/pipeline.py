@@ -8,11 +8,10 @@ from typing import NamedTuple
 import msgspec
 
 from unbroken.comm.backend import Backend
-from unbroken.comm.messages import Assign, SequenceNumber
+from unbroken.comm.messages import Assign, Disputed, SequenceNumber
 from unbroken.comm.settings import Settings
 from unbroken.comm.transport import Abandoned, Key, Transport
 from unbroken.numerics.samples import Sampler
-from unbroken.numerics.step_result import Losses
 from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout, Quotas
 from unbroken.plan.offload import Offloader, SpeedEstimator, offload_peers
@@ -20,7 +19,7 @@ from unbroken.plan.schedule import Pass
 from unbroken.plan.scheduler import PassScheduler, pass_queues
 from unbroken.preflight.profile import JobProfile
 from unbroken.worker.attempt import Attempt
-from unbroken.worker.evaluation import PipelineEvaluation
+from unbroken.worker.evaluation import EvaluationShare, PipelineEvaluation
 from unbroken.worker.replica import Replica
 from unbroken.worker.router import LoadReports, Router
 from unbroken.worker.trace import Trace
@@ -108,10 +107,11 @@ class StageRuntime:
             peers |= self.layout.neighbours(self.worker, self._repair.routes(self.layout), beside=0)
         return peers | self.layout.neighbours(self.worker, self._routes)
 
-    def witnessed(self, step: int) -> set[int]:
+    def witnessed(self, step: int, disputed: Disputed | None) -> set[int]:
         """The micro-batches whose hashes this worker must vote, whoever computed them."""
         pairs = witnesses(self.layout.workers, self._routes[0], self._routes[-1], step)
-        return {micro_batch for micro_batch, pair in enumerate(pairs) if self.worker in pair}
+        own = {micro_batch for micro_batch, pair in enumerate(pairs) if self.worker in pair}
+        return own.union(disputed.batches if disputed else ())
 
     def begin_step(self, seq: SequenceNumber, number: int, rescale: bool, sampler: Sampler) -> Attempt:
         """Returns the interrupted attempt if this step repairs it, and otherwise a new one with zeroed gradients."""
@@ -152,10 +152,11 @@ class StageRuntime:
         busy, queued = offloads.finish(), min(self._queued_seconds / (self._pass_seconds or 1.0), 1.0)
         return StepTimes(busy, attempt.step.layer_seconds(), preempted, waited, busy * queued)
 
-    def evaluate(self, seq: SequenceNumber) -> tuple[Losses, int]:
-        """Runs this worker's share of the held-out set through the current state. See `PipelineEvaluation.run`."""
+    def evaluate(self, seq: SequenceNumber, disputed: Disputed | None) -> EvaluationShare:
+        """Runs this worker's share of the held-out set through the current state."""
         with self._trace("compute", "evaluation"):
-            return PipelineEvaluation(self._replica, self.layout, self._transport, self._backend, seq).run()
+            evaluation = PipelineEvaluation(self._replica, self.layout, self._transport, self._backend, seq)
+            return evaluation.run(disputed.held_out if disputed else ())
 
     def close(self) -> None:
         self.spare_memory = 0  # The next layout may need all of it.

@@ -36,7 +36,7 @@ from unbroken.errors import vital
 from unbroken.job import Job
 from unbroken.numerics.calls import Calls
 from unbroken.numerics.model import Model
-from unbroken.numerics.names import BUILDING
+from unbroken.numerics.names import BUILDING, LOADING
 from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.worker.call_timer import CallTimer
 from unbroken.worker.coordinator_connection import CoordinatorConnection
@@ -44,12 +44,13 @@ from unbroken.worker.loading import CheckpointReader
 from unbroken.worker.protocol import Task, WorkerProtocol
 from unbroken.worker.replica import Numerics, Replica
 from unbroken.worker.spot_checks import SpotChecks
-from unbroken.worker.trainer import Trainer
+from unbroken.worker.trainer import LoadGivenUp, Trainer
 from unbroken.worker.watchdog import CallWatchdog
 
 _FROM_AGENT = msgspec.msgpack.Decoder(m.Route | SpotCheckResult)
 _TICKS, _TICKS_IN_LONG_CALL = 40, 100
 """The network thread's wake-ups per deadline, or per call timeout if that is shorter. Each takes the GIL."""
+_GIVE_UP_LOAD = signal.SIGRTMIN
 
 
 def work(
@@ -89,6 +90,7 @@ def work(
 
     thread = _NetworkThread(trainer, protocol, inbox, training.tasks, network, agent, CallWatchdog(watchdog), timer)
     signal.signal(signal.SIGTERM, do_nothing)  # The job may have set another handler.
+    signal.signal(_GIVE_UP_LOAD, training.give_up_load)
     signal.set_wakeup_fd(thread.signal_pipe)  # Python's handlers run on the training thread, which may be busy.
     threading.Thread(target=vital, args=(thread.run,), name="network", daemon=True).start()
     vital(partial(training.run, trainer, protocol, inbox))
@@ -98,7 +100,7 @@ class _TrainingThread:
     def __init__(self, transport: Transport, watchdog: CallWatchdog, timer: CallTimer) -> None:
         self.tasks: queue.SimpleQueue[Task] = queue.SimpleQueue()
         self._transport, self._watchdog, self._timer = transport, watchdog, timer
-        self._generation = 0
+        self._generation, self._is_loading = 0, False
 
     def run(self, trainer: Trainer, protocol: WorkerProtocol, inbox: Inbox) -> NoReturn:
         while True:
@@ -109,12 +111,20 @@ class _TrainingThread:
 
     def announce_call(self, call: str) -> None:
         """Runs before each call into the user's code with the call's name, and after it with an empty name."""
+        self._is_loading = False
         if call:
             self._transport.yield_to_heartbeat()
         # A new command interrupts the building of layers, but not a pass, which still counts if the step is repaired.
         if call.startswith(BUILDING):
             self._transport.check(self._generation)
         self._watchdog.write(self._generation, call, self._timer.announce(call))
+        self._is_loading = call in LOADING
+
+    def give_up_load(self, *_: object) -> None:
+        """A signal handler. A load changes no state, so it can be interrupted anywhere."""
+        if self._is_loading and self._timer.in_long_call:
+            self.announce_call("")
+            raise LoadGivenUp
 
 
 class _NetworkThread:
@@ -207,6 +217,9 @@ class _NetworkThread:
         call, overrun = self._watchdog.read(), self._timer.overrun(now)
         self._watchdog.tick(call.serial, overrun)
         self._protocol.slow_call = self._timer.slowest
+        if self._protocol.leaving and call.name in LOADING and self._timer.in_long_call:
+            # The same SIGTERM may have ended a process of the job that the load waits for. The state must be saved.
+            signal.pthread_kill(threading.main_thread().ident or 0, _GIVE_UP_LOAD)
         return call.name if overrun else ""
 
     def _collect_problems(self) -> None:

@@ -57,6 +57,7 @@ class Compute(Task):
     quotas: Quotas = ()
     evaluate: bool = False
     train: bool = True
+    disputed: m.Disputed | None = None
 
 
 @dataclass(frozen=True, eq=False)
@@ -234,7 +235,9 @@ class WorkerProtocol:
                 if command.learners:
                     tasks.append(SendToLearners(seq, command.learners))
                 if (train := command.compute) or command.evaluate:
-                    tasks.append(Compute(seq, command.rescale, command.quotas, command.evaluate, train))
+                    tasks.append(
+                        Compute(seq, command.rescale, command.quotas, command.evaluate, train, command.disputed)
+                    )
                 return tasks
             case m.Learn():
                 self._prepared = None

@@ -2,9 +2,12 @@
 
 from collections.abc import Generator
 
+from msgspec.structs import replace
+
 from unbroken.checkpoint.records.logs import Evidence
 from unbroken.checkpoint.writer import Writer
 from unbroken.comm.messages import Decision, Vote
+from unbroken.worker.evaluation import EvaluationShare
 from unbroken.worker.pipeline import StageRuntime
 from unbroken.worker.protocol import Compute
 from unbroken.worker.replica import Replica
@@ -28,11 +31,11 @@ def train_step(
 
     # Load the micro-batches, run the forward and backward passes, and all-reduce the gradients as integers.
     times = stage.run_passes(task.seq, attempt)
-    held_out_losses, checksum = stage.evaluate(task.seq) if task.evaluate else ({}, 0)
+    held_out = stage.evaluate(task.seq, task.disputed) if task.evaluate else EvaluationShare({})
 
     # Prepare: collect the losses and gradient norms, and confirm by hash that no bit of the state has flipped.
     with trace("commit", "check"):
-        step.witness(stage.witnessed(number))  # A second host loads each micro-batch, to compare their data.
+        step.witness(stage.witnessed(number, task.disputed))  # Two hosts load each micro-batch, to compare their data.
         stats = step.stats()
         replica.verify()
     with trace("commit", "spot checks"):
@@ -41,9 +44,9 @@ def train_step(
             spot_checks.submit_evaluation(replica, task.seq.generation)
 
     # Vote. When every worker has voted, the coordinator computes the global loss and norm, and commits the step.
-    checksum = (checksum + attempt.checksum) % 2**64
+    vote = Vote(stats, checksum=(held_out.checksum + attempt.checksum) % 2**64, **times._asdict())
     with trace("commit", "wait"):
-        decision = yield Vote(stats, checksum=checksum, held_out=held_out_losses, **times._asdict())
+        decision = yield replace(vote, held_out=held_out.losses, held_out_batches=held_out.batches)
 
     # Apply: clip the gradients, step the optimizers, and hash the new state. The coordinator compares replicas' hashes.
     assert decision.voted_seq == task.seq

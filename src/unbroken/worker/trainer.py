@@ -37,6 +37,10 @@ from unbroken.worker.trace import Trace
 from unbroken.worker.train_step import train_step
 
 
+class LoadGivenUp(BaseException):
+    """Interrupts the loading of a batch. Not an Exception, so that no handler in the user's code swallows it."""
+
+
 @dataclass
 class Trainer:
     """Runs a worker's tasks. All that it knows of tensors, sockets, time and the store comes through these fields."""
@@ -71,6 +75,9 @@ class Trainer:
             vote = self._dispatch(task)
         except Abandoned:
             pass  # A newer command has arrived.
+        except LoadGivenUp:
+            replica.attempt = self._prepared = None
+            problem = m.Problem("broken", "it is leaving, and has given up waiting for a batch", generation)
         except Corrupt as error:
             self._drop_state()
             problem = m.Problem("corrupt", str(error), generation)
@@ -91,6 +98,8 @@ class Trainer:
         return Outcome(replica.state_hashes, vote, problem, progress, tuple(replica.update_log.updates))
 
     def _dispatch(self, task: Task) -> m.Vote | None:
+        if isinstance(task, Compute) and task.disputed:  # For good, since padding that differed once will do so again.
+            self.replica.model.loads_into_zeros = True
         match task:
             case Compute(train=True) if self.stage:
                 return self._compute(self.stage, task)
@@ -142,11 +151,11 @@ class Trainer:
 
     def _evaluate_only(self, stage: StageRuntime, task: Compute) -> m.Vote:
         """The evaluation after the last step. Earlier ones are part of the following step."""
-        losses, checksum = stage.evaluate(task.seq)
+        losses, checksum, batches = stage.evaluate(task.seq, task.disputed)
         self.replica.verify()
         self.spot_checks.submit_evaluation(self.replica, task.seq.generation)
         stats = StepStats({}, {}, {}, fits=True, finite=True, non_finite=None)
-        return m.Vote(stats, busy=0.0, checksum=checksum, held_out=losses)
+        return m.Vote(stats, busy=0.0, checksum=checksum, held_out=losses, held_out_batches=batches)
 
     def _snapshot(self, stage: StageRuntime, task: Snapshot) -> None:
         """Hands this worker's shards of a checkpoint to the writer, which copies them and uploads them later."""

@@ -1,17 +1,16 @@
 """Loads and hashes batches as the workers do, for data_check.py."""
 
-import ctypes
 import math
 import signal
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 
-import numpy
-
 from unbroken.errors import JobFailed
 from unbroken.job import Job
+from unbroken.numerics import new_memory
+from unbroken.numerics.batch_hashes import BatchHasher
 from unbroken.numerics.batches import Batch, data_order, held_out, load_batch, load_held_out
 from unbroken.numerics.data_order import Hashed
 from unbroken.numerics.model import empty_model
@@ -19,13 +18,18 @@ from unbroken.numerics.step_result import data_hash
 
 _TRIAL_BATCHES, _TRIAL_SECONDS = 32, 0.25
 """How many micro-batches are loaded twice to choose what is hashed, and for how long at most."""
-_M_PERTURB = -6
-_CACHED_SIZES = range(4, 1040, 4)
-"""glibc and NumPy each keep up to 7 freed blocks of such a size in bytes, and hand them out again as they are."""
+_KINDS = Hashed.BATCH, Hashed.EXAMPLES, Hashed.BATCH_WITHOUT_OBJECTS
+"""From the most to the least that can be hashed."""
 
 
 class Unreadable(Exception):
     """A batch has no hash to compare: it raised, or there was no time, or its bytes differ from load to load."""
+
+
+class _EveryHasher(BatchHasher):
+    def __call__(self, examples: object, collated: object, *key: int | str) -> int:
+        self.hashes = {hashed: BatchHasher(hashed)(examples, collated, *key) for hashed in _KINDS}
+        return 0
 
 
 class BatchReader:
@@ -43,8 +47,12 @@ class BatchReader:
     def has_seen_all(self) -> bool:
         return len(self._seen) == self._order.size
 
+    def now(self) -> float:
+        """A clock that stands while this thread waits for a core, so that a busy host checks what an idle one does."""
+        return time.monotonic() - self._model.device.preempted_seconds()
+
     def step(self, step: int, end: float = math.inf) -> int:
-        """The hash of a step's batch, as the history has it. `end` is the `time.monotonic` at which to give up."""
+        """The hash of a step's batch, as the history has it. It gives up once `now` is past `end`."""
         hashes, examples = [], list[int]()
         for micro_batch in range(self._order.micro_batches):
             batch = self._load(partial(load_batch, self._model, self._order, step, micro_batch), end)
@@ -59,19 +67,22 @@ class BatchReader:
 
     def stable(self, load: Callable[[], int]) -> int:
         """The hash that `load` gives, provided that it does not depend on what new memory happens to hold."""
-        with _new_memory_filled(0x55):
+        with new_memory.filled_with(0x55):
             first = load()
-        with _new_memory_filled(0xAA):
+        with new_memory.filled_with(0xAA):
             if load() != first:
                 raise Unreadable
         return first
 
     def stable_hashing(self) -> Hashed:
         """The most that can be hashed of this job's batches. Bytes that vary by themselves would look like an edit."""
-        for hashed in (Hashed.BATCH, Hashed.EXAMPLES, Hashed.BATCH_WITHOUT_OBJECTS):
-            with self.hashing(hashed):
-                if self._is_stable():
-                    return hashed
+        # All are loaded before any is loaded again, so that a cache which the batches refer to has grown meanwhile.
+        numbers = range(min(_TRIAL_BATCHES, self._model.job.steps * self._order.micro_batches))
+        first = self._trial(numbers, 0x55, self.now() + _TRIAL_SECONDS / 2)
+        second = self._trial(first, 0xAA, math.inf)
+        for hashed in _KINDS:
+            if all(0 != first[number][hashed] == hashes[hashed] for number, hashes in second.items()):
+                return hashed
         return Hashed.NOTHING
 
     @contextmanager
@@ -89,23 +100,22 @@ class BatchReader:
         yield
         self._timeout = usual
 
-    def _is_stable(self) -> bool:
-        end, order = time.monotonic() + _TRIAL_SECONDS, self._order
-        for number in range(min(_TRIAL_BATCHES, self._model.job.steps * order.micro_batches)):
+    def _trial(self, numbers: Iterable[int], byte: int, end: float) -> dict[int, dict[Hashed, int]]:
+        """Every kind of hash of the run's first micro-batches. Those that raise are left out."""
+        found, order = {}, self._order
+        for number in numbers:
             step, micro_batch = divmod(number, order.micro_batches)
-            hashes = set[int]()
-            with suppress(JobFailed):
-                for byte in (0x55, 0xAA):
-                    with _new_memory_filled(byte):
-                        hashes.add(load_batch(self._model, order, step + 1, micro_batch).hash)
-            if len(hashes) > 1 or 0 in hashes:
-                return False
-            if time.monotonic() > end:
+            self._model.hasher = hasher = _EveryHasher()
+            with suppress(JobFailed), new_memory.filled_with(byte):
+                load_batch(self._model, order, step + 1, micro_batch)
+                found[number] = hasher.hashes
+            if number and self.now() > end:
                 break
-        return True
+        self._model.hasher = self.hasher
+        return found
 
     def _load(self, load: Callable[[], Batch], end: float) -> Batch:
-        if time.monotonic() > end:
+        if self.now() > end:
             raise Unreadable
         try:
             return load()
@@ -114,16 +124,3 @@ class BatchReader:
 
     def _set_alarm(self, in_call: bool) -> None:
         signal.alarm(math.ceil(min(self._timeout, 2**30)) if in_call else 0)
-
-
-@contextmanager
-def _new_memory_filled(byte: int) -> Iterator[None]:
-    """Has glibc fill the memory that it hands out or takes back with a pattern, so that uninitialised bytes show."""
-    libc = ctypes.CDLL(None)
-    libc.mallopt(_M_PERTURB, byte)
-    taken = [numpy.empty(size, numpy.uint8) for size in _CACHED_SIZES for _ in range(9)]  # Empties those caches.
-    try:
-        yield
-    finally:
-        del taken
-        libc.mallopt(_M_PERTURB, 0)

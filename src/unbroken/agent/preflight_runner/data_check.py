@@ -5,7 +5,6 @@ data loads quickly enough. Whatever cannot be compared gets a warning.
 """
 
 import os
-import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
@@ -137,7 +136,7 @@ class InputCheck:
 
     def _check_recorded_steps(self, reader: BatchReader, more_seconds: float) -> str:
         """Goes on until it has seen every example. If it cannot, returns a sentence that says where it stopped."""
-        end = time.monotonic() + (_RESUME_SECONDS + more_seconds if self.from_save is None else _GOING_BACK_SECONDS)
+        end = reader.now() + (_RESUME_SECONDS + more_seconds if self.from_save is None else _GOING_BACK_SECONDS)
         skipped = ""
         for events in (self._recomputed, self._earlier_steps()):
             for event in events:
@@ -147,7 +146,7 @@ class InputCheck:
                     self._check_recorded_step(reader, event, end)
                 except Unreadable:
                     skipped = skipped or f"Step {event.step} is the first that was left out. "
-                    if time.monotonic() > end or not event.data:
+                    if reader.now() > end or not event.data:
                         return skipped
         return skipped
 
@@ -183,42 +182,54 @@ class InputCheck:
                 if expected and found not in (expected, 0):
                     found = _or_zero(partial(reader.stable, partial(hash_of, number)))
                 if expected and found not in (expected, 0):
-                    self._refuse_unless_mended(name, number)
+                    self._refuse_unless_mended(name, number, found)
                     stored.forget_from(number - 1)
                     return self._check_ahead(reader, name, hash_of, count)
                 complete &= bool(expected and found)
             done += len(known)
         return complete
 
-    def _refuse_unless_mended(self, name: str, number: int) -> None:
-        """After the job has failed, as on a bad example, the user may mend data that the run has not trained on.
-
-        A list that was begun in the middle of the run may itself be of edited data, so any failure puts it in question.
-        """
-        outcomes = (e for e in read_backwards(self.store, self._damaged) if isinstance(e, Stepped | Failed))
-        last, since = next(outcomes, None), self._hashing.since
-        failed = isinstance(last, Failed) and (last.status == JobFailed.status or since)
+    def _refuse_unless_mended(self, name: str, number: int, found: int) -> None:
+        """After the job has failed, as on a bad example, the user may mend data that the run has not trained on."""
         what = f"the data set differs: the batch of step {number}"
         if name == "held-out":
             what = f"the held-out set differs: its micro-batch {number - 1}"
-        if not failed or (name == "steps" and since < number <= self._trained):
+        outcomes = (e for e in read_backwards(self.store, self._damaged) if isinstance(e, Stepped | Failed))
+        last = next(outcomes, None)
+        may_mend = isinstance(last, Failed) and self._may_be_mended(name, number, last)
+        # A host that still has the old data must not put it back.
+        if not (last and may_mend and HashList(self.store, name).claim_mend(last.time, number, found)):
             raise Refused(
                 f"{what} is not the one that the run began with. If you changed it on purpose before the run used "
                 f"it, stop the run and delete {fingerprints.FOLDER}/{name}-* in --dir"
             )
         self.warn(f"Since the run failed, {what} has changed. The run goes on with this host's data.")
 
+    def _may_be_mended(self, name: str, number: int, failure: Failed) -> bool:
+        """Whether a first difference at batch `number` can be what the user did about the `failure`."""
+        since, known = self._hashing.since, HashList(self.store, name).read()
+        if name == "steps" and since < number <= self._trained:
+            return False
+        if since:  # A list that was begun in the middle of the run may itself be of edited data.
+            return True
+        if failure.in_doubt:  # No single step has failed.
+            return True
+        # A copy that has the same batch for the step that failed has mended nothing, and may be a stale one.
+        mends = name == "held-out" or number == self._trained + 1 or not all(known[self._trained : self._trained + 1])
+        return mends and failure.status == JobFailed.status
+
 
 def _hash_if_quick(reader: BatchReader, hash_of: Callable[..., int], numbers: range) -> list[int]:
-    """The batches' hashes, or none if they would take too long. One that does not load has the hash 0."""
-    hashes, began = list[int](), time.monotonic()
+    """The batches' hashes, or none if they would take too long. One that does not load, or varies, has the hash 0."""
+    hashes, began = list[int](), reader.now()
     with reader.within(2 * _AHEAD_SECONDS):
         for number in numbers:
             share = _TRIAL_SECONDS + _AHEAD_SECONDS * (len(hashes) + 1) / len(numbers)
             hashes.append(_or_zero(partial(hash_of, number, began + share)))
-            if time.monotonic() > began + share:
+            if reader.now() > began + share:
                 return []
-    return hashes
+        # One bad read must not become the record, against which every sound host would be refused.
+        return [hashed * (hashed == _or_zero(partial(hash_of, n))) for n, hashed in zip(numbers, hashes, strict=True)]
 
 
 def _or_zero(load: Callable[[], int]) -> int:

@@ -62,6 +62,12 @@ class HashList:
             if start + len(piece) > index:
                 self._store.delete(self._path(start))
 
+    def claim_mend(self, failed_at: float, number: int, hashed: int) -> bool:
+        """Whether this is the first change after that failure, or the same change as the first."""
+        path = f"{FOLDER}/mended-{self._name}-{failed_at:.3f}.json"
+        self._store.create(path, msgspec.json.encode([number, hashed]))
+        return _read(self._store, path, list[int]) == [number, hashed]
+
     def _pieces(self) -> Iterator[tuple[int, list[int]]]:
         start = 0
         while piece := _read(self._store, self._path(start), list[int]):
