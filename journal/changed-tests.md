@@ -721,3 +721,12 @@ uninterrupted run, and `test_forgetting_a_finding_is_caught` shows that they fai
 | `flaky.py` spares the start-up check | As strict. The steps meet the same errors as before. |
 | `test_edited_resume.py` deletes `fingerprints/` | As strict. Both cases reach the same check with the same assertions, and `test_data_check.py` covers the earlier refusal. |
 | The audit's own: `two_stages` in `test_inputs.py` wraps its statistics in votes, the simulation's evaluation has an empty `witness`, and two hooks on `evaluate` take its new argument | Only the interfaces changed. No assertion did. |
+## The preflight's comparison with a plain loop, audited
+
+An independent audit read the changes under "The fuzzer's plain loop seeds NumPy as revision 2 does". They are as strict as before: the fuzzer must repeat a run's seeds,
+and `tests/device/test_seeds.py` checks the offset by itself. The audit made two changes of its own, which nobody else has checked.
+
+| change | why |
+|---|---|
+| `test_a_layer_that_will_act_on_the_clock_is_refused` runs the whole preflight | It ran only the probes, so a fix beside the check of counters could not have made it pass. |
+| `tests/jobs/flaky.py` does not raise for the preflight's check of held-out inputs | That check would use up the errors that the evaluation is meant to meet. The assertions are the same. |

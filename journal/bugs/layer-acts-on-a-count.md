@@ -11,6 +11,10 @@ the data set, `collate` and the loss. It puts a stand-in in each place to learn 
 large round one. If a result changes, the job is refused. A count that is only kept, or that decides when to log, is allowed. The trials have a process of their own,
 since a job may hang or crash at some count. A count that acts only together with a rare input, or that Python cannot reach, is left to the spot checks.
 
+An independent audit showed that the trials did harm: a layer that saves a snapshot every 1,000 calls overwrote it with its initial weights at every start, and
+one that ran out of memory at a false count was refused. The trials' process now discards its output and Python's writes to files, and a seccomp filter denies
+it other changes to files, and `kill` (`test_trying_a_counter_changes_no_file_and_prints_nothing`). A branch that fails for that reason is left to the spot checks.
+
 **Test.** `tests/preflight/test_hidden_state.py::test_each_is_refused_with_the_layer_and_the_reason`, `tests/preflight/test_hidden_state.py::test_their_sound_twins_are_accepted`
 
-**Cost.** A layer that counts takes one more process and about ten passes for each counter in the preflight, and whatever it logs at such a count is logged then.
+**Cost.** A layer that counts takes one more process and about ten passes for each counter in the preflight, and whatever it sends over the network at such a count is sent then.

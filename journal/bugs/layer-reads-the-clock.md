@@ -12,6 +12,9 @@ sound layer that times itself or logs. Whether a program will ever act on what i
 Computing every micro-batch twice would double the cost, and still miss a date or a file on which both copies agree. What remains is the
 [spot checks](../../docs/spot-checks.md), which find a layer that acts often.
 
+An independent audit agrees that no check can find every such layer, since one that acts at a single instant computes what a sound layer does at all others.
+A part could be found: a layer that compares the clock with a start time that it keeps, by moving that time back as the check of counters does. That has not been tried.
+
 **Test.** `tests/preflight/test_hidden_state.py::test_a_layer_that_will_act_on_the_clock_is_refused`, which is expected to fail.
 
 **Cost.** None.

@@ -9,6 +9,9 @@ Severity: wrong answer. Status: fixed.
 **Fix.** The preflight puts the second micro-batch's forward pass between the halves of a pass, and refuses the layer if a bit changes or autograd objects.
 A layer that keeps a counter may rotate among buffers, so it gets up to eight such passes.
 
+A run of revision 1 goes on if autograd objects, as when a weight is clamped in place: it has had one stage, and in a pipeline it fails and is never wrong.
+If bits change, it is refused, since it may get a second stage at any time. The mended job has the same fingerprint, and resumes it.
+
 **Test.** `tests/preflight/test_hidden_state.py::test_each_is_refused_with_the_layer_and_the_reason`, `tests/preflight/test_hidden_state.py::test_their_sound_twins_are_accepted`
 
 **Cost.** Two more passes and a forward pass for each kind of layer in the preflight.

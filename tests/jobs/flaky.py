@@ -21,7 +21,8 @@ class Flaky:
 
     def __getitem__(self, index: int) -> tuple[Tensor, Tensor]:
         inputs = torch.randn(4)  # Before the error, so that a retry with the wrong seed would show.
-        sampling = any(frame.name in ("sample_examples", "check_inputs") for frame in traceback.extract_stack())
+        checks = "sample_examples", "check_inputs", "check_held_out"
+        sampling = any(frame.name in checks for frame in traceback.extract_stack())
         for time in range(2) if self.marks and index in self.failing and not sampling else ():
             with suppress(FileExistsError):
                 os.close(os.open(Path(self.marks, f"{self.name} {index} {time}"), os.O_CREAT | os.O_EXCL))

@@ -2,11 +2,13 @@
 
 import re
 import runpy
+from pathlib import Path
 
 import pytest
 
 from tests.support.inprocess import load, path, probe
 from tests.support.preflight import outcomes
+from unbroken.device.interface import default_device
 from unbroken.errors import JobFailed, Refused
 from unbroken.preflight.profiling.passes import LayerRunner
 
@@ -17,6 +19,7 @@ REASONS = {
     "a count": r"layer \d \(Layer\) .* each call changes (calls|CALLS|number|ticks), and when that is",
     "an evaluation with running": r"layer 1 \(Layer\) .* depends on earlier training passes",
     "an evaluation that carries": r"layer 1 \(Layer\) .* depends on earlier micro-batches",
+    "an evaluation of longer": r"layer 1 \(Layer\) .* depend on which held-out micro-batches it saw before",
     "an evaluation that changes": r"layer 1 \(Layer\) .* trains differently after an evaluation",
 }
 
@@ -37,8 +40,34 @@ def test_a_gradient_through_a_global_is_found_in_a_model_that_no_process_can_hol
 
 @pytest.mark.xfail(reason="No check can find it: see journal/bugs/layer-reads-the-clock.md.", strict=True)
 def test_a_layer_that_will_act_on_the_clock_is_refused() -> None:
-    with pytest.raises(Refused):
-        probe(load("subtle", case="a rare look at the clock"))
+    ((status, _),) = outcomes(path("subtle"), {"": {"case": "a rare look at the clock"}}).values()
+    assert status == 2
+
+
+def test_trying_a_counter_changes_no_file_and_prints_nothing(tmp_path: Path) -> None:
+    (tmp_path / "snapshot").write_text("Three weeks of training.")
+    assert outcomes(path("subtle"), {"": {"case": "snapshots", "folder": str(tmp_path)}}) == {"": (0, "")}
+    assert {file.name: file.read_bytes() for file in tmp_path.iterdir()} == {"snapshot": b"Three weeks of training."}
+
+
+def test_a_run_of_the_first_revision_that_trained_exactly_is_not_stranded(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(default_device(), "revision", 1)
+    probe(load("subtle", case="an injected loss"))
+    probe(load("subtle", case="a value kept in a buffer"))  # In a pipeline, autograd raises.
+    for case in ("an evaluation with running statistics", "an evaluation that carries a state"):
+        with pytest.warns(UserWarning, match="do not trust its held-out losses"):
+            probe(load("subtle", case=case))
+    for case in ("a value kept in an attribute", "an evaluation that changes training"):
+        with pytest.raises(Refused):
+            probe(load("subtle", case=case))
+
+
+def test_a_mended_job_has_the_fingerprint_of_the_one_that_kept_a_value(monkeypatch: pytest.MonkeyPatch) -> None:
+    """So it resumes that job's run."""
+    mended = probe(load("subtle", case="a value kept in a variable"))
+    monkeypatch.setattr("unbroken.preflight.profiling.probe.check_overlap", lambda *_: None)
+    kept = probe(load("subtle", case="a value kept in an attribute"))
+    assert [one.digest for one in kept] == [one.digest for one in mended]
 
 
 def test_an_error_that_does_not_repeat_is_not_blamed_on_the_overlap(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -136,6 +136,11 @@ def test_a_cache_is_dropped_between_two_evaluations_that_no_training_pass_separa
     assert evaluate(model, 1, micro_batches=4) == evaluate(fresh, 1, micro_batches=4)
 
 
+def test_dropping_caches_leaves_the_held_out_batch_as_it_was() -> None:
+    build_whole(model := empty_model(load("subtle", case="a batch in an object")))
+    assert evaluate(model, 0, micro_batches=4) == evaluate(model, 1, micro_batches=4)
+
+
 def test_a_run_whose_steps_are_lowered_to_a_checkpoint_evaluates_it_once(tmp_path: Path) -> None:
     job = VARIED, "--json", *sets(every=100)
     unbroken("run", *job, *sets(steps=4), "--dir", tmp_path / "run", "--save-every", 2)  # The first is never put off.

@@ -45,7 +45,9 @@ class Evaluation:
             if batch and index == 0:
                 arguments, relations = batch.inputs, batch.relations
             if model.evaluated_at.get(index, self._step) != self._step:
-                drop_caches(model, index, arguments, where)
+                # The first layer may change an object in its batch, which `drop_caches` cannot copy.
+                spare = arguments if index else load_held_out(model, micro_batch, when).inputs
+                drop_caches(model, index, spare, where)
             model.evaluated_at[index] = self._step
             watch = Watch(RelatedInputs(arguments, relations), inputs) if guard and relations else None
             with model.calls(f"the forward pass of {name}", where, "evaluate", index, micro_batch), eval_mode(module):

@@ -5,6 +5,8 @@ import os
 import time
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import numpy
@@ -175,6 +177,24 @@ class Curriculum(list[Any]):
         return x * (2 if count_globally(None) > 10**5 else 1), y
 
 
+def takes_snapshots(folder: str, layer: Layer, h: Tensor) -> Tensor:
+    """Changes files in several ways at counts that the preflight only pretends to reach."""
+    layer.calls += 1
+    if layer.calls % 1000 == 0:
+        torch.save(layer.state_dict(), f"{folder}/snapshot")
+    if layer.calls == 2345:
+        os.remove(f"{folder}/snapshot")
+    if layer.calls == 3456:
+        print("A false line.", flush=True)
+        Path(folder, "stop").write_text("")
+    return h
+
+
+def logs_then_acts(calls: int) -> bool:
+    Path(os.devnull).write_text(f"{calls}")
+    return calls == 4567
+
+
 # Others
 
 
@@ -226,6 +246,25 @@ def caches(layer: Layer, h: Tensor) -> Tensor:
     return h + (layer.bias if layer.training else layer.kept)
 
 
+def rescales(layer: Layer, h: Tensor) -> Tensor:
+    """Like dynamic RoPE, it remembers the longest input. Only held-out inputs are long."""
+    layer.kept = max(layer.kept or 0, h.shape[1], WIDTH)
+    return h / layer.kept
+
+
+class Unpacks(Layer):
+    """Changes the object that it is given, as layers for graphs often do."""
+
+    def forward(self, batch: Any) -> Any:
+        batch.x = super().forward(batch.x)
+        return batch.x
+
+
+def collate_in_object(examples: list[Any]) -> Any:
+    inputs, targets = default_collate(examples)
+    return SimpleNamespace(x=inputs), targets
+
+
 def around(then: Forward, **changes: Any) -> dict[str, Any]:
     return {"layers": [Layer, partial(Layer, then), Layer], **changes}
 
@@ -242,6 +281,7 @@ def two_outputs(dtype: torch.dtype, use: Callable[[Tensor], Tensor]) -> dict[str
 
 
 EVALUATED = {"eval_dataset": examples()[:8], "eval_every": 1}
+LONGER = {"eval_dataset": [(x.repeat(9, 1), y.repeat(9, 1)) for x, y in examples()[:8]], "eval_every": 1}
 LAZY = {"optimizer": lambda named: Lazy([p for _, p in named], lr=0.1)}
 TRAINED: dict[str, dict[str, Any]] = {
     "a batch that requires a gradient": {"layers": [Checkpointed] * 2 + [Layer], "collate": collate_with_gradient},
@@ -260,14 +300,19 @@ TRAINED: dict[str, dict[str, Any]] = {
 ACCEPTED = TRAINED | {
     "noise in a backward pass": around(lambda _, h: Noisy.apply(h)),
     "an injected loss with the weight 0": around(lambda _, h: Injects.apply(h, 0 * h.mean())),
+    "noise beside a loss with the weight 0": around(lambda _, h: Noisy.apply(Injects.apply(h, 0 * h.mean()))),
+    "longer held-out inputs": around(caches, **LONGER),
+    "a batch in an object": {"layers": [Unpacks, Layer], "collate": collate_in_object, **EVALUATED},
     "least squares": around(solves),
     "a count that changes no result": around(counting(only_in_background)),
+    "a record that grows with a count": around(counting(lambda calls: numpy.zeros((calls, 1000)) is None)),
     "a cache that training drops": around(caches, **EVALUATED),
 }
 REFUSED = {
     "an injected loss": around(injects),
     "an injected loss in the last layer": {"layers": [Layer, partial(Layer, injects)]},
     "an injected loss in one of many like layers": {"layers": [sometimes_injects] * 8},
+    "an injected loss beside noise": around(lambda layer, h: Noisy.apply(injects(layer, h))),
     "a value kept in an attribute": around(keeps_in_attribute),
     "a value kept in a buffer": around(keeps_in_buffer),
     "a value kept through NumPy": around(keeps_through_numpy),
@@ -275,12 +320,14 @@ REFUSED = {
     "a count with a period": around(counting(lambda calls: calls % 257 == 131)),
     "a count with one special value": around(counting(lambda calls: calls == 777_777)),
     "a count with a threshold": around(counting(lambda calls: calls // 1000 > 50)),
+    "a count that is logged": around(counting(logs_then_acts)),
     "a count in a global": around(counting(lambda calls: 5000 < calls < 5100, count_globally)),
     "a count in a tensor": around(counting(lambda calls: calls % 500 == 0, lambda layer: layer.number.add_(1))),
     "a count in an iterator": around(counting(lambda calls: calls == 4321, lambda layer: next(layer.ticks))),
     "a count in the data set": {"layers": [Layer], "dataset": Curriculum(examples())},
     "an evaluation with running statistics": around(running_scale, **EVALUATED),
     "an evaluation that carries a state": around(carries, **EVALUATED),
+    "an evaluation of longer inputs": around(rescales, **LONGER),
     "an evaluation that changes training": around(remembers_evaluation, **EVALUATED),
 }
 OTHERS = {
@@ -290,11 +337,11 @@ OTHERS = {
 }
 
 
-def job(case: str, steps: int = 6) -> Job:
+def job(case: str, steps: int = 6, folder: str = "") -> Job:
     usual = {
         "dataset": examples(),
         "loss": lambda output, target: ((output - target).square().sum(), len(target)),
         "optimizer": lambda named: torch.optim.SGD([p for _, p in named], lr=0.1),
     }
-    chosen = (ACCEPTED | REFUSED | OTHERS)[case]
+    chosen = (ACCEPTED | REFUSED | OTHERS | {"snapshots": around(partial(takes_snapshots, folder))})[case]
     return Job(**usual | chosen, global_batch=8, micro_batch=2, steps=steps, shuffle=False)

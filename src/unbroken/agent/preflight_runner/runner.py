@@ -18,6 +18,7 @@ import psutil
 
 from unbroken.agent.fork_client import DataNotReproducible
 from unbroken.agent.preflight_runner.code_pages import BLOCK, Block, map_code, resident_code
+from unbroken.agent.preflight_runner.confinement import confine
 from unbroken.agent.preflight_runner.plain_loop_check import PlainLoopCheck
 from unbroken.agent.preflight_runner.subprocesses import CallLog, NoAnswer, in_child, limit_growth
 from unbroken.checkpoint.shards import check_round_trip
@@ -35,6 +36,7 @@ from unbroken.preflight.checks import all_rates
 from unbroken.preflight.checks.comparison import allowed_uses, compare_with_probes, layer_groups
 from unbroken.preflight.checks.counters import check_counters, check_optimizer_counters
 from unbroken.preflight.checks.dataset import SAMPLING_SECONDS, check_examples, sample_examples
+from unbroken.preflight.checks.held_out import check_held_out
 from unbroken.preflight.checks.layers import check_no_modes
 from unbroken.preflight.checks.lr_schedules import check_learning_rate, check_rate_after_passes, learning_rates
 from unbroken.preflight.checks.whole_optimizer import check_whole_optimizer
@@ -98,6 +100,7 @@ def _preflight(job: Job, file: JobFile, call_timeout: float, memory: int) -> Pre
     plan = OptimizerPlan(whole_model, probes[-1].unsaved_attributes)
     for index, before in counting.items():
         _try_counters(with_plan(job, plan), probes[: index + 1], before, threads, memory)
+    _try_held_out(model.job, {index for result in plain for index in result.kinds}, threads, call_timeout, memory)
     check_learning_rate(model, rates := learning_rates(model))
     check_rate_after_passes(rates, [record.rate for record in plain])
     resident = loaded.rss - loaded.shared + _RUNTIME_BYTES + libraries + (len(code) - most_code) * BLOCK
@@ -152,15 +155,29 @@ def _try_counters(job: Job, probes: list[LayerProbe], before: _Probed | None, th
         model.sparse_dims = probes[-1].sparse_dims
         inputs = frames.unpack(*before.samples[0], model.device.torch_device) if before else ()
         if probes[-1].has_own_optimizer:
-            check_optimizer_counters(model, len(probes) - 1)
+            check_optimizer_counters(model, len(probes) - 1, confine)
             model.keep(())
         if probes[-1].counts:
-            check_counters(model, len(probes) - 1, inputs)
+            check_counters(model, len(probes) - 1, inputs, confine)
         yield None
 
     timeout = _COUNTER_SECONDS + _COUNTER_PASSES * probes[-1].profile.seconds
     with closing(CallLog()) as log, suppress(JobFailed):
         list(in_child(lambda: f"layer {len(probes) - 1}", check, Any, threads, timeout, log))
+
+
+def _try_held_out(job: Job, layers: set[int], threads: int, call_timeout: float, memory: int) -> None:
+    """An error, a hang or a crash is left for the first evaluation to report."""
+
+    def check() -> Iterator[None]:
+        limit_growth(2 * memory + _RESERVED_BYTES)
+        gc.freeze()
+        check_held_out(empty_model(job, log.announce), held, layers)
+        yield None
+
+    if held := held_out(job):
+        with closing(CallLog()) as log, suppress(JobFailed):
+            list(in_child(lambda: "an evaluation", check, Any, threads, call_timeout, log))
 
 
 def _hash_examples(model: Model, threads: int, log: CallLog) -> dict[int, str]:

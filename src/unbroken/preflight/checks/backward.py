@@ -35,6 +35,8 @@ def check_overlap(
             break
         except JobFailed as raised:
             error = f"\n{raised}"
+    if error and model.device.revision < 2:  # The run has had one stage. With more it fails, but is never wrong.
+        return
     try:  # The overlap need not be to blame.
         runner.forward_only(second_inputs)
         check_repeatable(model, index, {expected, runner.again().digest})
@@ -44,18 +46,31 @@ def check_overlap(
         f"{model.name(index)} cannot be made exact: its backward pass gives other results if the next micro-batch's "
         "forward pass comes first, as it does in a pipeline. It, or the loss after it, keeps something for the "
         "backward pass in an attribute or a buffer that the next call overwrites. Keep that in a local variable of "
-        f"`forward`, which a hook can read, or in `ctx.save_for_backward`.{error}"
+        "`forward`, which a hook can read, or in `ctx.save_for_backward`. Clamp a weight through its `.data`. A run "
+        f"resumes with the mended job.{error}"
     )
 
 
 def check_no_injected_gradient(model: Model, index: int, inputs: Tensors) -> None:
     """Gradients of zero must stay zero. What a function adds of its own would be divided by the step's count too."""
+    if model.device.revision < 2:  # The run is exact, may mean that weight, and could not resume with another job.
+        return
     culprits: list[str] = []
-    leaves = copies(inputs)
+    leaves, undrawn = copies(inputs), list[tuple[float, ...]]()
 
-    def note(name: str, results: Tensors, incoming: Tensors) -> None:
-        if all(sketch(t).norm == 0 for t in incoming) and any(map(_is_nonzero, results)):
+    def clear(incoming: Tensors) -> Tensors:
+        """Takes away any noise that came before, and prepares to see whether the function draws its own."""
+        model.device.seed(0)
+        undrawn[:] = [next_draws()]
+        model.device.seed(0)
+        return _zeros(incoming)
+
+    def note(name: str, results: Tensors, _: Tensors) -> Tensors:
+        if next_draws() != undrawn[0]:
+            return _zeros(results)  # It adds noise, and no loss.
+        if any(map(_is_nonzero, results)):
             culprits.append(name)
+        return results
 
     with suppress(JobFailed):
         at_an_end = index in (0, len(model.job.layers) - 1)
@@ -65,9 +80,10 @@ def check_no_injected_gradient(model: Model, index: int, inputs: Tensors) -> Non
         roots = [(t.grad_fn, t.output_nr) for t in outputs if t is not None and t.grad_fn is not None]
         custom = {node for node, _ in edges_below(*roots) if isinstance(node, BackwardCFunction)}
         for node in custom:
+            node.register_prehook(clear)
             node.register_hook(partial(note, node.name().removesuffix("Backward")))
-        if custom and _backward_draws(model, outputs):
-            culprits.clear()  # It adds noise, and no loss.
+        if custom:
+            backward_in_graph(model, outputs, is_loss=True, scale=0.0, step=1, micro_batch=0)
     # An auxiliary loss with the weight 0 reaches nothing.
     arrives = any(_is_nonzero(t.grad) for t in (*leaves, *model.layers[index].parameters()) if t is not None)
     model.layers[index].zero_grad()
@@ -85,12 +101,8 @@ def _is_nonzero(gradient: Tensor | None) -> bool:
     return 0 < sketch(gradient).norm < math.inf
 
 
-def _backward_draws(model: Model, outputs: Tensors) -> bool:
-    """Runs a backward pass from gradients of zero, and returns whether it drew random numbers."""
-    with model.calls("", "", "backward", 1, 0):
-        first = next_draws()
-    backward_in_graph(model, outputs, is_loss=True, scale=0.0, step=1, micro_batch=0)
-    return next_draws() != first
+def _zeros(gradients: Tensors) -> Tensors:
+    return tuple(None if t is None else torch.zeros_like(t) for t in gradients)
 
 
 def next_draws() -> tuple[float, ...]:

@@ -65,29 +65,35 @@ def changed(before: dict[tuple[int, object], _Number], after: dict[tuple[int, ob
     return [key for key, number in after.items() if key in before and abs(number.value - before[key].value) > 0]
 
 
-def check_counters(model: Model, index: int, inputs: Tensors) -> None:
-    """Takes an empty model. Run it in a process of its own, since it leaves the counters changed."""
+def check_counters(model: Model, index: int, inputs: Tensors, confine: Callable[[], None]) -> None:
+    """Takes an empty model. Run it in a process of its own, since it leaves the counters changed.
+
+    `confine` is called before the first false count, at which a layer might overwrite a file with its initial weights.
+    """
     build_layer(model, index)
     runner = LayerRunner(model, index, inputs)
     runner.update(runner.first().step)  # A gate that starts at zero could hide the effect.
-    if acting := _acting_counter(partial(numbers, model, index), lambda: runner.again().digest):
+    model.calls.retries_loads = False
+    if acting := _acting_counter(partial(numbers, model, index), lambda: runner.again().digest, confine):
         raise _acts_on(model, index, *acting)
 
 
-def check_optimizer_counters(model: Model, index: int) -> None:
+def check_optimizer_counters(model: Model, index: int, confine: Callable[[], None]) -> None:
     """The same for the counts that a layer's updates change, and that no checkpoint has, such as a global."""
     build_layer(model, index)
     for state in [state for state in model.layer_states.values() if state.has_own_optimizer]:
         for sparse in trials.kinds_of_gradient(state):
             with suppress(JobFailed):
-                if acting := _acting_on_updates(model, trials.miniature(model, state), sparse):
+                if acting := _acting_on_updates(model, trials.miniature(model, state), sparse, confine):
                     raise Refused(
                         f"{trials.cannot_be_exact(state)}: each update changes {acting[0]}, which a checkpoint would "
                         f"lose, and when that is {acting[1]} the update is another. Count in `state` or `param_groups`."
                     )
 
 
-def _acting_on_updates(model: Model, trial: LayerState, sparse: bool) -> tuple[str, float] | None:
+def _acting_on_updates(
+    model: Model, trial: LayerState, sparse: bool, confine: Callable[[], None]
+) -> tuple[str, float] | None:
     def update() -> object:
         trial.load(saved)  # This overwrites every count that is saved.
         trials.trial_update(model, trial, 1, sparse)
@@ -97,19 +103,20 @@ def _acting_on_updates(model: Model, trial: LayerState, sparse: bool) -> tuple[s
     saved = {name: tensor.clone() for name, tensor in trial.state().items()}
     optimizers = optimizers_within(trial.optimizer)
     roots: list[object] = [*(inspect.unwrap(type(one).step) for one in optimizers), *optimizers]
-    return _acting_counter(partial(_numbers_within, roots), update)
+    return _acting_counter(partial(_numbers_within, roots), update, confine)
 
 
 def _acting_counter(
-    find: Callable[[], dict[tuple[int, object], _Number]], run: Callable[[], object]
+    find: Callable[[], dict[tuple[int, object], _Number]], run: Callable[[], object], confine: Callable[[], None]
 ) -> tuple[str, float] | None:
     """The name of a number that `run` changes, and a value of it with which `run` gives another result."""
     before, expected = find(), run()
     after = find()
     for key in changed(before, after)[:_MOST_COUNTERS]:
+        confine()
         counter = after[key]
         for value in _telling_values(counter, counter.value - before[key].value, run):
-            with suppress(JobFailed, OverflowError, RuntimeError):  # The value may be out of its range.
+            with suppress(JobFailed, MemoryError, OverflowError, RuntimeError):  # The value may be out of its range.
                 counter.write(value)
                 if run() != expected:
                     return counter.name, value
