@@ -8,6 +8,9 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** Layers are alike only if their modules' classes and plain settings are equal too. A range whose graph leads to a parameter of an earlier range is refused.
 
+Two parameters in one NumPy array still passed if they were in different ranges, since the first range's memory may have been freed and reused. On finding such addresses,
+the plain loop now builds the earlier layer again. It gets the same addresses only if they are shared (`test_memory_that_numpy_owns_is_found_in_a_model_that_no_process_can_hold`).
+
 **Test.** `tests/preflight/test_hidden_state.py::test_each_is_refused_with_the_layer_and_the_reason`, `tests/preflight/test_hidden_state.py::test_a_gradient_through_a_global_is_found_in_a_model_that_no_process_can_hold`
 
 **Cost.** Layers that number themselves each get the whole preflight.

@@ -3,11 +3,12 @@
 from pathlib import Path
 
 import pytest
+import torch
 from safetensors.torch import load_file
 from torch import nn
 
 from tests.support.harness import sets, unbroken
-from tests.support.inprocess import load, path, probe
+from tests.support.inprocess import load, path, probe, train
 from unbroken.errors import Refused
 
 
@@ -29,6 +30,26 @@ def test_a_tensor_is_exported(tmp_path: Path) -> None:
 def test_an_export_names_what_it_cannot_hold(tmp_path: Path) -> None:
     _, missing, said = exported("tensor dict object", tmp_path)
     assert missing == ["1._extra_state", "2._extra_state"] and ", ".join(missing) in said and "strict=False" in said
+
+
+def load_strictly(name: str, folder: Path, **arguments: str) -> nn.Sequential:
+    unbroken("reference", path(name), *sets(**arguments), "--dir", folder / "run")
+    unbroken("export", folder / "run", folder / "out")
+    model = nn.Sequential(*(build() for build in load(name, **arguments).layers))
+    model.load_state_dict(load_file(folder / "out" / "model.safetensors"))
+    return model
+
+
+def test_an_export_has_the_names_of_the_state_dict(tmp_path: Path) -> None:
+    loaded = load_strictly("subtle", tmp_path, case="wrapped layers").parameters()
+    trained = nn.Sequential(*train(load("subtle", case="wrapped layers"))[1].layers.values())
+    expected = [p for _, p in trained.named_parameters(remove_duplicate=False)]
+    torch.testing.assert_close(list(loaded), expected)
+
+
+@pytest.mark.xfail(raises=RuntimeError, reason="See journal/bugs/export-needs-strict-false.md.", strict=True)
+def test_every_export_loads_strictly(tmp_path: Path) -> None:
+    load_strictly("subtle", tmp_path, case="a sparse buffer")
 
 
 def test_it_survives_a_checkpoint_and_another_layout(tmp_path: Path) -> None:

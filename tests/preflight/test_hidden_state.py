@@ -38,6 +38,13 @@ def test_a_gradient_through_a_global_is_found_in_a_model_that_no_process_can_hol
     assert status == 2 and re.search(r"layer 2 \(Layer\) .* gives 0\.\w+ a gradient that does not pass", message)
 
 
+def test_memory_that_numpy_owns_is_found_in_a_model_that_no_process_can_hold() -> None:
+    cases = {case: {"case": case} for case in ("one array in two layers", "an array for each layer")}
+    (status, message), separate = outcomes(path("subtle"), cases, 1 << 20).values()
+    assert status == 2 and "2.weight shares memory with 0.weight" in message
+    assert separate == (0, "")
+
+
 @pytest.mark.xfail(reason="No check can find it: see journal/bugs/layer-reads-the-clock.md.", strict=True)
 def test_a_layer_that_will_act_on_the_clock_is_refused() -> None:
     ((status, _),) = outcomes(path("subtle"), {"": {"case": "a rare look at the clock"}}).values()

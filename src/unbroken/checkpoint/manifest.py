@@ -18,7 +18,8 @@ class Manifest(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
     step: int
     layer_states: dict[str, Digests]  # The hashes that the replicas agreed on.
     shards: tuple[Shard, ...]
-    aliases: dict[str, str]  # The other names of tied parameters, which are stored once.
+    aliases: dict[str, str]
+    """The stored name for each other name in the `state_dict`, as of a tied weight. Empty for a name that it lacks."""
     checksum: str = ""
     run: str | msgspec.UnsetType = msgspec.UNSET
     """The run's id. Older manifests have none, and the checksum is over the encoding, which omits an unset field."""

@@ -138,6 +138,7 @@ def _files(store: Store, run: RunRecord, manifest: Manifest, rename: Rename) -> 
     for shard in manifest.shards:
         found = {name: tensor for name, tensor in read_checked(store, shard, run).items() if not name.startswith(EXTRA)}
         found |= {alias: found[name].clone() for alias, name in manifest.aliases.items() if name in found}
+        found = {name: tensor for name, tensor in found.items() if manifest.aliases.get(name) != ""}
         for name, tensor in sorted({rename(name, tensor): tensor for name, tensor in found.items()}.items()):
             if tensors and size + tensor.nbytes > FILE_BYTES:
                 yield tensors

@@ -216,6 +216,27 @@ def takes_gradient(layer: Layer, h: Tensor) -> Tensor:
     return h + (PENALTIES.pop() if PENALTIES else 0)
 
 
+def from_numpy(array: Callable[[], numpy.ndarray]) -> nn.Module:
+    layer = Layer()
+    layer.weight.data = torch.from_numpy(array())
+    return layer
+
+
+def wrapped() -> nn.Module:
+    """Its `state_dict` leaves the wrapper out of the names."""
+    from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
+
+    layer = Layer()
+    layer.register_buffer("constant", torch.ones(2))
+    return nn.Sequential(checkpoint_wrapper(layer))
+
+
+def with_sparse_buffer() -> nn.Module:
+    layer = Layer()
+    layer.register_buffer("adjacency", torch.eye(WIDTH).to_sparse())
+    return layer
+
+
 def solves(layer: Layer, h: Tensor) -> Tensor:
     matrix = torch.randn(40, 20)
     return h * torch.linalg.lstsq(matrix, matrix.sum(1, keepdim=True) + h.mean()).solution.mean()
@@ -330,7 +351,12 @@ REFUSED = {
     "an evaluation of longer inputs": around(rescales, **LONGER),
     "an evaluation that changes training": around(remembers_evaluation, **EVALUATED),
 }
+ARRAY, INSIDE = numpy.eye(WIDTH, dtype=numpy.float32), "0._checkpoint_wrapped_module.weight"
 OTHERS = {
+    "one array in two layers": {"layers": [partial(from_numpy, lambda: ARRAY), Layer, partial(from_numpy, ARRAY.view)]},
+    "an array for each layer": {"layers": [partial(from_numpy, ARRAY.copy)] * 4},
+    "wrapped layers": {"layers": [wrapped, Layer, wrapped], "tied": [[(0, INSIDE), (1, "weight"), (2, INSIDE)]]},
+    "a sparse buffer": {"layers": [with_sparse_buffer]},
     "a gradient that turns sparse": {"layers": [partial(Table, False, sparse_from=10), Layer], **LAZY},
     "a rare look at the clock": around(lambda _, h: h * 2 if time.time_ns() % 10**12 == 123 else h),
     "a gradient through a global": {"layers": [partial(Layer, sends_gradient), Layer, partial(Layer, takes_gradient)]},

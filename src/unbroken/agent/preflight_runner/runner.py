@@ -168,6 +168,8 @@ def _try_counters(job: Job, probes: list[LayerProbe], before: _Probed | None, th
 
 def _try_held_out(job: Job, layers: set[int], threads: int, call_timeout: float, memory: int) -> None:
     """An error, a hang or a crash is left for the first evaluation to report."""
+    if (held := held_out(job)) is None:
+        return
 
     def check() -> Iterator[None]:
         limit_growth(2 * memory + _RESERVED_BYTES)
@@ -175,9 +177,8 @@ def _try_held_out(job: Job, layers: set[int], threads: int, call_timeout: float,
         check_held_out(empty_model(job, log.announce), held, layers)
         yield None
 
-    if held := held_out(job):
-        with closing(CallLog()) as log, suppress(JobFailed):
-            list(in_child(lambda: "an evaluation", check, Any, threads, call_timeout, log))
+    with closing(CallLog()) as log, suppress(JobFailed):
+        list(in_child(lambda: "an evaluation", check, Any, threads, call_timeout, log))
 
 
 def _hash_examples(model: Model, threads: int, log: CallLog) -> dict[int, str]:

@@ -41,10 +41,13 @@ class StorageWatcher:
         self.watched_job = dataclasses.replace(job, layers=builders)
         self._ties = tie_names(job)
         self._built: list[_ParameterMemory] = []
-        self._held: list[torch.UntypedStorage] = []
+        self._held: list[tuple[int, _ParameterMemory, torch.UntypedStorage]] = []
+        self._released: list[tuple[int, _ParameterMemory]] = []
+        """By layer, the memory that belonged to something else, which may or may not have freed it since."""
 
     def release(self) -> None:
         """Lets go of the storages that only the layers built so far were using."""
+        self._released += [(index, built) for index, built, _ in self._held]
         self._held.clear()
 
     def aliases(self, model: Model) -> list[Tensor]:
@@ -58,6 +61,8 @@ class StorageWatcher:
 
     def _build(self, index: int, builder: Callable[[], nn.Module]) -> nn.Module:
         module = builder()
+        for tensor in (*module.parameters(), *module.buffers()) if isinstance(module, nn.Module) else ():
+            self._rebuild_owners(tensor, index)
         for path, parameter in module.named_parameters() if isinstance(module, nn.Module) else ():
             name = f"{index}.{path}"
             replaced = self._ties.get((index, path), name) != name
@@ -72,8 +77,16 @@ class StorageWatcher:
                 storage = parameter.untyped_storage()
                 self._built.append(_ParameterMemory(name, addresses, weakref.ref(storage)))
                 if not storage.resizable():  # Its memory belongs to something else, such as a NumPy array.
-                    self._held.append(storage)
+                    self._held.append((index, self._built[-1], storage))
         return module
+
+    def _rebuild_owners(self, tensor: Tensor, index: int) -> None:
+        """Builds a released layer again if it had this tensor's addresses. It gets them only if they are shared."""
+        if self._released and (addresses := element_addresses(tensor)) is not None:
+            owners = {i for i, built in self._released if numpy.shares_memory(built.addresses, addresses)} - {index}
+            self._released = [(i, built) for i, built in self._released if i not in owners]
+            for owner in sorted(owners):
+                self.watched_job.layers[owner]()
 
     def _overlapping(self, tensor: Tensor) -> list[str]:
         self._built = [built for built in self._built if built.storage() is not None]

@@ -2,6 +2,7 @@
 
 import statistics
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
 from types import FunctionType
 
@@ -240,6 +241,17 @@ def _cost(state: LayerState) -> Cost:
 
 
 def _aliases(model: Model, index: int) -> dict[str, str]:
-    saved_as = {p: name for state in model.layer_states.values() for name, p in state.parameters.items()}
-    named = model.layers[index].named_parameters(prefix=str(index), remove_duplicate=False)
-    return {name: saved_as[p] for name, p in named if name != saved_as[p]}
+    """As in `Manifest.aliases`."""
+    layer, states = model.layers[index], model.layer_states.values()
+    saved_as = {t: name for state in states for name, t in (state.parameters | state.buffers()).items()}
+    named: dict[str, Tensor] = dict(layer.named_parameters(prefix=str(index), remove_duplicate=False))
+    aliases = {name: saved_as[p] for name, p in named.items() if name != saved_as[p]}
+    named |= model.layer_states[str(index)].buffers()
+    with suppress(JobFailed):  # A module may rename its tensors in `state_dict`, as `checkpoint_wrapper` does.
+        with model.calls(f"state_dict of {model.name(index)}", "at set-up", "state_dict", index):
+            keys = layer.state_dict(prefix=f"{index}.", keep_vars=True)
+        renamed = {key: t for key, t in keys.items() if key not in named and isinstance(t, Tensor) and t in saved_as}
+        aliases |= {key: saved_as[t] for key, t in renamed.items()}
+        moved = set(renamed.values())
+        aliases |= {name: "" for name, t in named.items() if name not in keys and t in moved}
+    return aliases
