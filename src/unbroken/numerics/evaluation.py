@@ -46,7 +46,7 @@ class Evaluation:
                 arguments, relations = batch.inputs, batch.relations
             if model.evaluated_at.get(index, self._step) != self._step:
                 # The first layer may change an object in its batch, which `drop_caches` cannot copy.
-                spare = arguments if index else load_held_out(model, micro_batch, when).inputs
+                spare = arguments if index else self._load(micro_batch).inputs
                 drop_caches(model, index, spare, where)
             model.evaluated_at[index] = self._step
             watch = Watch(RelatedInputs(arguments, relations), inputs) if guard and relations else None
