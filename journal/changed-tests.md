@@ -730,3 +730,10 @@ and `tests/device/test_seeds.py` checks the offset by itself. The audit made two
 |---|---|
 | `test_a_layer_that_will_act_on_the_clock_is_refused` runs the whole preflight | It ran only the probes, so a fix beside the check of counters could not have made it pass. |
 | `tests/jobs/flaky.py` does not raise for the preflight's check of held-out inputs | That check would use up the errors that the evaluation is meant to meet. The assertions are the same. |
+## An audit of the tests of messages, `export` and the balancer
+
+| what | judgement |
+|---|---|
+| The receiver's name in `test_fuzz.py` and `test_connections.py` | As strict: the headers name the transport under test, so they still reach the code behind that check. |
+| The check of the receiver, the copy at a cut, and the calibration's shorter step | A test fails without each. |
+| The allowance for usual waits for a core, their removal from the layers' times, and ignoring a step with a pause | **No test failed without them.** Two new ones in `test_layer_drift.py` do. |

@@ -11,3 +11,6 @@ Severity: wrong answer. Status: fixed.
 **Test.** `tests/observe/test_replay.py::test_a_job_that_ends_its_process_with_status_0_has_not_finished`.
 
 **Cost.** One more process, without PyTorch.
+
+An independent audit found four faults in that fix, and `tests/cli/test_watched.py` has a test for each. Ctrl-C never worked again if the job's code had swallowed the
+first one. An inherited, ignored SIGCHLD gave a traceback. The job's orphans stayed zombies until the end. And a child that crashed, or was killed for memory, ended the command with no word.

@@ -14,3 +14,6 @@ not detected.
 `export_refuses_a_changed_type_and_an_empty_manifest`.
 
 **Cost.** `export` hashes what it reads.
+
+An independent audit left the optimizer's tensors as they are. A shard's checksum covers its header, so damage is found. A forger must also rewrite the manifest, and
+could as well rewrite any record of types in the store, or the weights themselves, since no hash there has a key. SECURITY.md says so.

@@ -110,3 +110,20 @@ def test_waits_for_a_core_that_all_workers_of_a_machine_have_blame_nobody(seed: 
 def test_a_worker_that_alone_waits_for_a_core_is_slow() -> None:
     balancer, _ = train(4, 2, 4, lambda *_: 1, wait=lambda worker: 0.4 if worker == "w1" else 0)
     assert balancer.speeds.slow().keys() == {"w1"}
+
+
+def test_unequal_waits_for_a_core_change_neither_speeds_nor_layer_times() -> None:
+    """One worker is unlucky for long, and waits twice as much as the others, who wait ten times their work."""
+    balancer, changes = train(4, 2, 2, lambda *_: 1, 0.02, wait=lambda worker: 1.6 if worker == "w1" else 0.8)
+    assert blames_nobody(balancer, 4) and not changes
+    assert [layer.seconds for layer in balancer.profile.layers] == pytest.approx([0.02] * 2)
+
+
+def test_a_pause_in_each_of_two_samples_is_no_slowness() -> None:
+    """Steps are short, so a sample has many, and two pauses that are far apart fall into consecutive samples."""
+
+    def factor(step: int, worker: str, _: int) -> float:
+        return 500 if worker == "w1" and step in (60, 75) else 1
+
+    balancer, changes = train(4, 2, 2, factor, 0.003)
+    assert blames_nobody(balancer, 4) and not changes

@@ -229,6 +229,10 @@ def export_spares_other_models(honest: Path, out: Path) -> None:
             export.export(str(honest / "run"), str(out))
         assert {path.name: path.read_bytes() for path in out.iterdir()} == {name: theirs}
         (out / name).unlink()
+    export.export(str(honest / "run"), str(out))
+    (out / "model.safetensors.index.json").write_text(json.dumps({"weight_map": {"w": "weights-1.safetensors"}}))
+    with pytest.raises(Refused, match=r"index\.json is not from an earlier export"):
+        export.export(str(honest / "run"), str(out))
 
 
 def export_is_durable_before_it_deletes(honest: Path, out: Path) -> None:

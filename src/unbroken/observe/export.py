@@ -66,7 +66,7 @@ def earlier_export(out: Path) -> list[Path]:
     """The weights that an export to `out` replaces. Refuses if any are not from an export, but another model's."""
     files = [path for path in (out / _SINGLE, *sorted(out.glob("model-*-of-*.safetensors"))) if os.path.lexists(path)]
     foreign = [path for path in files if not _is_exported(path)]
-    if not files and os.path.lexists(out / _INDEX):
+    if os.path.lexists(out / _INDEX) and not _is_index_of(out / _INDEX, files):
         foreign.append(out / _INDEX)
     if foreign:
         raise Refused(f"{foreign[0]} is not from an earlier export, and would be lost. Move it, or export elsewhere.")
@@ -90,6 +90,15 @@ def _is_exported(path: Path) -> bool:
     with suppress(OSError, safetensors.SafetensorError), safetensors.safe_open(path, "pt") as file:
         return {"step", "hash"} <= (file.metadata() or {}).keys()
     return False
+
+
+def _is_index_of(index: Path, files: list[Path]) -> bool:
+    """An older version wrote the index in place, so one that is cut short counts if there are files to go with it."""
+    try:
+        named = set(json.loads(index.read_bytes())["weight_map"].values())
+    except (OSError, ValueError, LookupError, TypeError, AttributeError):
+        return bool(files)
+    return not named.isdisjoint(path.name for path in files)
 
 
 def _write(store: Store, run: RunRecord, manifest: Manifest, out: Path, rename: Rename) -> None:
