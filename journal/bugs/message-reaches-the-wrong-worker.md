@@ -16,3 +16,7 @@ SECURITY.md says.
 **Test.** `tests/comm/test_connections.py::test_messages_for_another_worker_are_dropped`.
 
 **Cost.** About 15 bytes in each header.
+
+An independent audit then diverted a third of the connections to coordinators and relays, at random, to another one. Seven hosts with relays ended with the right bits, and so did
+two runs that shared a token and an etcd. A diverted host merely stayed out. Two live copies of one run's directory with one token do have the same keys, and a diverted host followed the other
+copy, with the same bits. Nothing in a copy says that it is one, so SECURITY.md asks for another token.
