@@ -737,3 +737,7 @@ and `tests/device/test_seeds.py` checks the offset by itself. The audit made two
 | The receiver's name in `test_fuzz.py` and `test_connections.py` | As strict: the headers name the transport under test, so they still reach the code behind that check. |
 | The check of the receiver, the copy at a cut, and the calibration's shorter step | A test fails without each. |
 | The allowance for usual waits for a core, their removal from the layers' times, and ignoring a step with a pause | **No test failed without them.** Two new ones in `test_layer_drift.py` do. |
+## A hand-made history used a reserved name
+
+`test_history_hides_nothing_and_shows_a_rival_s_events_where_they_happened` wrote three logs with the generations from 10^18. No coordinator can have the first of them: its log is
+the record that begins timeline 1, and `history` now reads that record and rightly calls it damaged. The logs have the generations from 10^17 instead. Their events and both assertions are unchanged.

@@ -44,7 +44,7 @@ def test_history_hides_nothing_and_shows_a_rival_s_events_where_they_happened(tm
     store, newest, back = open_store(str(tmp_path)), Saved(27, 470, "manifest"), Restored(40, 460)
     terms = [[newest], [Restored(14, 450), Saved(20, 460, "manifest")], [back]]
     for number, term in enumerate(terms):
-        log = history_log(store, 10**18 + number)
+        log = history_log(store, 10**17 + number)
         for event in term:
             log.append(event)
         log.flush()

@@ -228,6 +228,22 @@ def test_the_port_is_deaf_unless_a_link_is_forming(workers: Workers) -> None:
         eventually(lambda: all(one.backlog is None for one in links._peers.values()), "the link to be in use")
 
 
+def test_the_port_is_sealed_before_a_link_is_in_use(workers: Workers, monkeypatch: pytest.MonkeyPatch) -> None:
+    def listen(endpoint: Endpoint, accepts: bool) -> None:
+        if endpoint is own and not accepts:
+            in_use.put(peers["b"].backlog is None)
+        real(endpoint, accepts)
+
+    workers.begin(1)
+    assert (links := workers.p2p["a"]._links)
+    own, peers, real, in_use = links._endpoint, links._peers, Endpoint.listen, SimpleQueue[bool]()
+    monkeypatch.setattr(Endpoint, "listen", listen)
+    workers.p2p["b"].send(1, "a", ("x",), (torch.ones(3),))
+    workers.take("a", ("x",))
+    eventually(lambda: not in_use.empty(), "the port to be sealed")
+    assert not in_use.get()
+
+
 @pytest.mark.parametrize("workers", [0.3], indirect=True)
 def test_a_link_that_a_firewall_blocks_is_reported(workers: Workers, monkeypatch: pytest.MonkeyPatch) -> None:
     workers.begin(1)

@@ -69,3 +69,18 @@ def test_a_coordinator_that_cannot_commit_steps_down_if_any_other_host_may_write
     machine.membership.now += 6
     machine.store_failed(FULL)
     assert any(isinstance(effect, Resign) for effect in machine.effects()) == steps_down
+
+
+@pytest.mark.parametrize(("seconds", "steps_down"), [(0.5, False), (6, True)])
+def test_a_coordinator_gets_a_deadline_to_notice_that_an_outage_is_over(seconds: float, steps_down: bool) -> None:
+    harness, _ = _working_dp_groups_of_two()
+    machine, live = harness.machine, harness.machine.membership.live
+    seq = machine.command.seq
+    machine.checkpointing.checkpoint = Checkpoint(seq, 2, 0, {"b"}, {"b"}, heard_at=0, progress_at=0)
+    for writing, wait in (m.Writing(seq, trouble=str(FULL)), 10), (m.Writing(seq, asks=1), seconds):
+        live["b"] = replace(live["b"], peer=replace(live["b"].peer, host="b"), writing=writing)
+        machine.checkpointing.hear("b", writing, cannot_write=False)
+        machine.membership.now += wait
+    machine.checkpointing.hear("b", m.Writing(seq, asks=2), cannot_write=False)
+    machine.store_failed(FULL)
+    assert any(isinstance(effect, Resign) for effect in machine.effects()) == steps_down

@@ -45,6 +45,8 @@ class Checkpoint:
     """When a writer last became ready, or finished."""
     progress_at: float
     """The same, or when the attempt was opened or more writers were sought. A stalled attempt may be abandoned."""
+    asked_at: dict[str, float] = field(default_factory=dict)
+    """When each writer first asked for a permit, which it does once it can write."""
     cleaning: bool = False
     clean_up_at: float = 0.0
     opened_at: float | None = None
@@ -114,6 +116,8 @@ class Checkpointing:
         """Takes a worker's report on its writing. `cannot_write` says that the current command has it write nothing."""
         checkpoint, now = self.checkpoint, self._membership.now
         if checkpoint and writing.seq == checkpoint.seq and worker in checkpoint.writers:
+            if writing.asks:
+                checkpoint.asked_at.setdefault(worker, now)
             if writing.asks and worker in checkpoint.unready:
                 checkpoint.progress_at = checkpoint.heard_at = self._wrote_at[worker] = now
             if writing.asks or writing.trouble or writing.shards is not None:
@@ -250,7 +254,10 @@ class Checkpointing:
     def store_failed(self, others: Mapping[str, Report]) -> bool:
         """The coordinator cannot write. Returns whether only that delays the attempt, and `others` probably can."""
         self._refused_since = math.inf  # The store takes no writes either, so skipping the clean-up is no use.
-        if not (attempt := self.checkpoint) or self._membership.now - attempt.progress_at <= self._deadline:
+        if not (attempt := self.checkpoint):
+            return False
+        # When an outage ends, some writer is the first to notice. Requests that were sent during it may still fail.
+        if self._membership.now - max([attempt.progress_at, *attempt.asked_at.values()]) <= self._deadline:
             return False
         waits_for_coordinator = attempt.committing or (attempt.opened_at is None and not attempt.unready)
         return waits_for_coordinator and _may_fare_better(others, attempt)

@@ -221,9 +221,9 @@ class _Links:
         with self._lock:
             if peer.backlog:
                 return peer.backlog.popleft()
-            peer.backlog = None
-            if self._endpoint and all(other.backlog is None for other in self._peers.values()):
+            if self._endpoint and all(other is peer or other.backlog is None for other in self._peers.values()):
                 self._endpoint.listen(False)
+            peer.backlog = None  # Only now, so that no link is in use while the port is open for it.
             return None
 
     @contextmanager
