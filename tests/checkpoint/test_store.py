@@ -24,6 +24,7 @@ from tests.support.servers import S3Server
 from unbroken.checkpoint.records.logs import history_log, read_terms
 from unbroken.checkpoint.records.run import open_registered
 from unbroken.checkpoint.store import Store, StoreError, open_store, temp_files
+from unbroken.checkpoint.store.base import Owner
 from unbroken.checkpoint.store.directory import DirectoryStore
 from unbroken.checkpoint.store.s3 import S3Store
 from unbroken.errors import Damaged, Refused
@@ -340,3 +341,19 @@ def test_a_request_that_s3_s_client_repeated_takes_nothing_out_of_a_log(monkeypa
         gateway.shutdown()
     files.put(*held[0])
     assert read_terms(files) == [events]
+
+
+def test_s3_notices_every_change_of_the_record_that_it_remembers(s3: str) -> None:
+    plain, owned = open_store(s3), open_store(s3, owner=Owner("run.json", "ours"))
+    for record, error in (b'"them"', "another run"), (None, "has no run.json"):
+        plain.put("run.json", b'"ours"')
+        owned.put("a", b"1")
+        owned.put("a", b"2")
+        if record:
+            plain.put("run.json", record)
+        else:
+            plain.delete("run.json")
+        for _ in range(2):
+            with pytest.raises(StoreError, match=error):
+                owned.put("a", b"3")
+        assert plain.get("a") == b"2"

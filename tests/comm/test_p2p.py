@@ -235,7 +235,8 @@ def test_the_port_is_sealed_before_a_link_is_in_use(workers: Workers, monkeypatc
         real(endpoint, accepts)
 
     workers.begin(1)
-    assert (links := workers.p2p["a"]._links)
+    links = workers.p2p["a"]._links
+    assert links
     own, peers, real, in_use = links._endpoint, links._peers, Endpoint.listen, SimpleQueue[bool]()
     monkeypatch.setattr(Endpoint, "listen", listen)
     workers.p2p["b"].send(1, "a", ("x",), (torch.ones(3),))

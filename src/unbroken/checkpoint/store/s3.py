@@ -6,12 +6,16 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import timedelta
+from typing import TYPE_CHECKING
 
 import obstore.store
-from obstore.exceptions import AlreadyExistsError, BaseError
+from obstore.exceptions import AlreadyExistsError, BaseError, NotModifiedError
 
 from unbroken.checkpoint.store.base import OWNER_BYTES, Owner, StoreError, check_size, folder_parts, path_parts
 from unbroken.errors import Refused
+
+if TYPE_CHECKING:
+    from obstore import GetOptions
 
 _SILENCE_SECONDS = 10
 _PROBE_SECONDS = 0.5  # The timeout of the read that tells a full server from an unreachable one.
@@ -32,6 +36,8 @@ class S3Store:
             raise Refused("An S3 location looks like s3://bucket/prefix. Keys go in the AWS_* variables.")
         self._silence_seconds, self._owner = silence_seconds, owner
         self._clients: dict[tuple[int, int], obstore.store.S3Store] = {}
+        self._last_start: tuple[str | None, bytes] = None, b""
+        """The ETag and the first bytes of the owner's record, as last read."""
 
     def get(self, path: str, limit: int | None = None) -> bytes | None:
         with self._request("read", path):
@@ -125,12 +131,22 @@ class S3Store:
             raise StoreError(f"Cannot {verb} {path} in {self._location}: {reason}; {advice}.") from None
 
     def _read_start(self, path: str) -> bytes | None:
+        """Precedes most requests, so the server is asked to send the bytes only if they have changed."""
+        tag, start = self._last_start
+        options: GetOptions = {"range": (0, OWNER_BYTES)}
+        if tag:
+            options["if_none_match"] = tag
         try:
-            return bytes(self._client().get_range(path, start=0, length=OWNER_BYTES))
+            found = self._client().get(path, options=options)
+        except NotModifiedError:
+            return start
         except FileNotFoundError as error:
             if _code(error) == "NoSuchKey":
                 return None
             raise
+        tag, start = found.meta["e_tag"], bytes(found.bytes())
+        self._last_start = tag, start
+        return start
 
     def _answers_reads(self) -> bool:
 
