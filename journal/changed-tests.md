@@ -697,6 +697,22 @@ of their resumes. No real parameter has `.twin.` in its name, so the witness sti
 | The simulation compares a `restored` with every checkpoint reported up to the event's time | Stricter. It used to excuse all that were reported after the search began, and so during the whole load. |
 | The simulation's count of checkpoint folders is excused once a listing has really been short | Nobody can delete what is not listed. Only the new seeds, from 41000000000, have short listings. |
 
+An independent audit checked these changes, in the same order.
+
+| change | as strict? |
+|---|---|
+| `--forget-run` in a deleted directory | Yes. It also requires the refusal, and that the refused host wrote nothing. What the user must do has changed, and the changelog says so. |
+| `history` hides nothing | Stricter: four events and their order, in place of two. |
+| Deleting `newest-save.json` | Yes. No assertion changed, and the file would name a checkpoint that the test removes. |
+| The refusal in the reference's directory | Yes. That directory has the same held-out set, and the message is the same. |
+| `upload_outlasts_its_aborted_checkpoint` | Yes. Faults, seeds and assertions are the same, and the planted bug must still show with each seed. |
+| "A relay was elected" | **No:** the script has one order of events, and random runs no longer had to reach that path. A new test runs the seeds that have the fault until three have elected a relay. Of the first 25, 10 do, and none fails a check. |
+| `restored` and every reported checkpoint | Stricter. |
+| The count of checkpoint folders | **No:** one short listing excused the rest of the run, so folders that were never deleted would have passed. Now it excuses only the attempt during which it happened. The first 300 of those seeds pass, leaving out those with 30 workers or more. |
+
+The audit also took out ten parts of the fix, one at a time, and a test failed each time: the choice of status, `ending.json`, the check of the owner in either store, a log's
+new segment after a repeated request, the second request of a restore, the wait for a mount, the check for an old copy, the test for a live run, and the confirmation of the last checkpoint.
+
 ## A clean-up has a horizon
 
 `test_the_last_checkpoint_goes_on_after_an_outage_that_troubled_all_its_writers` looked for the effect `CleanUp(seq)`, which now has a second field. It looks for a `CleanUp`

@@ -9,10 +9,18 @@ the directory had the same effect.
 
 **Fix.** etcd keeps a signed entry without a lease for each token and `--dir`, with the run's id and its last checkpoint
 (`coordinator/registration.py`). A host whose directory disagrees waits, and then exits 2. A coordinator puts the entry back if etcd loses it. If etcd
-loses it while all hosts are down, nothing is left to compare with. The first host then decides, and the others are refused, so the two runs do not go
-on in silence.
+loses it while all hosts are down, nothing is left to compare with. The first host then begins a run, as it must in a new cluster.
 
-**Test.** `tests/agent/test_whose_store.py::test_a_host_with_an_old_copy_trains_on_it_only_if_told_to`,
+An independent audit found three faults in this fix. With an emptied etcd, that first host kept the entry, and the real hosts were refused. A run that
+begins without an entry is now provisional until a second host finds it in `--dir`. While it is being trained, a host that has another run's checkpoints
+there takes the entry, and the provisional run's host exits 2. Second, an etcd that was restored from a snapshot with an earlier run kept out every host
+that restarted. A coordinator now takes the entry back from a run that has no coordinator. Third, one relative `--dir` in two folders shared an entry, which
+now goes by the absolute path.
+
+**Test.** `tests/agent/test_whose_store.py::test_if_etcd_was_emptied_too_the_run_of_a_host_without_its_mount_gives_way`,
+`tests/agent/test_whose_store.py::test_only_a_run_that_no_second_host_has_seen_gives_way_and_only_a_live_one_keeps_the_entry`,
+`tests/agent/test_whose_store.py::test_one_relative_path_in_two_folders_names_two_directories`,
+`tests/agent/test_whose_store.py::test_a_host_with_an_old_copy_trains_on_it_only_if_told_to`,
 `tests/agent/test_whose_store.py::test_the_first_host_after_a_loss_of_power_waits_for_its_mount`,
 `tests/agent/test_whose_store.py::test_a_registration_names_one_run_until_that_is_forgotten_and_cannot_be_forged`
 

@@ -3,21 +3,25 @@
 import shutil
 import signal
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, chdir
 from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
 
 import pytest
 from msgspec.structs import replace
 
-from tests.support.checkpoint_runs import JOB, last, run, start
+from tests.support.checkpoint_runs import JOB, last, run, start, step_on
 from tests.support.fault_trial import Trial, settled
-from tests.support.harness import PATIENCE, sets, unbroken
+from tests.support.harness import PATIENCE, Command, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
-from unbroken.agent.startup_checks import claim_directory
+from unbroken.agent.startup_checks import claim_directory, require_registered_run
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.records.run import Status, read_run, write_status
-from unbroken.checkpoint.store import open_store
+from unbroken.checkpoint.store import StoreError, open_store
 from unbroken.comm.etcd import Etcd
+from unbroken.comm.sockets import Keys
+from unbroken.coordinator.election import Claim, Election
 from unbroken.coordinator.registration import Registered, Registration
 from unbroken.errors import Refused
 from unbroken.observe.verify import verify
@@ -38,6 +42,61 @@ def test_the_first_host_after_a_loss_of_power_waits_for_its_mount(tmp_path: Path
         disk.rename(trial.directory)  # This fails unless the host has left the mount point empty.
         settled(again, 1)
         assert last(again, "restored") >= last(first, "saved")
+
+
+def test_if_etcd_was_emptied_too_the_run_of_a_host_without_its_mount_gives_way(tmp_path: Path) -> None:
+    """Both hosts have one path for --dir. It leads through /proc/self/cwd, and so to another place for each."""
+    run(tmp_path / "mounted" / "run", steps=2)
+    (tmp_path / "unmounted").mkdir()
+    with EtcdCluster(tmp_path, size=1) as etcd, ExitStack() as stack:
+
+        def join(host: str) -> Command:
+            with chdir(tmp_path / host):
+                return stack.enter_context(start("/proc/self/cwd/run", "--etcd", etcd.endpoints, command="join"))
+
+        (first := join("unmounted")).wait_for("step")
+        second = join("mounted")
+        assert second.wait_for("step")["step"] == 3
+        assert "check that it is mounted" in first.wait(2).errors
+        step_on(second)
+
+
+def test_only_a_run_that_no_second_host_has_seen_gives_way_and_only_a_live_one_keeps_the_entry(tmp_path: Path) -> None:
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        etcd = Etcd(cluster.endpoints, PATIENCE)
+        registration, new = Registration(etcd, "token", "/run"), Registered("new", provisional=True)
+        assert registration.register(new).provisional
+        assert registration.renew(Registered("new", 0, 9), lambda: "new") == new._replace(step=9)
+        assert registration.renew(Registered("old"), lambda: "new").run == "new"  # Its directory has been replaced.
+        assert registration.renew(Registered("old"), lambda: "old") == Registered("old", displaced="new")
+        assert registration.renew(Registered("new"), lambda: "new").displaced == "new"
+        # As after etcd was restored from a snapshot that has a run which has ended.
+        assert registration.renew(Registered("later"), lambda: "later") == Registered("later")
+        assert Election(etcd, "later", Keys("token", "later")).take(Claim(1, "address"), 0, 0)
+        assert registration.renew(Registered("old"), lambda: "old") == Registered("later")
+        shared = Registration(etcd, "token", "/shared")
+        assert [shared.register(new).provisional for _ in range(2)] == [True, False]
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="Nothing is left that could tell this from a new cluster.")
+def test_the_first_host_waits_for_its_mount_even_if_etcd_was_emptied(tmp_path: Path) -> None:
+    (mount_point := tmp_path / "run").mkdir()
+    settings: Any = SimpleNamespace(directory=str(mount_point), forget_run=None)
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        registration = Registration(Etcd(cluster.endpoints, PATIENCE), "token", str(mount_point))
+        registration.register(Registered("the run", 0, 100))
+        cluster.restart_empty()
+        with pytest.raises(StoreError):
+            require_registered_run(open_store(str(mount_point)), registration, settings)
+
+
+def test_one_relative_path_in_two_folders_names_two_directories(tmp_path: Path) -> None:
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        for name in "ab":
+            (tmp_path / name).mkdir()
+            with chdir(tmp_path / name):
+                registration = Registration(Etcd(cluster.endpoints, PATIENCE), "token", "run")
+            assert registration.register(Registered(name)).run == name
 
 
 def test_a_host_with_an_old_copy_trains_on_it_only_if_told_to(tmp_path: Path) -> None:

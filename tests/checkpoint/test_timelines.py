@@ -48,6 +48,18 @@ def newest(store: Store) -> tuple[int, int]:
     return checkpoint.step, checkpoint.timeline
 
 
+def test_an_earlier_timeline_s_manifest_that_replaces_a_later_one_s_costs_no_checkpoint() -> None:
+    """A directory's `create` makes the entry anew if it finds equal contents, and may be frozen just before that."""
+    save(files := Files(), 0, 10, 20)
+    stale = files.data[manifest_path(20)]
+    catalog.go_back(files, start(1, 10))
+    catalog.settle(files)
+    save(files, 1, 20)
+    files.put(manifest_path(20), stale)
+    catalog.clean(files)
+    assert newest(files) == (20, 1)
+
+
 def test_every_timeline_s_generations_fit_in_63_bits_and_follow_the_earlier_ones() -> None:
     assert first_generation(first_term(LAST_TIMELINE + 1), 0) < 2**63
     for timeline in (1, 2, LAST_TIMELINE):

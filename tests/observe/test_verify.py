@@ -142,6 +142,7 @@ TAMPERING: list[tuple[Callable[[Path], object], Promise, str]] = [
     (evidence(lambda e: first_value(e["losses"]).reverse(), "losses"), EXACT, "not what the workers computed"),
     (lambda d: cut_short(min(d.glob("evidence/*"))), REPLICAS, "cannot be read"),
     (lambda d: cut_short(min(d.glob("saves/*/*.safetensors"))), CHECKPOINTS, "bytes instead of"),
+    (lambda d: shutil.rmtree(min(d.glob("saves/*"))), CHECKPOINTS, "manifest.json is missing"),
     (lambda d: forge_checkpoint(d, depth=1), CHECKPOINTS, "tensors that the replicas agreed on"),
     (lambda d: forge_checkpoint(d, depth=2), CHECKPOINTS, "layer state 4 in"),
     (lambda d: reinterpret(d, lambda t: t.view(torch.int32)), CHECKPOINTS, "holds 4.bias as torch.int32"),

@@ -26,6 +26,7 @@ class StoreFaults:
         self.stale_since: float | None = None
         """Listings lack the files that other hosts have created since this time."""
         self.was_stale = False
+        """Whether a listing has been short since the latest checkpoint attempt asked for a clean-up."""
         self.late: list[tuple[str, Callable[[Callable[[], None]], None]]] = []
         """For each write that is to be late: part of its path, and what schedules its arrival."""
         self.before_write: list[tuple[int, Callable[[Process], None]]] = []

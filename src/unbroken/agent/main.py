@@ -35,6 +35,7 @@ from unbroken.checkpoint.records.run import (
     read_bits,
     read_status,
     register_run,
+    stored_run,
     with_early_revision,
     with_run_revision,
 )
@@ -45,7 +46,7 @@ from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.sockets import Keys, Network
 from unbroken.comm.system import set_urgent
 from unbroken.coordinator.election import Candidacy, Election
-from unbroken.coordinator.registration import Registration
+from unbroken.coordinator.registration import Registered, Registration
 from unbroken.errors import Refused, WentBack
 from unbroken.plan.planner import Planner
 from unbroken.preflight.fingerprint import BitsIdentity, PreflightResult
@@ -101,6 +102,7 @@ def run_agent(
         data_check = DataCheckRole(settings, preflight.rates, live=not local)
         unchecked: list[str] = []  # These warnings wait for `started`, since a host that is refused prints no event.
         changed_inputs = partial(checks.changed_inputs, fork_client, store, data_check, unchecked.append)
+        is_new = retry(lambda: stored_run(store)) is None
         run = retry(lambda: register_run(store, preflight, settings.workers > 0, changed_inputs))
         feed.store = store = open_registered(settings.directory, run.id)
         if hashing := retry(lambda: read_hashing(store)):
@@ -112,7 +114,7 @@ def run_agent(
         finish = FinishWatcher(store, settings, preflight.profile.steps)
         if not local:
             retry(lambda: finish.run_unless_finished(lambda: checks.refuse_wrong_token(election, settings.deadline)))
-            register = partial(checks.register, store, registration, run.id, settings)
+            register = partial(checks.register, store, registration, Registered(run.id, provisional=is_new), settings)
             retry(lambda: finish.run_unless_finished(register))
             if finish.event:
                 retry(lambda: _announce(started, flag, store, feed))

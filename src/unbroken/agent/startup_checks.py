@@ -16,8 +16,8 @@ import msgspec
 import psutil
 
 from unbroken.agent.fork_client import Answer, DataCheckRole, DataFinding, ForkClient, PreflightRole
-from unbroken.checkpoint.catalog import has_reached
-from unbroken.checkpoint.records.run import Status, read_run, read_status
+from unbroken.checkpoint.catalog import has_reached, saved_steps
+from unbroken.checkpoint.records.run import Status, read_run, read_status, stored_run
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.etcd import Etcd, EtcdAway, EtcdDenies
 from unbroken.comm.settings import Settings
@@ -154,15 +154,26 @@ def require_registered_run(store: Store, registration: Registration, settings: S
         if read_run(store) is None:
             raise
         return  # The run may have finished, and its etcd with it. Otherwise `register` makes the comparison.
+    if not _gives_way(registered, store, registration):
+        _compare(store, registered, settings)
+
+
+def register(store: Store, registration: Registration, own: Registered, settings: Settings) -> None:
+    registered = registration.register(own, settings.forget_run)
+    if _gives_way(registered, store, registration):
+        registered = registration.register(own, forget=registered.run)
     _compare(store, registered, settings)
 
 
-def register(store: Store, registration: Registration, run: str, settings: Settings) -> None:
-    _compare(store, registration.register(Registered(run), settings.forget_run), settings)
+def _gives_way(registered: Registered | None, store: Store, registration: Registration) -> bool:
+    """Whether a lone host is training a new run in --dir, where this host has the checkpoints of an earlier one."""
+    if registered is None or not registered.provisional or stored_run(store) in (None, registered.run):
+        return False
+    return bool(saved_steps(store)) and registration.has_coordinator(registered.run)
 
 
 def _compare(store: Store, registered: Registered | None, settings: Settings) -> None:
-    found = run.id if (run := read_run(store)) else None
+    found = stored_run(store)
     if registered is None or registered.is_forgotten(settings.forget_run, found):
         return
     if found != registered.run:

@@ -67,6 +67,13 @@ def is_committed(store: Store, step: int) -> bool:
     return step in saved_steps(store)
 
 
+def vanished_steps(store: Store) -> list[int]:
+    """The steps that have a receipt, but of whose checkpoint nothing is left. Pruning deletes the receipt first."""
+    receipts, steps = _receipts(store.list("receipts")), saved_steps(store)
+    others = sorted({step for _, step, _ in receipts} - {*steps})
+    return [step for step in others if not store.get(manifest_path(step)) and _receipt(store, step) is not None]
+
+
 def read_manifest(store: Store, step: int) -> Manifest:
     data = store.get(manifest_path(step), LARGEST_MANIFEST)
     if data is None and not (data := _receipt(store, step)):
@@ -212,9 +219,14 @@ def settle(store: Store) -> None:
     for path in files:
         if (step := _step_of(path)) not in steps and path == manifest_path(step):
             _move_aside(store, known, step)
+    copies: dict[int, str] = {}
     for path, step, timeline in _receipts(files):
         if is_abandoned(known, timeline, step):
             store.delete(path)
+        elif timeline:
+            copies[step] = path
+    for step, path in copies.items():
+        _undo_overwrite(store, known, step, path)
     if start >= max(steps, default=1) and _receipt_path(start, len(known)) not in files:
         reinstate(store, up_to=start)
         with suppress(Damaged):  # That is reported when it is loaded, and must not prevent going back further.
@@ -254,6 +266,15 @@ def _move_aside(store: Store, known: Timelines, step: int) -> bool:
         store.put(_set_aside_path(step), manifest.encode())
     store.delete(manifest_path(step))
     return True
+
+
+def _undo_overwrite(store: Store, known: Timelines, step: int, receipt: str) -> None:
+    """Puts a manifest back from its receipt, if a process of an earlier timeline has woken and written over it."""
+    with suppress(Damaged):
+        found = decode_manifest(_read_if_possible(store, manifest_path(step)) or b"", step)
+        copy = store.get(receipt, LARGEST_MANIFEST) if is_abandoned(known, found.timeline, step) else None
+        if copy and (own := decode_manifest(copy, step)) != found:
+            store.put(manifest_path(step), own.encode())
 
 
 def _read_if_possible(store: Store, path: str) -> bytes | None:

@@ -3,9 +3,13 @@
 A mount that is late looks just like a directory in which no run has begun, or which holds an old copy. Without this
 entry, the first host to come up after a loss of power would train on its own disk, and report checkpoints that no other
 host can read.
+
+If etcd has lost the entry too, that host cannot know. So a run that began without an entry is provisional until a
+second host finds it in --dir, and until then it gives way to a host that finds another run's checkpoints there.
 """
 
 import hmac
+import os
 import threading
 import time
 from collections.abc import Callable
@@ -16,7 +20,8 @@ import msgspec
 
 from unbroken.comm.etcd import Etcd, EtcdAway
 from unbroken.comm.sockets import Keys
-from unbroken.coordinator.election import directory_tag
+from unbroken.coordinator.election import Election, directory_tag
+from unbroken.errors import UnbrokenError
 
 _ROOT = "/unbroken/directories/"
 _SIGNATURE_BYTES = 64
@@ -24,11 +29,14 @@ _UPDATE_SECONDS = 0.5
 
 
 class Registered(NamedTuple):
-    """A run, and a checkpoint that it has reported. Of two entries of one run, the later compares as greater."""
+    """A run, and a checkpoint that it has reported."""
 
     run: str
     timeline: int = 0
     step: int = 0
+    provisional: bool = False
+    displaced: str = ""
+    """The provisional run whose place this one took. That run ends when its coordinator reads this."""
 
     @property
     def name(self) -> str:
@@ -39,30 +47,61 @@ class Registered(NamedTuple):
         """Whether --forget-run sets this entry aside, for a directory that holds the run `found`."""
         return forget == self.name or forget == self.run != found
 
+    def in_place_of(self, other: "Registered") -> "Registered":
+        displaced = other.run if other.provisional and other.run != self.run else ""
+        return self._replace(provisional=False, displaced=displaced)
+
 
 class Registration:
     """Reads and writes the entry of one token and one --dir. It has no lease, and so outlives all hosts."""
 
     def __init__(self, etcd: Etcd, token: str, directory: str) -> None:
-        self._etcd, self._keys = etcd, Keys(token, directory_tag(directory))
+        location = directory if directory.startswith("s3://") else os.path.abspath(directory)
+        self._etcd, self._token, self._keys = etcd, token, Keys(token, directory_tag(location))
         self._key = _ROOT + self._keys.sign(b"directory").hex()[:32]
 
     def look(self) -> Registered | None:
         """None if there is no entry, or it was not written with the token."""
         return self._read()[0]
 
-    def register(self, own: Registered, forget: str | None = None) -> Registered:
-        """Writes `own`, unless the entry is another run's, or is at least as far. Returns what it holds then."""
-        while True:
-            found, revision = self._read()
-            if found and not found.is_forgotten(forget, own.run) and (found.run != own.run or found >= own):
-                return found
-            body = msgspec.json.encode(own)
-            if self._etcd.swap(self._key, revision, self._signature(body) + body):
-                return own
+    def has_coordinator(self, run: str) -> bool:
+        return Election(self._etcd, run, Keys(self._token, run)).look().claim is not None
 
-    def keep(self, latest: Callable[[], Registered], interval: float) -> None:
-        """Starts a thread that registers each new checkpoint, and every `interval` seconds in case etcd was emptied."""
+    def register(self, own: Registered, forget: str | None = None) -> Registered:
+        """For a host that starts. Writes `own`, unless the entry is another run's or is further. Returns the entry."""
+
+        def change(found: Registered) -> Registered:
+            if found.is_forgotten(forget, own.run):
+                return own.in_place_of(found)
+            return _advanced(found, own)._replace(provisional=False) if found.run == own.run else found
+
+        return self._update(own, change)
+
+    def renew(self, own: Registered, stored_run: Callable[[], str | None]) -> Registered:
+        """For a coordinator. Returns the entry, which it takes back from a run that is provisional or has ended.
+
+        An old snapshot of etcd would otherwise keep out every host that restarts. `stored_run` reads the id in --dir.
+        """
+
+        def change(found: Registered) -> Registered:
+            if found.run == own.run:
+                return _advanced(found, own)
+            stands = found.displaced == own.run or (not found.provisional and self.has_coordinator(found.run))
+            return found if stands or stored_run() != own.run else own.in_place_of(found)
+
+        return self._update(own, change)
+
+    def keep(
+        self,
+        latest: Callable[[], Registered],
+        stored_run: Callable[[], str | None],
+        give_way: Callable[[str], None],
+        interval: float,
+    ) -> None:
+        """Starts a thread that registers each new checkpoint, and every `interval` seconds in case etcd was emptied.
+
+        It calls `give_way` with the id of a run that has displaced this one.
+        """
 
         def update() -> None:
             written, due = None, 0.0
@@ -70,10 +109,19 @@ class Registration:
                 time.sleep(_UPDATE_SECONDS)
                 if (own := latest()) != written or time.monotonic() > due:
                     written, due = own, time.monotonic() + interval
-                    with suppress(EtcdAway):
-                        self.register(own)
+                    with suppress(EtcdAway, UnbrokenError):
+                        if (entry := self.renew(own, stored_run)).displaced == own.run:
+                            return give_way(entry.run)
 
         threading.Thread(target=update, name="registration", daemon=True).start()
+
+    def _update(self, first: Registered, change: Callable[[Registered], Registered]) -> Registered:
+        while True:
+            found, revision = self._read()
+            entry = change(found) if found else first
+            body = msgspec.json.encode(entry)
+            if entry == found or self._etcd.swap(self._key, revision, self._signature(body) + body):
+                return entry
 
     def _read(self) -> tuple[Registered | None, int]:
         if (entry := self._etcd.get(self._key)) is None:
@@ -84,3 +132,9 @@ class Registration:
 
     def _signature(self, body: bytes) -> bytes:
         return self._keys.sign(b"registered " + body).hex().encode()
+
+
+def _advanced(found: Registered, own: Registered) -> Registered:
+    """The entry `found`, with the later of the two checkpoints."""
+    timeline, step = max((found.timeline, found.step), (own.timeline, own.step))
+    return found._replace(timeline=timeline, step=step)

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from unbroken import events
 from unbroken.checkpoint.records.logs import highest_term
-from unbroken.checkpoint.records.run import Status, open_registered, read_status
+from unbroken.checkpoint.records.run import Status, open_registered, read_status, stored_run
 from unbroken.checkpoint.store import Store
 from unbroken.comm import messages as m
 from unbroken.comm import timings
@@ -75,7 +75,7 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
         server = _Server(candidacy, claim, router, store, lease, agent)
         if not candidacy.owns_etcd:
             registration = Registration(election.etcd, credentials.token, settings.directory)
-            registration.keep(lambda: Registered(credentials.run, candidacy.timeline, server.saved), settings.deadline)
+            registration.keep(server.registered, partial(stored_run, store), server.give_way, settings.deadline)
         server.run()
         lease.give_up()
 
@@ -134,7 +134,7 @@ class _Server:
     def __init__(
         self, candidacy: Candidacy, claim: Claim, router: Socket, store: Store, lease: Lease, agent: socket.socket
     ) -> None:
-        self.saved = 0
+        self._saved = 0
         """The step of the last checkpoint that this coordinator has reported."""
         self._candidacy, self._lease, self._agent = candidacy, lease, agent
         self._coordinator = Coordinator(_config(candidacy, claim.generation, store))
@@ -148,6 +148,17 @@ class _Server:
         """The election, or the end of the last freeze. For a deadline after either, a rival may have won too."""
         if candidacy.started and not candidacy.started.timeline:  # One that began a timeline is in the history already.
             self._storage.record(replace(candidacy.started, from_save=False))
+
+    def registered(self) -> Registered:
+        return Registered(self._candidacy.credentials.run, self._candidacy.timeline, self._saved)
+
+    def give_way(self, run: str) -> None:
+        """Makes this host exit, since it began its run where the cluster has another. Any thread may call this."""
+        refusal = (
+            f"This host began a new run in {self._candidacy.settings.directory}, but other hosts find the earlier run "
+            f"{run} there: check that it is mounted. What this host has saved is not part of that run."
+        )
+        self._inbox.post(partial(self._resign, m.term_of(self._coordinator.config.generation), refusal=refusal))
 
     def run(self) -> None:
         coordinator, poller, listener = self._coordinator, zmq.Poller(), self._listener
@@ -214,7 +225,7 @@ class _Server:
                 case Emit():
                     self._storage.record(effect.event)
                     self._subscribers.publish(effect.event)
-                    self.saved = effect.event.step if isinstance(effect.event, events.Saved) else self.saved
+                    self._saved = effect.event.step if isinstance(effect.event, events.Saved) else self._saved
                     if self._coordinator.ended:  # Before the workers are dismissed, or their hosts would restart them.
                         self._subscribers.flush(now, at_once=True)
                 case FindCheckpoint() | CommitCheckpoint() | MarkInDoubt():

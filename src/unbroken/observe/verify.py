@@ -55,6 +55,8 @@ def _verify(directory: str, against: str | None) -> Verification:
     checkpoints = catalog.saved_steps(store)
     if (last := history_checks.last_reported_checkpoint(terms)) > max(checkpoints, default=0):
         found.append((Promise.CHECKPOINTS, f"step {last} was reported as saved, but {manifest_path(last)} is missing"))
+    for step in catalog.vanished_steps(store):
+        found.append((Promise.CHECKPOINTS, f"step {step} has a receipt, but {manifest_path(step)} is missing"))
     if read_bits(store) is None and checkpoints:
         found.append((Promise.CHECKPOINTS, "arithmetic.json is missing, so no host can resume the run"))
     for step in checkpoints:

@@ -27,6 +27,7 @@ class CapacityCheck:
     def asked(self, leader: "Leader", seq: SequenceNumber) -> None:
         if seq > self._seq:
             self._seq, self._late, live = seq, set(), leader.machine.membership.live
+            self._run.storage.faults.was_stale = False
             writings = {worker: live[worker].writing for worker in leader.machine.checkpointing.checkpoint.writers}
             self._awaited = {worker for worker, writing in writings.items() if not (writing and writing.silent)}
 
@@ -44,6 +45,6 @@ class CapacityCheck:
                 raise Violation("capacity", f"{path} landed after its writer was taken to have stopped")
         elif len(folders := {file.split("/")[1] for file in set(files.list("saves")) - self._late}) > KEPT + 1:
             paths["saved in a store that cannot be cleaned up"] += 1
-            # Nobody can delete what a listing has left out.
+            # Nobody can delete what a listing for this attempt's clean-up has left out.
             if seq not in self.refused and not self._run.storage.faults.was_stale:
                 raise Violation("capacity", f"the store holds {', '.join(sorted(folders))}")

@@ -186,7 +186,6 @@ def test_a_coordinator_freezes_as_it_commits_the_last_checkpoint(seed: int) -> N
 
 @pytest.mark.parametrize("seed", JITTERS)
 def test_a_relay_s_host_can_be_elected(seed: int) -> None:
-    """In random runs, another host nearly always wins first."""
     script = with_relays(seed)
     script.declare("elect_relay")
     relay, _ = relay_and_leaf(script)

@@ -60,6 +60,17 @@ def test_the_invariants_hold_with_relays(seeds: range) -> None:
     assert [path for path in _PATHS if seeds[0] % 2 and not paths[path]] == []
 
 
+def test_the_invariants_hold_in_random_runs_in_which_a_relay_is_elected() -> None:
+    """Another host often wins first, so this goes on until three runs have reached that path."""
+    elected = 0
+    for seed in RELAYED[:1500]:
+        if elected < 3 and workers_for(seed) < 100 and "elect_relay" in scenario_for(seed, random.Random(seed)).kinds:
+            result = simulate(seed)
+            assert not result.check, str(result)
+            elected += bool(result.paths["a relay was elected"])
+    assert elected == 3
+
+
 @pytest.mark.parametrize("name", _BUGS)
 def test_a_planted_bug_is_caught(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
     bug = _BUGS[name]

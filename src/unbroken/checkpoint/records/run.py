@@ -115,6 +115,11 @@ def read_run(store: Store) -> RunRecord | None:
     return _read(store, _RUN, RunRecord)
 
 
+def stored_run(store: Store) -> str | None:
+    """The id of the run that the store holds."""
+    return run.id if (run := read_run(store)) else None
+
+
 def read_bits(store: Store) -> BitsIdentity | None:
     return _read(store, _BITS, BitsIdentity)
 

@@ -1,0 +1,16 @@
+# After going back, a woken process could replace a manifest with the abandoned one
+
+Severity: lost work. Status: fixed.
+
+**How it showed.** An independent audit wrote the old timeline's manifest of a step over the new timeline's. The next clean-up deleted the new shards, and
+a restore chose the checkpoint that the run had left behind.
+
+**Cause.** A directory's `create` renames over a file with equal contents, to make an unsynced entry anew. A process that is frozen between the comparison and
+the rename replaces whatever is there when it wakes. The new timeline's receipt made the step count, and nobody compared the manifest with it.
+
+**Fix.** `catalog.settle`, which precedes every clean-up and restore, puts such a manifest back from the copy in its receipt. The other files that
+`create` writes never change, or have contents that no second call repeats.
+
+**Test.** `tests/checkpoint/test_timelines.py::test_an_earlier_timeline_s_manifest_that_replaces_a_later_one_s_costs_no_checkpoint`
+
+**Cost.** After going back, one more read for each kept checkpoint in a clean-up or a restore.
