@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
 
 **Test.** `tests/preflight/test_whole_optimizer.py::test_what_would_differ_from_the_plain_loop_is_refused`
 
-**Cost.** The preflight takes up to about three seconds more for an optimizer that is not PyTorch's own.
+**Cost.** The preflight takes up to about three seconds more for an optimizer that is not PyTorch's own. Those are seconds of processor time, so a busy host makes the same trials as the others.

@@ -13,4 +13,4 @@ try those two, and take one only if every layer's hash then matches. Such a run'
 **Test.** `tests/golden/test_golden.py::test_a_run_from_before_extra_state_was_saved_resumes`, `tests/checkpoint/test_optimizer_state.py::test_an_early_run_is_refused_if_its_extra_state_changes`
 
 **Cost.** Up to two more preflights for such a run, and before an edited job is refused in a run of revision 1. A run from before Unbroken had its own matrix product needs `UNBROKEN_PRODUCTS=stock`, as its refusal says.
-Runs of b700613, 0359964 and 5f69e10 also resume with their own bits. One of 744e4cb, from before the project had a guide for users, is still refused.
+Runs of b700613, 0359964 and 5f69e10 also resume with their own bits. One of 744e4cb, from before the project had a README or a first version, is still refused.

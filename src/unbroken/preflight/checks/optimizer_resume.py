@@ -128,9 +128,9 @@ def _holds_tensor(attributes: OptimizerAttributes, key: Key) -> bool:
 
 def _has_hidden_state(model: Model, state: LayerState, sparse: bool) -> bool:
     def resume_differs(steps_before: int, steps_after: int, timeout: float = math.inf) -> bool:
-        uninterrupted, resumed, end = miniature(model, state), miniature(model, state), time.monotonic() + timeout
+        uninterrupted, resumed, end = miniature(model, state), miniature(model, state), time.process_time() + timeout
         for step in range(steps_before):
-            if time.monotonic() > end:
+            if time.process_time() > end:
                 return False
             trial_update(model, uninterrupted, step, sparse)
         resumed.load(uninterrupted.state())

@@ -133,11 +133,11 @@ def is_plain(value: object) -> bool:
 
 def _couples_parameters(model: Model, state: LayerState, sparse: bool) -> bool:
     """Gives each parameter a twin, so that even a lone parameter has others, and varies only the twins' gradients."""
-    count, end = len(state.trainables), time.monotonic() + LONG_TRIAL_SECONDS / 2
+    count, end = len(state.trainables), time.process_time() + LONG_TRIAL_SECONDS / 2
     trials = {twin_scale: miniature(model, state, twins=True) for twin_scale in (1.0, -30.0, HUGE)}
     for step in range(LONG_TRIAL_STEPS if state.has_own_optimizer else 3):
         for twin_scale, trial in trials.items():
             trial_update(model, trial, step, sparse, [1.0] * count + [twin_scale] * count)
-        if step >= 2 and time.monotonic() > end:
+        if step >= 2 and time.process_time() > end:
             break
     return len({tuple(tensor_digest(t.parameter) for t in trial.trainables[:count]) for trial in trials.values()}) > 1
