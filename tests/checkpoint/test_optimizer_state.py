@@ -112,7 +112,7 @@ def test_a_late_parameter_gives_the_same_hashes_in_any_order_of_the_groups(tmp_p
     assert hashes(restored(empty_model(job(list)), checkpoint(model, tmp_path)), 3, 6) == expected[3:]
 
 
-@pytest.mark.parametrize("dtype", DTYPES.values(), ids=str)
+@pytest.mark.parametrize("dtype", dict.fromkeys([*DTYPES.values(), torch.float8_e8m0fnu]), ids=str)
 def test_every_type_that_is_accepted_comes_back_from_a_shard(dtype: torch.dtype, tmp_path: Path) -> None:
     data = torch.arange(48, dtype=torch.uint8).reshape(3, 16) % (2 if dtype == torch.bool else 255)
     state = {"0.full": data.view(dtype), "0.empty": torch.empty(0, 2, dtype=dtype)}
