@@ -1,5 +1,6 @@
 """The balancer in a closed loop with made-up times: a stall or a layer's cost is never taken for a worker's speed."""
 
+import math
 import random
 from collections.abc import Callable
 
@@ -127,3 +128,14 @@ def test_a_pause_in_each_of_two_samples_is_no_slowness() -> None:
 
     balancer, changes = train(4, 2, 2, factor, 0.003)
     assert blames_nobody(balancer, 4) and not changes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/slow-workers-hide-a-wrong-layer-time.md")
+def test_the_layout_settles_although_only_slow_workers_hold_a_layer_whose_time_is_too_long() -> None:
+    draw = random.Random(4)
+
+    def factor(_: int, worker: str, layer: int) -> float:
+        return (3 if worker in ("w0", "w3", "w4") else 1) * [0.2, 1, 1, 4][layer] * math.exp(draw.gauss(0, 0.15))
+
+    _, changes = train(6, 2, 4, factor)
+    assert max(changes) < 60
