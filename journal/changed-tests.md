@@ -752,6 +752,7 @@ and `tests/device/test_seeds.py` checks the offset by itself. The audit made two
 |---|---|
 | The receiver's name in `test_fuzz.py` and `test_connections.py` | As strict: the headers name the transport under test, so they still reach the code behind that check. |
 | The check of the receiver, the copy at a cut, and the calibration's shorter step | A test fails without each. |
+| `export`'s refusal and its syncs, the check of types and shapes, the missing arithmetic.json, and the comparison with a copy | `test_verify.py` fails without each. |
 | The allowance for usual waits for a core, their removal from the layers' times, and ignoring a step with a pause | **No test failed without them.** Two new ones in `test_layer_drift.py` do. |
 ## A hand-made history used a reserved name
 
