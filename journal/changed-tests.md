@@ -758,3 +758,11 @@ and `tests/device/test_seeds.py` checks the offset by itself. The audit made two
 
 `test_history_hides_nothing_and_shows_a_rival_s_events_where_they_happened` wrote three logs with the generations from 10^18. No coordinator can have the first of them: its log is
 the record that begins timeline 1, and `history` now reads that record and rightly calls it damaged. The logs have the generations from 10^17 instead. Their events and both assertions are unchanged.
+## An independent audit of the tests of findings
+
+| question | judgement |
+|---|---|
+| Do the four `tie_` faults replace the script for a rejected state? | Yes. `tie_in_failover` is the script's own order of faults, on the real protocol, and every step is compared with an uninterrupted run. With its fault in `optimizer.step`, the script showed the bug in 3 runs of 3 on the old code, and passed 3 of 3 on the new. The simulation has its own storage thread, so only `tests/checkpoint/test_in_doubt.py` covers the real one. |
+| What did they miss? | A tie whose witness dies while the store is away. That was [a bug](bugs/rejected-state-adopted-after-failover.md), and `tests/simulation/test_ties.py` has it now. |
+| `CleanUp(seq)` became "a `CleanUp` with that `seq`" | As strict. It only triggers the test's answer. |
+| Do the new tests fail without their fixes? | 21 parts of the fixes were taken out, one at a time, and the tests meant for them missed four: the wait for the checkers at a stop, the check of an evaluation before the last, that of the last one, and a worker's passing on of a finding. Each has a test that fails now. |

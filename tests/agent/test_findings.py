@@ -5,6 +5,7 @@ import signal
 import socket
 import subprocess
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -131,6 +132,20 @@ def test_a_host_answers_a_check_from_before_the_steps_in_doubt_before_it_exits(h
         exiting(host, lambda *_: wider, lambda: host.answer(difference="output 0")).run()
 
 
+def test_a_stopped_host_waits_for_a_checker_that_answers_after_all_else_has_ended(host: Host) -> None:
+    def tick() -> None:
+        if host.checkers.state.due:
+            host.answer(difference="output 0")
+        supervisor._tend_checks(supervisor._clock.advance(time.monotonic()))
+
+    host.submit(SpotCheck(0, 290, worker="a-1-0-0"))
+    supervisor = exiting(host, lambda *_: Failed(0.0, "It is marked.", 1, (207, 501)), tick)
+    supervisor._ended, supervisor.signals = None, Mock(received=signal.SIGTERM, has_waited=lambda _: False)
+    supervisor._hand_over = lambda: None
+    with pytest.raises(JobFailed, match="It is marked"):
+        supervisor.run()
+
+
 @pytest.mark.parametrize(("step", "message"), [(290, "--from-save of at most 206"), (490, "--from-save 400")])
 def test_a_host_does_not_drop_a_finding_that_would_widen_the_mark(host: Host, step: int, message: str) -> None:
     def record(*_: object) -> Failed:
@@ -197,5 +212,13 @@ def test_a_finding_outlives_a_stop_while_the_store_is_away(host: Host) -> None:
 
 def test_a_wrong_evaluation_stops_the_run(tmp_path: Path) -> None:
     (tmp_path / "misjudges").write_text("0")
+    with train(tmp_path, *sets(steps=60)) as run:
+        assert "in the evaluation of step 0" in run.wait(1).errors and not run.all("finished")
+
+
+def test_a_wrong_last_evaluation_stops_the_run(tmp_path: Path) -> None:
     with train(tmp_path, *sets(steps=2)) as run:
-        assert "in the evaluation of step" in run.wait(1).errors and not run.all("finished")
+        run.wait(0)
+    (tmp_path / "misjudges").write_text("0")
+    with train(tmp_path, *sets(steps=4)) as run:
+        assert "in the evaluation of step 4" in run.wait(1).errors and not run.all("finished")

@@ -19,11 +19,12 @@ from tests.support.harness import PATIENCE
 from unbroken.agent import going_back
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.records import in_doubt
-from unbroken.comm.messages import Finding, HostChecks, OpenChecks
+from unbroken.comm.messages import Finding, HostChecks, OpenChecks, Peer, Quiesce, RecentHistory
 from unbroken.comm.settings import CHECK_LAG, DOUBT_STEPS, KEPT
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, MarkInDoubt
 from unbroken.coordinator.storage_thread import StorageThread
 from unbroken.events import Failed, Finished, Started
+from unbroken.worker.protocol import WorkerProtocol
 
 
 def finding(step: int) -> Finding:
@@ -203,3 +204,10 @@ def test_a_run_does_not_finish_while_a_host_checks_the_sample_of_a_dead_worker()
     machine.hear_checks("a", HostChecks(), workers=0)
     machine.commit.advance()
     assert isinstance(machine.ended, Finished)
+
+
+def test_a_worker_passes_a_finding_that_it_was_told_of_to_the_next_coordinator() -> None:
+    worker, successor = WorkerProtocol(Peer("a-1-0-0", "a", 1, "", 1 << 30)), CoordinatorHarness().machine
+    worker.obey(Quiesce(seq(0, 0), RecentHistory(), (), (), finding=finding(3)))
+    successor.hear(worker.report())
+    assert MarkInDoubt(finding(3), 0) in successor.effects()
