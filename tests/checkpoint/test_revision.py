@@ -3,6 +3,8 @@
 import json
 from pathlib import Path
 
+import pytest
+
 from tests.support.harness import JOBS, sets, unbroken
 from tests.support.inprocess import path
 from unbroken.device.arithmetic import REVISION
@@ -23,8 +25,10 @@ def test_a_run_of_the_first_revision_resumes_and_replays_with_its_old_seeds(tmp_
     assert "whose arithmetic differs" in unbroken("run", JOB, "--dir", tmp_path, *sets(steps=6), status=2).errors
 
 
-def test_a_run_of_the_first_revision_keeps_its_steps_though_its_evaluations_are_not_exact(tmp_path: Path) -> None:
-    job = path("subtle"), "--dir", tmp_path, *sets(case="an evaluation that carries a state")
+@pytest.mark.parametrize("case", ["an evaluation that carries a state", "an evaluation with running statistics"])
+def test_a_run_of_the_first_revision_goes_on_though_its_evaluations_are_not_exact(case: str, tmp_path: Path) -> None:
+    job = path("subtle"), "--dir", tmp_path, *sets(case=case)
     unbroken("reference", *job, "--revision", 1, *sets(steps=2))
     resumed = unbroken("run", *job, "--workers", 1, "--json", *sets(steps=6))
     assert resumed.all("finished") and "do not trust its held-out losses" in resumed.errors
+    unbroken("verify", tmp_path)

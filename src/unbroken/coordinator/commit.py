@@ -267,6 +267,8 @@ class CommitProtocol:
         shares = [answer.held_out for answer in answers if isinstance(answer, m.Vote)]
         assert held_out and sorted(chain(*shares)) == list(range(held_out.micro_batches))
         evaluated = events.Evaluated(self.out.wall, self.state.step, *evaluation_loss(shares))
+        if self.config.profile.inexact_evaluations and (recorded := self.log.earlier.evaluations.get(evaluated.step)):
+            return replace(recorded, time=evaluated.time)
         self.log.earlier.check_evaluation(evaluated)
         return evaluated
 

@@ -57,6 +57,8 @@ class Model:
         """`JobProfile.sparse_dims`. Set it before building a layer whose gradients will be summed."""
         self.evaluated_at: dict[int, int] = {}
         """The layers whose latest call was an evaluation, with the step that it evaluated."""
+        self.inexact_evaluations = False
+        """Set by the preflight, for `JobProfile.inexact_evaluations`."""
         self.unsaved_attributes = set(plan_of(job).unsaved_attributes)
         """See `OptimizerPlan`. The preflight adds those that it finds."""
         self._ties = tie_names(job)

@@ -77,6 +77,8 @@ class JobProfile(msgspec.Struct, frozen=True):
     """By layer: the uses of related inputs that the preflight saw, and that gave the plain loop's results."""
     sparse_dims: dict[str, int] = {}
     """By parameter: the `sparse_dim` of gradients that the preflight found, where no `nn.Embedding` announced them."""
+    inexact_evaluations: bool = False
+    """Whether evaluations depend on earlier calls, so that a resume cannot reproduce them. Only in revision 1."""
 
     def layer_states(self, layers: tuple[int, ...] | None = None) -> list[str]:
         """The names of the layer states that these layers need (default: all): one per layer and one per tied weight.

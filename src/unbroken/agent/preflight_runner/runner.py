@@ -100,13 +100,16 @@ def _preflight(job: Job, file: JobFile, call_timeout: float, memory: int) -> Pre
     plan = OptimizerPlan(whole_model, probes[-1].unsaved_attributes)
     for index, before in counting.items():
         _try_counters(with_plan(job, plan), probes[: index + 1], before, threads, memory)
-    _try_held_out(model.job, {index for result in plain for index in result.kinds}, threads, call_timeout, memory)
+    compared = {index for result in plain for index in result.kinds}
+    inexact = _try_held_out(job, compared, threads, call_timeout, memory) or any(p.inexact_evaluations for p in probes)
     check_learning_rate(model, rates := learning_rates(model))
     check_rate_after_passes(rates, [record.rate for record in plain])
     resident = loaded.rss - loaded.shared + _RUNTIME_BYTES + libraries + (len(code) - most_code) * BLOCK
     footprint = max(resident, _reserved(memory, loaded.data, loaded.vms))
     profiled = assemble(model, file, probes, kernels, examples, rates, footprint)
-    profile = msgspec.structs.replace(profiled.profile, allowed_uses=allowed_uses(probes, plain))
+    profile = msgspec.structs.replace(
+        profiled.profile, allowed_uses=allowed_uses(probes, plain), inexact_evaluations=inexact
+    )
     hashes = _hash_rates(model, probes, threads)
     return msgspec.structs.replace(
         profiled, profile=profile, code=code, call_times=log.close(), rates=hashes, optimizers=plan
@@ -166,19 +169,20 @@ def _try_counters(job: Job, probes: list[LayerProbe], before: _Probed | None, th
         list(in_child(lambda: f"layer {len(probes) - 1}", check, Any, threads, timeout, log))
 
 
-def _try_held_out(job: Job, layers: set[int], threads: int, call_timeout: float, memory: int) -> None:
-    """An error, a hang or a crash is left for the first evaluation to report."""
+def _try_held_out(job: Job, layers: set[int], threads: int, call_timeout: float, memory: int) -> bool:
+    """Returns `inexact_evaluations`. An error, a hang or a crash is left for the first evaluation to report."""
     if (held := held_out(job)) is None:
-        return
+        return False
 
-    def check() -> Iterator[None]:
+    def check() -> Iterator[bool]:
         limit_growth(2 * memory + _RESERVED_BYTES)
         gc.freeze()
-        check_held_out(empty_model(job, log.announce), held, layers)
-        yield None
+        check_held_out(model := empty_model(job, log.announce), held, layers)
+        yield model.inexact_evaluations
 
     with closing(CallLog()) as log, suppress(JobFailed):
-        list(in_child(lambda: "an evaluation", check, Any, threads, call_timeout, log))
+        return any(list(in_child(lambda: "an evaluation", check, bool, threads, call_timeout, log)))
+    return False
 
 
 def _hash_examples(model: Model, threads: int, log: CallLog) -> dict[int, str]:

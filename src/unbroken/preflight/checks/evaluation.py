@@ -70,6 +70,7 @@ def object_to_evaluation(model: Model, message: str) -> None:
     """A run of revision 1 is only warned. It trains rightly, and a mended job could not reproduce its evaluations."""
     if model.device.revision >= 2:
         raise Refused(message)
+    model.inexact_evaluations = True
     warnings.warn(f"{message} This run began earlier and goes on, but do not trust its held-out losses.", stacklevel=1)
 
 

@@ -80,6 +80,7 @@ class LayerProbe(msgspec.Struct, frozen=True):
     """The `scheduler_hashes` that no earlier layer had."""
     sparse_dims: dict[str, int] = {}
     """`JobProfile.sparse_dims`, for this layer and all earlier ones."""
+    inexact_evaluations: bool = False
     counts: bool = False
     """Whether a pass changes a number that it can reach. If so, `check_counters` must be run."""
     has_own_optimizer: bool = False
@@ -108,7 +109,7 @@ def probe_layer(
         check_real_resume(model, index)
         if model.job.eval_dataset is not None:
             check_evaluation(model, index, *inputs)
-    return probe, outputs
+    return msgspec.structs.replace(probe, inexact_evaluations=model.inexact_evaluations), outputs
 
 
 def _probe(
