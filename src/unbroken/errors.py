@@ -6,6 +6,10 @@ import traceback
 from collections.abc import Callable
 from pathlib import Path
 
+OUT_OF_MEMORY = os.EX_OSERR
+"""The exit status of a process in which an essential thread raised MemoryError."""
+_MAX_TEXT = 20_000  # Characters of the user's traceback. It travels in every report of its worker.
+
 
 class UnbrokenError(Exception):
     """An error whose message is shown to the user without a traceback. `status` is the exit status."""
@@ -29,7 +33,8 @@ class CallRaised(JobFailed):
     def __init__(self, name: str, where: str, error: BaseException) -> None:
         super().__init__(f"The job failed {where}, in {name}.\n{user_traceback(error)}")
         self.call = f"{name}, {where}"
-        self.summary = "".join(traceback.format_exception_only(error)[-1:]).strip().partition("\n")[0][:200]
+        summary = "".join(traceback.format_exception_only(error)[-1:]).strip().partition("\n")[0][:200]
+        self.summary = _sendable(summary)
 
 
 class Damaged(UnbrokenError):
@@ -52,12 +57,12 @@ def vital(work: Callable[[], object]) -> None:
     """Runs the body of an essential thread. If it raises, the process exits with a status that means "internal bug"."""
     try:
         work()
-    except BaseException:
+    except BaseException as error:
         try:  # Printing can block or fail, so an alarm ends the process if it takes too long.
             signal.alarm(3)
             traceback.print_exc()
         finally:
-            os._exit(os.EX_SOFTWARE)
+            os._exit(OUT_OF_MEMORY if isinstance(error, MemoryError) else os.EX_SOFTWARE)
 
 
 def user_traceback(error: BaseException) -> str:
@@ -65,4 +70,11 @@ def user_traceback(error: BaseException) -> str:
     internal = (str(Path(__file__).parent) + "/", "<frozen ")
     report = traceback.TracebackException.from_exception(error)
     report.stack[:] = [frame for frame in report.stack if not frame.filename.startswith(internal)]
-    return "".join(report.format()).rstrip()
+    return _sendable("".join(report.format()).rstrip())
+
+
+def _sendable(text: str) -> str:
+    """Shortens the user's text and makes it valid UTF-8, so that a message can carry it."""
+    if len(text) > _MAX_TEXT:
+        text = f"{text[: _MAX_TEXT // 2]}\n[... {len(text) - _MAX_TEXT:,} characters ...]\n{text[-_MAX_TEXT // 2 :]}"
+    return text.encode(errors="backslashreplace").decode()

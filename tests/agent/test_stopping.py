@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -12,7 +13,7 @@ import psutil
 import pytest
 
 from tests.support.checkpoint_runs import assert_exact, last, run, start, step_on
-from tests.support.harness import Command, Event
+from tests.support.harness import PATIENCE, Command, Event
 from tests.support.servers import EtcdCluster
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.store import open_store
@@ -147,3 +148,91 @@ def test_a_signal_that_arrives_in_a_finaliser_is_remembered_and_prints_nothing()
     )
     done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
     assert (done.stdout, done.stderr) == (f"{signal.SIGTERM:d}\n", "")
+
+
+def warnings(host: Command) -> str:
+    return "\n".join(event["message"] for event in host.all("warning"))
+
+
+def test_a_paused_run_checkpoints_if_its_workers_hold_every_layer(tmp_path: Path) -> None:
+    flags = ("--workers", 2, "--stages", 2, "--schedule", "two-way", "--max-restarts", 0, "--save-every", "1h")
+    with start(tmp_path / "run", *flags) as host:
+        os.kill(laid_out(host, 2)["workers"][0]["pid"], signal.SIGKILL)
+        host.wait_for("paused", since=host.events.index(host.all("step")[0]))
+        host.process.terminate()
+        host.wait(TERMINATED)
+    assert last(host, "saved") == last(host, "step") and "no checkpoint" not in warnings(host)
+    assert_exact(tmp_path / "run", tmp_path, host)
+
+
+def test_a_stop_that_has_no_whole_state_to_save_says_so(tmp_path: Path) -> None:
+    flags = ("--workers", 2, "--stages", 2, "--schedule", "1f1b", "--max-restarts", 0, "--save-every", "1h")
+    with start(tmp_path / "run", *flags) as host:
+        os.kill(laid_out(host, 2)["workers"][0]["pid"], signal.SIGKILL)
+        host.wait_for("paused", since=host.events.index(host.all("step")[0]))
+        host.process.terminate()
+        host.wait(TERMINATED)
+    assert host.all("saved") == [] and "knows of no checkpoint after step 0" in warnings(host)
+
+
+def test_a_coordinator_that_cannot_be_replaced_checkpoints_before_it_leaves(tmp_path: Path) -> None:
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd:
+        flags = ("--etcd", etcd.endpoints, "--save-every", "1h", "--deadline", 10)
+        with start(tmp_path / "run", *flags, "--workers", 0, command="join") as first:
+            first.wait_for("paused")  # So it coordinates.
+            with start(tmp_path / "run", *flags, command="join"):
+                laid_out(first, 1)
+                etcd.kill(0)
+                step_on(first, 100)  # Several renewals of the lease.
+                first.process.terminate()
+                first.wait(TERMINATED)
+    assert saved_steps(open_store(str(tmp_path / "run"))) == [last(first, "step")]
+
+
+def test_a_store_that_comes_back_within_the_stop_timeout_gets_its_checkpoint(tmp_path: Path) -> None:
+    with start(tmp_path / "run", "--save-every", "1h") as host:
+        step_on(host)
+        (tmp_path / "run").rename(tmp_path / "away")
+        host.process.terminate()
+        host.wait_for("warning", lambda event: "are delayed" in event["message"])
+        (tmp_path / "away").rename(tmp_path / "run")
+        host.wait(TERMINATED)
+    assert_saved_first(tmp_path, host)
+
+
+def test_the_whole_stop_has_one_stop_timeout(tmp_path: Path) -> None:
+    timeout = 10
+    with start(tmp_path / "run", "--save-every", "1h", "--stop-timeout", timeout, "--deadline", 30) as host:
+        step_on(host)
+        (tmp_path / "run").rename(tmp_path / "away")
+        began = time.monotonic()
+        host.process.terminate()
+        host.process.wait(PATIENCE)
+        assert timeout - 1 <= time.monotonic() - began < 2 * timeout
+        host.wait(TERMINATED)
+    assert "longer than --stop-timeout" in warnings(host) and "knows of no checkpoint" in warnings(host)
+
+
+@pytest.mark.parametrize(
+    ("wait", "status"),
+    [("feed.close(lambda: signals.has_waited(0.1))", 0), ("feed.close()", TERMINATED)],
+    ids=["the feed gives up", "any other wait is cut short"],
+)
+def test_a_stalled_reader_does_not_keep_a_stopped_host(wait: str, status: int) -> None:
+    script = f"""
+import signal
+from unbroken.agent import supervisor
+from unbroken.agent.event_feed import EventFeed
+from unbroken.cli.display import display
+
+supervisor._OVERTIME_SECONDS = {0.5 if status else 3600}
+signals = supervisor.StopSignals(0.1)
+signals.graceful = True
+with display(as_json=True) as show:
+    feed = EventFeed(None, show)
+    feed.warn("x" * (1 << 20))
+    signal.raise_signal(signal.SIGTERM)
+    {wait}
+"""
+    with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE) as process:
+        assert process.wait(PATIENCE) == status

@@ -60,8 +60,7 @@ class EtcdServer:
             client, peer = (stack.enter_context(reserve_port()).getsockname()[1] for _ in range(2))
             self.endpoint = f"{address}:{client}"
             self._peer_url = f"http://127.0.0.1:{peer}"
-            self._data = _scratch_folder(stack) / "data"
-            self._log = self._data.with_name("log")
+            self._use_new_folder(stack)
             self._process = self._start()
             self._stack = stack.pop_all()
         self._stopped = False
@@ -77,24 +76,36 @@ class EtcdServer:
         now = time.monotonic()
         if now - self._started > _EARLY_DEATH_SECONDS and self._process.poll() is None:
             self._early_deaths, self.failure = 0, ""
-        if self._stopped or (status := self._process.poll()) is None:
+        if self._stopped or self._process.poll() is None:
             return
         if self.failure and now - self._started < _EARLY_DEATH_SECONDS:
             return
         self._early_deaths += 1
         if self._early_deaths >= _MAX_EARLY_DEATHS:
-            output = self._log.read_text(errors="replace").strip()[-500:] or "nothing"
+            status, output = self._process.returncode, "nothing"
+            with suppress(OSError):
+                output = self._log.read_text(errors="replace").strip()[-500:] or output
             self.failure = (
                 f"{self._program[-1]} keeps dying as it starts, with status {status}. Check the free space in "
                 f"{tempfile.gettempdir()} and the limits on memory, or put another etcd on PATH. It said: {output}"
             )
         shutil.rmtree(self._data, ignore_errors=True)
-        self._process, self._started = self._start(), now
+        self._started = now
+        try:
+            if not self._log.exists():  # Something has cleaned the temporary folder.
+                self._use_new_folder(self._stack)
+            self._process = self._start()
+        except OSError as error:
+            self.failure = f"etcd cannot be started again. Check {tempfile.gettempdir()} and its free space. {error}"
 
     def stop(self) -> None:
         self._stopped = True
         _end(self._process)
         self._stack.close()
+
+    def _use_new_folder(self, stack: ExitStack) -> None:
+        folder = _scratch_folder(stack)
+        self._data, self._log = folder / "data", folder / "log"
 
     def _start(self) -> subprocess.Popen[bytes]:
         command = [

@@ -22,6 +22,7 @@ from unbroken.events import Evaluated, Event, Finished, Restored, Saved, Stepped
 
 _SILENT_DEADLINES = 2  # If etcd were up, a coordinator would be elected within this many deadlines.
 _TRIES = 6  # Half a second apart. A step reaches the store within a second or two of being reported.
+_LAST_EVENTS_SECONDS = 0.5  # The last warnings get this long to be shown, even when a stop is out of time.
 _STORE_TIMEOUT = 5.0  # Seconds. All later events wait for the store, and so does the agent's exit.
 
 
@@ -43,9 +44,12 @@ class EventFeed:
     def warn(self, message: str) -> None:
         self.put(Warned(time.time(), message))
 
-    def close(self) -> None:
+    def close(self, give_up: Callable[[], bool] = lambda: False) -> None:
+        """Waits until every event is shown, or until `give_up`: the reader of the output may have stalled."""
         self._events.put(None)
-        self._thread.join()
+        self._thread.join(_LAST_EVENTS_SECONDS)
+        while self._thread.is_alive() and not give_up():
+            self._thread.join(0.05)
 
     def _keep_running(self) -> None:
         """An event that cannot be shown must neither end the host nor hide all later events."""

@@ -63,8 +63,9 @@ def run_agent(
     dashboard: str | None = None,
 ) -> int:
     """Returns the exit status. With no `settings.etcd` this is `run`, which starts its own etcd on loopback."""
-    signals, local = StopSignals(), not settings.etcd
+    signals, local = StopSignals(settings.stop_timeout), not settings.etcd
     with ExitStack() as stack:
+        settings = replace(settings, folder=_socket_folder(stack))
         adopt_orphans()
         allow_many_descriptors()
         fork_client = fork_client_type(settings.job.arithmetic)
@@ -72,11 +73,10 @@ def run_agent(
         if server := EtcdServer() if local else None:
             stack.callback(server.stop)
             settings = replace(settings, etcd=server.endpoint, bind="127.0.0.1", advertise="127.0.0.1")
-        settings = replace(settings, folder=stack.enter_context(tempfile.TemporaryDirectory(prefix="unbroken-")))
         etcd = Etcd(settings.etcd, timeout=max(0.5, settings.deadline / 5))
         store = open_store(settings.directory)
         feed = EventFeed(store, show)
-        stack.callback(feed.close)
+        stack.callback(feed.close, partial(signals.has_waited, settings.stop_timeout))
         # Check the job, then the run directory.
         with suppress(StoreError):
             settings = replace(settings, job=with_run_revision(settings.job, store))
@@ -160,6 +160,13 @@ def run_agent(
             feed.warn(str(error))
             set_urgent(False)
             raise
+
+
+def _socket_folder(stack: ExitStack) -> str:
+    try:  # If the disk turns read-only later, the folder stays. That is no failure of the run.
+        return stack.enter_context(tempfile.TemporaryDirectory(prefix="unbroken-", ignore_cleanup_errors=True))
+    except OSError as error:
+        raise Refused(f"Cannot make a temporary folder: set TMPDIR to one that can be written. {error}") from None
 
 
 def _started_event(settings: Settings, steps: int, store: Store, dashboard: str | None) -> events.Started:

@@ -1,6 +1,8 @@
 """The agent's main loop, and its orderly shutdown."""
 
+import _thread
 import math
+import os
 import signal
 import sys
 import time
@@ -29,13 +31,17 @@ _HEARTBEATS, _TICKS = 10, 100  # Per deadline.
 _IDLE_TICK_FACTOR = 2.5  # Ticks are this much longer when nothing is urgent. On one core, each interrupts training.
 _VERDICT_DEADLINES = 2  # How long a host that has marked a failed spot check waits for the `failed` event.
 _MARK_SECONDS = 1.0  # The store gets this long to take a mark even if the hand-over has used up --stop-timeout.
+_WIND_UP, _MAX_WIND_UP_SECONDS = 0.1, 1.0
+"""The last part of --stop-timeout, which is kept for workers and the coordinator to write their last records."""
+_OVERTIME_SECONDS = 5.0  # This long after --stop-timeout, the process exits whatever it is waiting for.
 _RELAY_DRAIN = 0.3  # The fraction of the deadline for which a stopping agent keeps relaying for other hosts.
 
 
 class StopSignals:
     """Handles SIGINT and SIGTERM. Until `graceful` is set, either exits at once. Then only a second Ctrl-C does."""
 
-    def __init__(self) -> None:
+    def __init__(self, stop_timeout: float | None = None) -> None:
+        self._stop_timeout = stop_timeout
         self.received = 0  # The number of the first signal, once one has arrived.
         self.graceful = False
         self._first = 0.0
@@ -48,9 +54,16 @@ class StopSignals:
         """Whether a signal arrived more than `seconds` ago."""
         return bool(self.received) and time.monotonic() - self._first > seconds
 
+    def _exit_after(self, seconds: float) -> None:
+        """Ends the waits that know of no signal, such as those for a stopped terminal or a hung mount."""
+        time.sleep(seconds)
+        os._exit(128 + self.received)
+
     def _handle(self, number: int, _: FrameType | None) -> None:
         if not self.received:
             self.received, self._first = number, time.monotonic()
+            if self._stop_timeout is not None:  # `threading` takes locks that the interrupted code may hold.
+                _thread.start_new_thread(self._exit_after, (self._stop_timeout + _OVERTIME_SECONDS,))
             if not self.graceful:
                 raise SystemExit(128 + number)
         elif number == signal.SIGINT and time.monotonic() - self._first > _ECHO_SECONDS:
@@ -77,6 +90,8 @@ class Supervisor:
         self._ended: events.Finished | events.Failed | None = None
         self._heartbeat_at = 0.0
         self._step = 0
+        self._saved = self.candidacy.started.from_step if self.candidacy.started else 0
+        self._paused = False
         self._checks, self._marked_at = HostChecks(), math.inf
 
     def run(self) -> int:
@@ -98,18 +113,21 @@ class Supervisor:
 
     def _shut_down(self) -> None:
         self.client.connections.may_relay = False
-        if not self._ended:
-            self._hand_over()
+        handed_over = bool(self._ended) or self._hand_over()
         self.client.may_stand = False
         self.workers.dismiss()
         self.workers.kill_frozen()
         self._run_until(lambda: not self.workers.children, 1.2 * self._deadline)
         self._finish_checks()
         self._retire_coordinator()
+        self._warn_if_unsaved(handed_over)
         self._run_until(lambda: not self.client.connections.in_use, _RELAY_DRAIN * self._deadline)
 
-    def _hand_over(self) -> None:
-        """Asks the workers to leave. The coordinator dismisses them once their state is on other hosts, or saved."""
+    def _hand_over(self) -> bool:
+        """Asks the workers to leave, and returns whether they did.
+
+        The coordinator dismisses them once their state is on other hosts, or saved.
+        """
         start = self._clock.now
 
         def done() -> bool:
@@ -118,9 +136,24 @@ class Supervisor:
                 self.workers.kill_frozen()
             return bool(self._ended) or not self.workers.children or self.client.silence > 2 * self._deadline
 
-        if not self._run_until(done, self.candidacy.settings.stop_timeout):
+        timeout = self.candidacy.settings.stop_timeout
+        allowed = timeout - min(_WIND_UP * timeout, _MAX_WIND_UP_SECONDS)
+        self._run_until(lambda: done() or self.signals.has_waited(allowed))
+        if not done():
             self.feed.warn("Stopping without a hand-over or a checkpoint, which took longer than --stop-timeout.")
         self._run_until(lambda: False, 0.1)  # Collect the last events.
+        return not self.workers.children
+
+    def _warn_if_unsaved(self, handed_over: bool) -> None:
+        goes_on = handed_over and not (self._paused or self.candidacy.owns_etcd)
+        if self._ended or goes_on or self._step <= self._saved:
+            return
+        self._run_until(lambda: self._step <= self._saved, 0.1)  # The coordinator's last events may be unread.
+        if self._step > self._saved:
+            self.feed.warn(
+                f"This host stops at step {self._step}, and knows of no checkpoint after step {self._saved}. "
+                "Unless other hosts go on, a resume computes the steps in between again."
+            )
 
     def _finish_checks(self) -> None:
         """Waits for the checkers' last answers. A failed check must be marked, and should be the run's last event."""
@@ -129,11 +162,11 @@ class Supervisor:
         def is_moot() -> bool:
             return self._doubts_as_far_as(self.checkers.state.due)
 
-        self._run_until(lambda: is_moot() or self.checkers.hurry() or self._out_of_time, limit)
+        self._run_until(lambda: is_moot() or self.checkers.hurry(), limit)
         if self.checkers.state.due and not is_moot():
             self.feed.warn("Exiting before the last spot checks have an answer, so a wrong result could go unnoticed.")
         self.marker.take(self.checkers.finding, self._step)
-        self._run_until(lambda: bool(self._ended or self._out_of_time or not self.marker.finding))
+        self._run_until(lambda: bool(self._ended or not self.marker.finding))
 
     def _await_mark(self) -> None:
         """Only a signal lets this host exit with a finding that the store lacks, and only after --stop-timeout."""
@@ -166,14 +199,14 @@ class Supervisor:
         candidates = self.client.candidates
         for child in candidates:
             child.hang_up()
-        timeout = 2 * self._deadline if self._ended else self.candidacy.settings.stop_timeout
+        timeout = 2 * self._deadline if self._ended else math.inf
         self._run_until(lambda: all(child.frozen for child in candidates), timeout)
 
     def _run_until(self, done: Callable[[], bool], seconds: float = math.inf) -> bool:
-        """Runs the main loop until `done`. Returns False if `seconds` passed first."""
+        """Runs the main loop until `done`. Returns False if `seconds` passed first, or a stop's time ran out."""
         end = self._clock.now + seconds
         while not done():
-            if self._clock.now > end:
+            if self._clock.now > end or self._out_of_time:
                 return False
             self._tick()
         return True
@@ -218,6 +251,10 @@ class Supervisor:
         return max(min(_IDLE_TICK_FACTOR * tick, until_heartbeat), tick) if idle else tick
 
     def _handle_event(self, event: events.Event) -> None:
+        if isinstance(event, events.Paused | events.LaidOut):
+            self._paused = isinstance(event, events.Paused)
+        if isinstance(event, events.Saved | events.Restored):
+            self._saved = max(self._saved, event.step)
         overrules = _first_in_doubt(event) < _first_in_doubt(self._ended) == math.inf
         if (self._ended and not overrules) or (self.signals.received and isinstance(event, events.Paused)):
             return  # A host that is leaving does not wait for workers to join.

@@ -13,6 +13,7 @@ from unbroken.agent.fork_client import Child, DataNotReproducible, ForkClient, W
 from unbroken.comm.messages import Incident, Route
 from unbroken.comm.settings import Settings
 from unbroken.comm.sockets import encode
+from unbroken.errors import OUT_OF_MEMORY
 from unbroken.worker.watchdog import CallWatchdog
 
 _FIRST_BACKOFF, _MAX_BACKOFF = 0.1, 30.0
@@ -20,7 +21,10 @@ _SHORT_LIFE = 10.0  # Seconds. A worker's restart backoff doubles each time it d
 _HUNG_TIMEOUTS = 2  # A worker whose call takes this many timeouts is killed, if it may be restarted.
 _EXTERNAL_EXITS = (0, -signal.SIGKILL)
 """The exit statuses of a worker that was dismissed or killed. The call that it was in is not to blame."""
-_OUR_CODE = "an error in Unbroken's own code, whose traceback is on standard error,"
+_CAUSES = {
+    os.EX_SOFTWARE: "an error in Unbroken's own code, whose traceback is on standard error,",
+    OUT_OF_MEMORY: "a MemoryError, whose traceback is on standard error,",
+}
 
 
 @dataclass
@@ -109,7 +113,7 @@ class WorkerProcesses:
         if status is not None:
             watchdog.close()
             slot.vacate(now)
-            culprit = _OUR_CODE if status == os.EX_SOFTWARE else call.name
+            culprit = _CAUSES.get(status, call.name)
             crashed = culprit and status not in _EXTERNAL_EXITS
             return [Incident(slot.name, culprit, call.generation, 0, not self._may_restart(slot))] if crashed else []
         overrun = watchdog.overrun(now)

@@ -46,6 +46,8 @@ def _chaos(args: Namespace) -> int:
 
     if not args.workers or args.workers % args.per_host:
         raise Refused(f"--workers must be a positive multiple of --per-host, which is {args.per_host}.")
+    if args.workers < args.stages:
+        raise Refused(f"--stages {args.stages} needs at least as many --workers, or the run would only pause.")
     settings = flags.host_settings(args, memory_share(args.workers))
     config = flags.from_flags(
         ChaosConfig,

@@ -111,4 +111,7 @@ def _live_display(out: TextIO, progress: _ProgressLine, formatter: Formatter) ->
 def _print(out: TextIO, line: str) -> None:
     if line:
         with suppress(OSError):  # Training continues even if the reader of the pipe has exited.
-            print(line, file=out, flush=True)
+            # Unbuffered, since Python cannot exit while a stalled reader keeps a thread inside a buffer's lock.
+            data = f"{line}\n".encode(out.encoding, "backslashreplace")
+            while data:
+                data = data[os.write(out.fileno(), data) :]

@@ -8,7 +8,17 @@ from typing import TypeVar, get_args
 
 import msgspec
 
-from unbroken.cli.parser import Parser, address, at_least, duration, port_range, size, step_list, steps_or_duration
+from unbroken.cli.parser import (
+    Parser,
+    address,
+    at_least,
+    deadline,
+    duration,
+    port_range,
+    size,
+    step_list,
+    steps_or_duration,
+)
 from unbroken.comm.settings import FAN_IN, KEPT, BackendName, Settings
 from unbroken.device.arithmetic import Arithmetic, environment
 from unbroken.errors import Refused
@@ -44,7 +54,7 @@ def add_layout_flags(parser: Parser) -> None:
     option("--max-stages S", at_least(1), "maximum number of pipeline stages", unset="no limit")
     parser.choice("--schedule", ["auto", *get_args(Schedule)], "pipeline schedule; results do not depend on it")
     option("--memory SIZE", size, "memory limit per worker, such as 2GiB", unset="an equal share of the host")
-    option("--deadline SECONDS", duration, "time within which a stalled or unreachable worker is evicted", 5.0)
+    option("--deadline SECONDS", deadline, "time within which a stalled or unreachable worker is evicted", 5.0)
     option(
         "--call-timeout SECONDS",
         duration,
@@ -85,7 +95,19 @@ def add_dashboard_flag(parser: Parser, optional: bool) -> None:
 
 
 def job_file(args: Namespace) -> JobFile:
-    return JobFile(str(Path(args.job).absolute()), tuple(args.set), Arithmetic(args.arithmetic, args.threads))
+    path = str(Path(args.job).absolute())
+    _require_utf8("The job's path", path)
+    _require_utf8("--set", *args.set)
+    return JobFile(path, tuple(args.set), Arithmetic(args.arithmetic, args.threads))
+
+
+def _require_utf8(name: str, *texts: str) -> None:
+    """Settings travel in messages and are kept in JSON, and neither can hold other bytes."""
+    for text in texts:
+        try:
+            text.encode()
+        except UnicodeEncodeError:
+            raise Refused(f"{name} must be valid UTF-8, which {os.fsencode(text)!r} is not. Change it.") from None
 
 
 def enter_environment(arithmetic: Arithmetic) -> None:
@@ -103,6 +125,9 @@ def host_settings(args: Namespace, memory: int) -> Settings:
     """The settings of `run`, `join` and `chaos`. `memory` is the default of --memory, in bytes."""
     if args.timeline is not None and args.from_save is None:
         raise Refused("--timeline needs --from-save STEP, the checkpoint to go back to.")
+    _require_utf8("--dir", directory(args))
+    for name in ("etcd", "advertise", "bind", "forget_run"):
+        _require_utf8(f"--{name.replace('_', '-')}", getattr(args, name, None) or "")
     return from_flags(
         Settings,
         args,

@@ -1,6 +1,5 @@
 """An argument parser whose help states every default, and the types of flag values: counts, times, sizes, ports."""
 
-import math
 import re
 from argparse import ArgumentParser, ArgumentTypeError, Namespace
 from collections.abc import Callable, Sequence
@@ -8,6 +7,11 @@ from typing import Any, NoReturn
 
 from unbroken.comm.settings import Cadence
 from unbroken.errors import Refused
+
+_MAX_INTEGER, _MAX_SECONDS = 2**63 - 1, 1e9
+"""The most that a message can carry, and that a thread can be told to wait."""
+_DEADLINES = 0.05, 7 * 24 * 3600
+"""In seconds. No heartbeat is in time for a shorter deadline, and sockets count a few deadlines in 31 bits of ms."""
 
 
 class Parser(ArgumentParser):
@@ -39,6 +43,8 @@ def at_least(minimum: int) -> Callable[[str], int]:
     def parse(text: str) -> int:
         if not text.isdecimal() or int(text) < minimum:
             raise ArgumentTypeError(f"{text!r} is not an integer of {minimum} or more")
+        if int(text) > _MAX_INTEGER:
+            raise ArgumentTypeError(f"{text!r} is too large")
         return int(text)
 
     return parse
@@ -48,8 +54,16 @@ def duration(text: str) -> float:
     """Returns seconds."""
     match = re.fullmatch(r"(\d+\.?\d*|\.\d+)([smh]?)", text)
     seconds = float(match[1]) * {"m": 60, "h": 3600}.get(match[2], 1) if match else 0
-    if not 0 < seconds < math.inf:
+    if seconds > _MAX_SECONDS:
+        raise ArgumentTypeError(f"{text!r} is too long a time")
+    if not seconds:
         raise ArgumentTypeError(f"{text!r} is not a time such as 5, 0.5s or 10m")
+    return seconds
+
+
+def deadline(text: str) -> float:
+    if not _DEADLINES[0] <= (seconds := duration(text)) <= _DEADLINES[1]:
+        raise ArgumentTypeError(f"{text!r} is not a time from {_DEADLINES[0]}s to {_DEADLINES[1] // 3600}h")
     return seconds
 
 
@@ -65,6 +79,8 @@ def size(text: str) -> int:
     """Returns bytes. 1kB is 1000 bytes and 1KiB is 1024."""
     match = re.fullmatch(r"(\d+\.?\d*) ?(?:([kmgt])(i?))?b?", text.lower())
     unit = (1024 if match[3] else 1000) ** " kmgt".index(match[2] or " ") if match else 0
+    if match and float(match[1]) * unit > _MAX_INTEGER:
+        raise ArgumentTypeError(f"{text!r} is too large a size")
     if not match or not (count := int(float(match[1]) * unit)):
         raise ArgumentTypeError(f"{text!r} is not a size such as 512MiB or 2GiB")
     return count

@@ -157,6 +157,8 @@ class Quiesce(_Message, frozen=True):
     """By worker, the last generation in which its state was found to be wrong. Workers remember it for a successor."""
     finding: Finding | None = None
     """Ends the run. Each worker passes it to its host, and to any later coordinator."""
+    writers: dict[str, tuple[str, ...]] = {}
+    """Starts a checkpoint for a stop that has too few workers for a layout. By layer state, who shares its writing."""
 
 
 class Transfer(msgspec.Struct, frozen=True, array_like=True):

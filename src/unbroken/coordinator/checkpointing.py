@@ -6,7 +6,7 @@ the hashes that the replicas agree on, the manifest is written, which commits th
 """
 
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 
 from unbroken.checkpoint.manifest import Manifest, is_complete
@@ -55,6 +55,8 @@ class Checkpoint:
     digests: dict[str, Digests] | None = None
     """Set once the replicas agree on the step."""
     committing: bool = False
+    holders: tuple[tuple[str, ...], ...] = ()
+    """For an attempt without a layout, the holders of each layer state. They can write each other's shards."""
 
 
 def _unable(reports: Mapping[str, Report]) -> set[str]:
@@ -106,6 +108,17 @@ class Checkpointing:
             self.checkpoint = Checkpoint(seq, step, now, set(writers), set(writers), now, now)
             self._due, self._last_seq, self._last_start = False, seq, now
         return self.checkpoint is not None
+
+    def start_among(
+        self, holders: Mapping[str, tuple[str, ...]], state: StateHashes, seq: SequenceNumber
+    ) -> dict[str, tuple[str, ...]]:
+        """Starts an attempt without a layout. Returns which of each layer state's `holders` are to write it."""
+        spared = self._replaceable(holders.values())
+        writers = {name: tuple(worker for worker in group if worker not in spared) for name, group in holders.items()}
+        self.start_if_due(state.step, True, seq, set().union(*writers.values()))
+        assert self.checkpoint is not None
+        self.checkpoint.digests, self.checkpoint.holders = state.digests, tuple(holders.values())
+        return writers
 
     def inherit(self, saved: int, step: int) -> None:
         """Takes over unsaved steps of unknown age. If the wait began anew, frequent failovers would stop all saving."""
@@ -225,8 +238,11 @@ class Checkpointing:
 
     def cannot_write(self, layout: Layout | None) -> set[str]:
         """The workers that cannot write, and have a peer replica that can write their shards."""
+        return self._replaceable(layout.dp_groups if layout else ())
+
+    def _replaceable(self, groups: Iterable[tuple[str, ...]]) -> set[str]:
         unable = _unable(self._membership.live)
-        return unable.difference(*(group for group in (layout.dp_groups if layout else ()) if unable.issuperset(group)))
+        return unable.difference(*(group for group in groups if unable.issuperset(group)))
 
     def check_progress(self, layout: Layout | None, idle: bool) -> set[str]:
         """Abandons a stalled attempt if peer replicas can take over the writing.
@@ -241,7 +257,7 @@ class Checkpointing:
         timed_out = {worker for worker, report in live.items() if report.writing and report.writing.silent}
         if now - attempt.progress_at < self._deadline and not attempt.writers <= timed_out:
             return set()
-        if attempt.writers <= self.cannot_write(layout):
+        if attempt.writers <= (self._replaceable(attempt.holders) if attempt.holders else self.cannot_write(layout)):
             names = ", ".join(sorted(attempt.writers)[:3])
             message = f"{names} cannot write to the store. Peer replicas write those shards until that is fixed."
             self._out.warn("spared", message)

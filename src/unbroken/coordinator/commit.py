@@ -18,6 +18,7 @@ The state after step N depends on nothing but N. So it is always safe to continu
 state is held, whoever decided it, and two rival coordinators can waste time but cannot disagree.
 """
 
+import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import chain
@@ -31,7 +32,7 @@ from unbroken.comm import messages as m
 from unbroken.comm.settings import CHECK_SECONDS
 from unbroken.coordinator.admission import Admission
 from unbroken.coordinator.balancer import Balancer
-from unbroken.coordinator.catch_up import CatchUpTracker
+from unbroken.coordinator.catch_up import CatchUpTracker, up_to_date
 from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.effects import EffectQueue, MarkInDoubt
@@ -47,6 +48,8 @@ from unbroken.errors import JobFailed, Refused, UnbrokenError
 from unbroken.numerics.step_result import StepResult, combine_step_stats, evaluation_loss, nondeterminism_error
 
 _CHANGED_ON_THE_WAY = "tensors between stages were not what their sender computed"
+_STOP_PATIENCE, _HAND_OVER_PATIENCE = 0.02, 0.25
+"""The fractions of --stop-timeout for which a step may go on, if the run is stopping and if a member is leaving."""
 
 
 @dataclass
@@ -83,6 +86,7 @@ class CommitProtocol:
     _warned_of_range: bool = False
     _warned_of_rates: bool = False
     _disputes: Disputes = field(default_factory=Disputes)
+    _stop_asked_at: float = math.inf
 
     def advance(self) -> None:
         """Starts the next round, if every member has answered this one."""
@@ -137,6 +141,8 @@ class CommitProtocol:
         # An evaluation is part of the next step's round. The final one has its own round, before the last checkpoint.
         unevaluated = self.owes_evaluation or (unsaved and not self._evaluated_at_end)
         final_evaluation = held_out is not None and step >= steps and unevaluated
+        if final_evaluation and self._stopping() and self._stop_is_overdue():
+            final_evaluation, self.owes_evaluation = False, True  # The checkpoint comes first, and a resume evaluates.
         cannot_write = self.checkpointing.cannot_write(self.balancer.layout)
         writers = self.round.members - cannot_write
         checkpoint = unsaved and not final_evaluation and self.checkpointing.start_if_due(step, last, seq, writers)
@@ -281,7 +287,7 @@ class CommitProtocol:
             return
         elif self.state.step > self.log.saved:
             self._work(None)
-        elif self.log.saved >= self.config.profile.steps:
+        elif self.log.saved >= self.config.profile.steps and not self.owes_evaluation:
             self.recovery.restore.request(needed=True)
         elif not self.closing or self.membership.leaving:
             self.quiesce()
@@ -294,15 +300,30 @@ class CommitProtocol:
         leaving = self.membership.leaving
         return self.closing or (bool(leaving) and not self.balancer.usable(self.membership.live.keys() - leaving))
 
+    def hurry_stop(self) -> None:
+        """Abandons a step or an evaluation that keeps a stop waiting. The step before it is whole, and can be saved."""
+        asked = self.closing or not self.membership.leaving.isdisjoint(self.round.members)
+        self._stop_asked_at = min(self._stop_asked_at, self.membership.now) if asked else math.inf
+        command = self.round.command
+        if not (asked and isinstance(command, m.Work)) or self.out.ended or self._final_checkpoint:
+            return
+        if (command.compute or command.evaluate) and self._stop_is_overdue():
+            self.quiesce()
+
+    def _stop_is_overdue(self) -> bool:
+        patience = _STOP_PATIENCE if self._stopping() else _HAND_OVER_PATIENCE
+        return self.membership.now - self._stop_asked_at > patience * self.config.stop_timeout
+
     # Quiesce: stop, and find the state to continue from.
 
-    def quiesce(self) -> None:
-        """Starts the next generation."""
+    def quiesce(self, writers: dict[str, tuple[str, ...]] | None = None) -> None:
+        """Starts the next generation. `Quiesce` describes `writers`."""
         self.round.members |= self.admission.admit(self.round.members, self.state.step)
-        seq, decisions = m.SequenceNumber(self.round.command.seq.generation + 1, 0), tuple(self.log.decisions.values())
+        seq, decisions = self.round.next_generation(), tuple(self.log.decisions.values())
         discard, departed = sorted(self.recovery.corrupt), sorted(self.membership.departed | self.membership.leaving)
         command = m.Quiesce(seq, self.log.history(full=True), decisions, tuple(discard), tuple(departed))
-        self.round.start(replace(command, condemned=self.recovery.condemned, finding=self.finding))
+        command = replace(command, condemned=self.recovery.condemned, finding=self.finding, writers=writers or {})
+        self.round.start(command)
 
     def _after_quiesce(self, command: m.Quiesce) -> None:
         membership, rendezvous = self.membership, self.rendezvous
@@ -346,6 +367,15 @@ class CommitProtocol:
         self.out.send(outsiders, self.round.command)
         return bool(outsiders)
 
+    def _save_without_layout(self, state: m.StateHashes) -> None:
+        """Has the members write a checkpoint from where they are. That takes a holder of each layer, not a pipeline."""
+        held = {worker: up_to_date(report.state_hashes, state) for worker, report in self.round.reports().items()}
+        holders = {name: tuple(worker for worker in held if name in held[worker]) for name in state.digests}
+        writers = self.checkpointing.start_among(holders, state, self.round.next_generation())
+        if (profile := self.config.profile).held_out and state.step >= profile.steps and not self._evaluated_at_end:
+            self.owes_evaluation = True
+        self.quiesce(writers)
+
     def _pause(self, state_is_held: bool) -> None:
         """There are too few workers for one pipeline."""
         if self.membership.leaving and not self.checkpointing.checkpoint:
@@ -366,6 +396,8 @@ class CommitProtocol:
         workers = self.balancer.usable(members - self.membership.leaving - avoided)
         if not workers and state and state.step > self.log.saved:
             workers = self.balancer.usable(members)  # Workers that are leaving stay for one more checkpoint.
+            if not workers and (self.closing or self.membership.leaving) and not self.checkpointing.checkpoint:
+                return self._save_without_layout(state)
         if not workers:
             return self._pause(state_is_held=state is not None)
         if (state := state or self.recovery.restore.state()) is None:

@@ -27,3 +27,5 @@ class CoordinatorConfig:
     """By host, the workers' relative speeds from before the run lost all its processes. They are only a hint."""
     run: str = ""
     """The run's id, for its manifests."""
+    stop_timeout: float = 60.0
+    """That of the coordinator's own host, in seconds."""

@@ -90,7 +90,8 @@ class Coordinator:
         """Whether a closing coordinator must stay until a checkpoint is committed."""
         if self.commit.finding:
             return False
-        done = self.commit.paused or (self._idle and self.log.progress <= self.log.saved)
+        stuck = self.commit.paused and not self.round.unanswered
+        done = stuck or (self._idle and self.log.progress <= self.log.saved)
         return self.commit.closing and bool(self.checkpointing.checkpoint or (self.round.members and not done))
 
     def effects(self) -> list[Effect]:
@@ -120,6 +121,7 @@ class Coordinator:
             return
         self._checked_at = now
         self._detect_failures(frozen)
+        self.commit.hurry_stop()
         if isinstance(self.command, m.Work) and self.command.compute and now >= self._plan_at:
             self._plan_ahead()
         if self.commit.paused:
@@ -283,7 +285,8 @@ class Coordinator:
     def must_reproduce(self, recorded: RecordedResults, saved: int) -> None:
         """`recorded` was read after the checkpoint of step `saved` was found."""
         self.log.earlier, profile = recorded, self.config.profile
-        self.commit.owes_evaluation = bool(profile.held_out) and profile.steps == saved not in recorded.evaluations
+        if saved == profile.steps:
+            self.commit.owes_evaluation = bool(profile.held_out) and saved not in recorded.evaluations
         self.recovery.condemn(recorded.condemned)
         self.commit.halt_for(self.recovery.adopted_wrong_state())
 
@@ -314,7 +317,7 @@ class Coordinator:
         if newest == manifest.step >= self.log.saved:
             self.out.emit(events.Saved(self.out.wall, newest, manifest_path(newest)))
             self.out.resolved("store fails", "store silent", "store slow")
-            if newest == self.config.profile.steps:
+            if newest == self.config.profile.steps and not self.commit.owes_evaluation:
                 self.commit.finish(manifest)
         self.log.saved = max(self.log.saved, newest)
         self.commit.advance()

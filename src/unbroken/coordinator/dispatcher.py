@@ -9,6 +9,7 @@ from unbroken.coordinator.connections import Connections
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.election import Candidacy
 from unbroken.coordinator.lease import Lease
+from unbroken.coordinator.liveness import Reason
 from unbroken.coordinator.relays import Relays
 from unbroken.coordinator.subscribers import Subscribers
 
@@ -73,7 +74,8 @@ class Dispatcher:
         for worker in (*gone, *orphans):
             self._forget_route(worker)
         self._membership.relay_died(orphans)
-        term = self._lease.rival_for_closed(unsure, self._membership.out_of_touch(gone)) if gone else 0
+        unexpected = not all(self._membership.evicted_for(worker, Reason.LEFT) for worker in gone)
+        term = self._lease.rival_for_closed(unsure, self._membership.out_of_touch(gone)) if unexpected else 0
         if not term:
             self._coordinator.closed(gone)
         self.subscribers.forget(closed, self._membership.now)

@@ -29,6 +29,9 @@ class Round:
     def next_seq(self) -> m.SequenceNumber:
         return m.SequenceNumber(self.command.seq.generation, self.command.seq.number + 1)
 
+    def next_generation(self) -> m.SequenceNumber:
+        return m.SequenceNumber(self.command.seq.generation + 1, 0)
+
     def start(self, command: m.Quiesce | m.Assign | m.Work) -> None:
         """Starts the next round, by sending `command` to all members."""
         self.accepts_newcomers &= isinstance(command, m.Quiesce)

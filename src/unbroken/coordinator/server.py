@@ -125,6 +125,7 @@ def _config(candidacy: Candidacy, generation: int, store: Store) -> CoordinatorC
         vacancy=candidacy.vacancy,
         speeds=last.speeds if last and last.live else {},
         run=candidacy.credentials.run,
+        stop_timeout=s.stop_timeout,
     )
 
 
@@ -183,7 +184,8 @@ class _Server:
             if self._agent.fileno() in ready:
                 poller.unregister(self._agent.fileno())
                 self._leave_at = now + (0 if coordinator.ended else _LINGER_SECONDS)
-                coordinator.commit.closing = self._candidacy.owns_etcd
+            if self._leave_at is not None and (self._candidacy.owns_etcd or not self._lease.replaceable):
+                coordinator.commit.closing = True  # Without etcd, no successor can be elected to save the state.
             taken = self._take_input(ready, now)
             if now >= status_due:
                 status_due, self._storage.status = now + CHECK_SECONDS, self._status()

@@ -50,6 +50,13 @@ class Snapshot(Task):
 
 
 @dataclass(frozen=True, eq=False)
+class SnapshotWithoutLayout(Snapshot):
+    """The same, by a worker that has stopped. `Quiesce` describes `writers`."""
+
+    writers: dict[str, tuple[str, ...]]
+
+
+@dataclass(frozen=True, eq=False)
 class Compute(Task):
     """Compute a step, an evaluation or both, and vote. `Work` describes the fields."""
 
@@ -222,7 +229,9 @@ class WorkerProtocol:
                     self._prepared = None
                 wrote = self._writing is not None and self._writing.seq == previous and self._writing.shards is not None
                 saved = wrote and seq.generation == previous.generation + 1 and self._saved == self._state_hashes.step
-                return [*self._apply(command.decisions), Stop(seq, discard, saved)]
+                own = {name: workers for name, workers in command.writers.items() if self._peer.id in workers}
+                snapshot = [SnapshotWithoutLayout(seq, (), own)] if own and not discard else []
+                return [*self._apply(command.decisions), *snapshot, Stop(seq, discard, saved)]
             case m.Assign():
                 self._prepared, self.layout, self._departed = None, command.layout, ()
                 self._open_checks = command.open_checks

@@ -28,6 +28,7 @@ from unbroken.worker.protocol import (
     Outcome,
     SendToLearners,
     Snapshot,
+    SnapshotWithoutLayout,
     Stop,
     Task,
 )
@@ -107,6 +108,8 @@ class Trainer:
                 return self._evaluate_only(self.stage, task)
             case Apply():
                 self._apply(task.decision)
+            case SnapshotWithoutLayout():
+                self._snapshot_without_layout(task)
             case Snapshot() if self.stage:
                 with self.trace("save"):
                     self._snapshot(self.stage, task)
@@ -169,6 +172,19 @@ class Trainer:
         self.writer.save(task.seq, replica.state_hashes.step, shards, memory)
         if len(stage.layout.dp_groups[stage.index]) == 1:  # No replica can outvote it, and a stop has no next step.
             self.spot_checks.settle_updates(kept=True)
+        replica.verify()
+
+    def _snapshot_without_layout(self, task: SnapshotWithoutLayout) -> None:
+        """No plan says how much memory is free, so the copies wait on disk."""
+        replica = self.replica
+        if not task.writers.keys() <= replica.state_hashes.digests.keys():
+            return  # The state was found to be corrupt meanwhile.
+        shards: dict[str, State] = {}
+        for name, writers in task.writers.items():
+            state = replica.model.layer_states[name].state()
+            shards |= share_of({name: state}, writers.index(self.transport.me), len(writers))
+        self.writer.save(task.seq, replica.state_hashes.step, shards, room=0)
+        self.spot_checks.settle_updates(kept=True)  # The coordinator has agreed on this state.
         replica.verify()
 
     def _load(self, command: m.Assign) -> None:

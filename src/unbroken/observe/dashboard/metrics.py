@@ -29,8 +29,9 @@ def _lines(view: View) -> Iterator[str]:
     yield from _metric("step_age_seconds", "Time since the latest step.", view.since_step)
     if view.unread:  # While the history is still being read, rising counters would look like a burst of failures.
         return
-    if totals.saved:
-        yield from _metric("save_age_seconds", "Time since the newest checkpoint.", view.time - totals.saved_at)
+    if since := totals.saved_at if totals.saved else totals.booked - totals.elapsed:
+        about = "Time since the newest checkpoint, or since the run's start if it has none."
+        yield from _metric("save_age_seconds", about, view.time - since)
     if pace.seconds:
         yield from _metric("step_seconds", "Mean duration of recent steps.", pace.seconds / pace.steps)
         yield from _metric("tokens_per_second", "Throughput of recent steps.", pace.tokens / pace.seconds)

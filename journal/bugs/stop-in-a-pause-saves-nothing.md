@@ -1,0 +1,13 @@
+# A paused run that held every layer was stopped without a checkpoint
+
+Severity: lost work. Status: fixed.
+
+**How it showed.** A two-way pipeline lost a worker, paused, and got SIGTERM.
+
+**Cause.** Only a layout could write a checkpoint.
+
+**Fix.** A quiesce can name the writers of each layer state. It is sent only after the checks that precede a layout, so a rejected state or one in doubt is not saved.
+
+**Test.** `tests/agent/test_stopping.py::test_a_paused_run_checkpoints_if_its_workers_hold_every_layer`, `tests/simulation/test_stops.py::test_a_paused_run_that_stops_saves_only_a_whole_and_trusted_state`
+
+**Cost.** A new field in `Quiesce`. The copies wait on the local disk.

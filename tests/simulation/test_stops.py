@@ -1,0 +1,113 @@
+"""What the coordinator does when the run is told to stop, as the exact messages that show it."""
+
+from types import SimpleNamespace
+from typing import Any
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from tests.simulation.arithmetic import Shape
+from tests.simulation.test_findings import CoordinatorHarness, _checkpoint, _state, _working
+from unbroken import events
+from unbroken.comm import messages as m
+from unbroken.coordinator.dispatcher import Dispatcher
+from unbroken.numerics.data_order import HeldOut
+
+
+def _wait(harness: CoordinatorHarness, start: int, end: int) -> None:
+    """Seconds pass, in which the workers send heartbeats and finish nothing."""
+    for tick in range(10 * start, 10 * end):
+        harness.machine.tick(tick / 10, 0)
+        for worker, report in list(harness.machine.membership.live.items()):
+            harness.say(worker, None, report.state_hashes)
+
+
+def _answer_quiesce(harness: CoordinatorHarness) -> None:
+    assert harness.machine.round.is_quiesce
+    for worker, report in list(harness.machine.membership.live.items()):
+        harness.arrive(worker, report.state_hashes)
+
+
+def _load(harness: CoordinatorHarness, step: int) -> m.Work:
+    layout = harness.machine.command.layout
+    for worker in sorted(harness.machine.round.members):
+        harness.say(worker, m.Done(), _state(step, str(layout.stage_of(worker))))
+    assert isinstance(harness.machine.command, m.Work)
+    return harness.machine.command
+
+
+def test_a_stop_abandons_a_long_step_and_saves_the_one_before() -> None:
+    harness = _working("ab")
+    step = harness.machine.command
+    harness.machine.commit.closing = True
+    _wait(harness, 0, 1)
+    assert harness.machine.command is step, "a short step may end"
+    _wait(harness, 1, 2)
+    _answer_quiesce(harness)
+    assert not _load(harness, 3).compute and harness.machine.checkpointing.checkpoint.step == 3
+    idle = harness.machine.command
+    _wait(harness, 2, 50)
+    assert harness.machine.command is idle and harness.machine.owes_checkpoint(), "a slow store is left to finish"
+
+
+def test_a_hand_over_waits_for_the_step_for_a_quarter_of_the_stop_timeout() -> None:
+    harness = _working("abcd")
+    step = harness.machine.command
+    harness.machine.membership.leaving.add("d")
+    _wait(harness, 0, 14)
+    assert harness.machine.command is step
+    _wait(harness, 14, 16)
+    assert harness.machine.round.is_quiesce
+
+
+def test_a_stop_saves_before_a_long_last_evaluation_and_the_run_is_not_finished(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    profile = Shape.profile
+    monkeypatch.setattr(Shape, "profile", lambda shape, _: replace(profile(shape, 3), held_out=HeldOut(2, 1, 100)))
+    harness = _working("ab")
+    assert harness.machine.command.evaluate and not harness.machine.command.checkpoint
+    harness.machine.commit.closing = True
+    _wait(harness, 0, 2)
+    _answer_quiesce(harness)
+    command = _load(harness, 3)
+    assert command.checkpoint and not command.evaluate
+    harness.machine.checkpoint_committed(_checkpoint(3), 3)
+    _wait(harness, 2, 3)
+    assert events.Saved in harness.events() and not harness.machine.ended
+
+
+@pytest.mark.parametrize("held", ["whole", "half", "rejected", "in doubt"])
+def test_a_paused_run_that_stops_saves_only_a_whole_and_trusted_state(held: str) -> None:
+    harness = CoordinatorHarness()
+    machine, state = harness.machine, _state(3, "0") if held == "half" else _state(3, "0", "1")
+    harness.arrive("a", state)
+    assert machine.commit.paused and not machine.checkpointing.checkpoint
+    if held == "rejected":
+        machine.recovery.condemn({"a": machine.command.seq.generation})
+    elif held == "in doubt":
+        machine.commit.finding = Mock()
+    machine.membership.leaving.add("a")
+    machine.commit.advance()
+    assert machine.command.writers == ({"0": ("a",), "1": ("a",)} if held == "whole" else {})
+    assert bool(machine.checkpointing.checkpoint) == (held == "whole")
+    if held == "whole":
+        harness.writing = m.Writing(machine.command.seq)
+        harness.arrive("a", state)
+        assert "a" in machine.membership.live
+        machine.checkpoint_committed(_checkpoint(3), 3)
+        assert "a" not in machine.membership.live
+
+
+@pytest.mark.parametrize("dismissed", [False, True])
+def test_a_dismissed_worker_s_exit_is_no_sign_of_a_rival(dismissed: bool) -> None:
+    """etcd has come back empty. A coordinator that resigned now would never record that the run has stopped."""
+    harness = _working("ab")
+    settings, lease = SimpleNamespace(fan_in=8), Mock(rival_for_closed=lambda *_: 2)
+    candidacy: Any = SimpleNamespace(relays=(), settings=settings, hosts=1)
+    dispatcher = Dispatcher(candidacy, harness.machine, lease, Mock(closed=lambda *_: [b"a"]), "here")
+    dispatcher._routes["a"], dispatcher._serials["a"] = b"a", 1
+    if dismissed:
+        harness.machine.commit.dismiss(["a"])
+    assert dispatcher.take_closed(0, unsure=True) == (0 if dismissed else 2)
