@@ -22,6 +22,6 @@ and counts as slowness only beyond three times the median worker's.
 **Cost.** About 10 bytes for each layer in every vote. A worker that becomes over ten times slower is noticed one step later. After a correction, speeds are measured anew.
 Each pass reads the scheduler's statistics twice, which takes about 30 µs.
 
-An independent audit ran that test 30 times, with five to nine copies on three cores, and no layout changed. With nine, healthy workers were silent for up to 0.30 s, and at 0.35 s the run
-goes on without a worker until it reports again. That probably explains the rare loaded runs that briefly had three workers, since the balancer gets hardly a sample in this job. In 90 made-up runs with
+An independent audit ran that test 120 times, with up to nine copies and other work on three cores. All passed, and every layout had four workers. Healthy workers did wait for a core for up to 0.57 s,
+and after 0.35 s of silence the run goes on without a worker until it reports again. That probably explains the rare loaded runs that briefly had three workers. In 90 made-up runs with
 slow workers, changing layers and noise, layouts still changed often after step 100 in 4, against 20 before the fix. The worst had half of its workers three times slower, and got worse with the fix.
