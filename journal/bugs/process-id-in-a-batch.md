@@ -1,13 +1,13 @@
-# An object in a batch that notes its process is taken for other data
+# An object in a batch that notes its process was taken for other data
 
-Severity: broken promise. Status: open.
+Severity: broken promise. Status: fixed.
 
-**How it showed.** An object in a batch has an attribute that is constant in one process and differs in the next, such as a process id or a host's name. A second host or a resume is refused, and two stages stop at their first step, all with status 2. Before objects were hashed, such a job trained.
+**How it showed.** An object in a batch has an attribute that is constant in one process and differs in the next, such as a process id or a host's name. A second host or a resume was refused, and two stages stopped at their first step, all with status 2. Before objects were hashed, such a job trained.
 
-**Cause.** The hash covers all that `pickle` would store of an object. The trial that finds varying bytes runs in one process.
+**Cause.** The hash covered all that `pickle` would store of an object. The trial that finds varying bytes runs in one process.
 
-**Fix.** None yet. A trial in a second process would find a process id, but not a host's name, which cannot be told from a host's own copy of the data. Leaving objects out again would bring back [a wrong answer](data-within-objects-not-compared.md), which is worse.
+**Fix.** The first host looks for attributes that do not depend on the example: a number or text that is the same in up to 256 micro-batches from all over the data set, or that changes when a micro-batch is loaded again. The run records their names, warns, and leaves their values out of the hash. Tensors and arrays always count, so [data within objects](data-within-objects-not-compared.md) is still compared. A constant that the model uses shows in the fingerprint of the layers' outputs. A constant 0, -1, 1.0, empty text or truth value counts too, since it is more likely a label with rare exceptions.
 
-**Test.** `tests/agent/test_data_check.py::test_an_object_in_a_batch_may_note_which_process_loaded_it` is expected to fail.
+**Test.** `tests/agent/test_data_check.py::test_the_data_beside_a_note_is_still_compared`, `tests/agent/test_data_check.py::test_a_label_is_not_taken_for_a_note`, `tests/coordinator/test_inputs.py::test_a_job_whose_batches_note_their_process_trains_in_stages_and_resumes`
 
-**Cost.** Leave the attribute out of the object's `__getstate__`.
+**Cost.** About 2 s at a run's first start, and a warning, if objects have constant attributes. Rare exceptions to another constant than those above are not compared. A note still has to be left out of `__getstate__` if it is in a tensor, mixes the host with the example, or is only in the held-out set.

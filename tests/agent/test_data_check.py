@@ -4,6 +4,7 @@ import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from datetime import datetime
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -16,7 +17,7 @@ from torch.optim.lr_scheduler import LambdaLR
 
 from tests.support import inprocess
 from unbroken import events
-from unbroken.agent.preflight_runner import data_check
+from unbroken.agent.preflight_runner import batch_reader, data_check
 from unbroken.agent.preflight_runner.batch_reader import BatchReader
 from unbroken.agent.preflight_runner.data_check import InputCheck
 from unbroken.checkpoint.records import fingerprints, logs
@@ -55,6 +56,7 @@ def store(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Store:
     for name in ("_RESUME_SECONDS", "_AHEAD_SECONDS", "_TRIAL_SECONDS"):
         monkeypatch.setattr(data_check, name, 1e6)
     monkeypatch.setattr(all_rates, "SECONDS", 1e6)
+    monkeypatch.setattr(batch_reader, "_NOTE_SECONDS", 1e6)
     monkeypatch.setattr(BatchReader, "_set_alarm", lambda *_: None)
     return open_store(str(tmp_path))
 
@@ -306,7 +308,45 @@ def test_rates_beyond_the_table_may_not_change(store: Store, monkeypatch: pytest
         InputCheck(store, 1020, print).check_rates(rates_of(decays(1011, False)), live=False)
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/process-id-in-a-batch.md")
 def test_an_object_in_a_batch_may_note_which_process_loaded_it(store: Store) -> None:
     for process in (1, 2):
         start(store, in_objects(X, partial(Graph, source=process)))
+
+
+NOTES: dict[str, Callable[[int], object]] = {
+    "host and process": lambda host: (f"host{host}", 1000 + host),
+    "local path": lambda host: {"folder": Path(f"/scratch{host}")},
+    "time of the start": lambda host: datetime(2020, 1, host),
+    "time of the load": lambda _: time.perf_counter_ns(),
+}
+
+
+@pytest.mark.parametrize("kind", NOTES)
+def test_the_data_beside_a_note_is_still_compared(store: Store, kind: str) -> None:
+    def job(host: int, x: Tensor) -> Job:
+        return in_objects(x, lambda rows: Graph(rows, NOTES[kind](host)))
+
+    for host in (1, 2):
+        (warning,) = start(store, job(host, X))
+        assert "Not compared between hosts or at a resume: Graph.source" in warning
+    with pytest.raises(Refused, match="the batch of step 2 is not"):
+        start(store, job(2, edited(30).tensors[1]))
+
+
+LABELS: dict[str, Callable[[int], object]] = {
+    "texts": str,
+    "periodic": lambda index: index % 2 + 2,
+    "sorted": lambda index: index // 1000 + 2,
+    "rare": lambda _: 0,
+}
+
+
+@pytest.mark.parametrize("kind", LABELS)
+def test_a_label_is_not_taken_for_a_note(store: Store, kind: str) -> None:
+    def job(label: Callable[[int], object]) -> Job:
+        dataset = Hooked(lambda index, x: Graph(x, label(index)))
+        return replace(JOB, dataset=dataset, collate=lambda rows: tuple(zip(*rows, strict=True)), steps=2)
+
+    assert start(store, job(LABELS[kind])) == []
+    with pytest.raises(Refused, match="the batch of step 2 is not"):
+        start(store, job(lambda index: LABELS[kind](index) if index != 30 else LABELS[kind](index) * 2 or 1))

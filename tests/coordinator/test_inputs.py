@@ -91,6 +91,13 @@ def test_padding_that_appears_only_after_the_start_stops_no_run(tmp_path: Path) 
     assert max(run.bits()) == 10
 
 
+def test_a_job_whose_batches_note_their_process_trains_in_stages_and_resumes(tmp_path: Path) -> None:
+    for steps in (3, 6):
+        flags = "--json", "--workers", 2, "--stages", 2, "--schedule", "1f1b", *sets(notes=True, steps=steps)
+        run = unbroken("run", JOB, "--dir", tmp_path, *flags)
+        assert max(run.bits()) == steps and "Noted.process (int)" in run.all("warning")[0]["message"]
+
+
 def test_a_stale_held_out_set_gives_no_evaluation(tmp_path: Path) -> None:
     words = JOB, "--dir", tmp_path / "run", "--json", "--workers", 1, "--max-stages", 1, *sets(eval_every=2)
     with Command("run", *words, env=TOKEN) as first:

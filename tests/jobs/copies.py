@@ -2,7 +2,7 @@
 
 import os
 import time
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import torch
@@ -47,13 +47,29 @@ def padded_later(examples: list[tuple[int, int]]) -> tuple[Tensor, Tensor]:
     return torch.randn(len(examples), 4), targets
 
 
+@dataclass
+class Noted:
+    values: Tensor
+    process: int
+    loaded_at: float
+
+
+def noted(examples: list[tuple[Tensor, Tensor]]) -> tuple[Tensor, Noted]:
+    inputs, targets = map(torch.stack, zip(*examples, strict=True))
+    return inputs, Noted(targets, os.getpid(), time.time())
+
+
 def job(
     steps: int = 10**5,
     decay_at: int = 90_000,
     pads: bool = False,
     pads_later: bool = False,
     eval_every: int | None = None,
+    notes: bool = False,
 ) -> Job:
+    if notes:
+        plain = job(steps)
+        return replace(plain, collate=noted, loss=lambda output, target: plain.loss(output, target.values))
     if pads_later:
         return replace(job(steps), dataset=[(index, 0) for index in range(160)], collate=padded_later, shuffle=False)
     return Job(

@@ -106,7 +106,7 @@ def run_agent(
         run = retry(lambda: register_run(store, preflight, settings.workers > 0, changed_inputs))
         feed.store = store = open_registered(settings.directory, run.id)
         if hashing := retry(lambda: read_hashing(store)):
-            preflight = replace(preflight, hashed=hashing.hashed)
+            preflight = replace(preflight, hashed=hashing.hashed, notes=hashing.notes)
         started = retry(lambda: _started_event(settings, preflight.profile.steps, store, dashboard))
         # Check the token and the network.
         credentials, keys = Credentials(run.id, token), Keys(token, run.id)

@@ -74,7 +74,7 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
         model = empty_model(job)
         model.allowed_uses, model.rates = preflight.profile.allowed_uses, preflight.rates
         if hashing := read_hashing(store):
-            model.hasher.hashed = hashing.hashed
+            model.hasher.hashed, model.hasher.notes = hashing.hashed, hashing.notes
         model.sparse_dims = preflight.profile.sparse_dims
         build_whole(model)
         evaluate_if_due(0)

@@ -1,7 +1,9 @@
 """Hashes examples and micro-batches, so that two hosts, or a run and its resume, can tell if their data differs."""
 
 import os
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Set
+from contextlib import suppress
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 
 import numpy
@@ -16,14 +18,19 @@ _MAX_OBJECT_BYTES = 256 << 20
 """Objects that hold more than this in one micro-batch refer to the whole data set, or the like, and are not hashed."""
 _BYTES_PER_VALUE = 1 << 10
 """Looking at one value takes about as long as hashing this many bytes."""
+_UNHASHABLE = (RuntimeError, TypeError, ValueError, OverflowError)
 _CODE = (type, FunctionType, BuiltinFunctionType, MethodType, ModuleType, nn.Module)
+
+Attributes = dict[str, list[str]]
+"""The numbers and texts within a batch's objects, as text, under names like `Graph.source (int)`."""
 
 
 class BatchHasher:
-    """`hashed` must be the same in all processes of a run."""
+    """`hashed` and `notes` must be the same in all processes of a run."""
 
-    def __init__(self, hashed: Hashed = Hashed.BATCH) -> None:
-        self.hashed = hashed
+    def __init__(self, hashed: Hashed = Hashed.BATCH, notes: tuple[str, ...] = ()) -> None:
+        self.hashed, self.notes = hashed, notes
+        """The `Attributes` that are left out, since they may tell of the process and not of the examples."""
         self.opaque: set[str] = set()
         """The types met so far whose contents could not be read."""
 
@@ -31,11 +38,19 @@ class BatchHasher:
         """0 if there is no hash."""
         if self.hashed == Hashed.NOTHING:
             return 0
-        hash_of = _Shallow() if self.hashed == Hashed.BATCH_WITHOUT_OBJECTS else _Deep(self.opaque)
+        hash_of = _Shallow() if self.hashed == Hashed.BATCH_WITHOUT_OBJECTS else _Deep(self.opaque, self.notes)
         try:
             return keyed(*key, hash_of(examples if self.hashed == Hashed.EXAMPLES else collated))
-        except (RuntimeError, TypeError, ValueError, OverflowError):
+        except _UNHASHABLE:
             return 0
+
+
+def attributes_of(value: object) -> Attributes:
+    """Those that were met before it turned out too large, if it does."""
+    deep = _Deep(set(), ())
+    with suppress(*_UNHASHABLE):
+        deep(value)
+    return dict(deep.attributes)
 
 
 def example_digest(value: object) -> str:
@@ -67,8 +82,11 @@ class _Shallow:
 class _Deep(_Shallow):
     """Also hashes sparse and nested tensors, and of any other object what `pickle` would store."""
 
-    def __init__(self, opaque: set[str]) -> None:
-        self._opaque, self._bytes = opaque, 0
+    def __init__(self, opaque: set[str], notes: tuple[str, ...]) -> None:
+        self.attributes: Attributes = defaultdict(list)
+        self._opaque, self._notes, self._bytes = opaque, notes, 0
+        self._path: list[str] = []
+        """The type of the outermost object, and the names that lead from it to the current value."""
         self._within: set[int] = set()
         """The ids of the objects that enclose the current value."""
 
@@ -77,12 +95,24 @@ class _Deep(_Shallow):
             return self(value.unbind())
         if self._within:
             self._count(value)
+            if len(self._path) > 1 and isinstance(value, str | bytes | int | float | os.PathLike):
+                self.attributes[name := f"{'.'.join(self._path)} ({type(value).__name__})"].append(repr(value))
+                if name in self._notes:
+                    return digest(b"")
             # An object may name the file that it came from, and the same data may be in another folder.
             if isinstance(value, os.PathLike) or (isinstance(value, str) and os.sep in value and os.path.exists(value)):
                 value = os.path.basename(value)
             if isinstance(value, Mapping) and not all(isinstance(key, str | int) for key in value):
                 return self(sorted(map(self, value.items())))  # The text of such a key may have its address in it.
+            if isinstance(value, Mapping):
+                return combine({str(key): self._named(str(key), item) for key, item in value.items()})
         return super().__call__(value)
+
+    def _named(self, name: str, value: object) -> str:
+        self._path.append(name)
+        hashed = self(value)
+        self._path.pop()
+        return hashed
 
     def _other(self, value: object) -> str:
         if isinstance(value, Tensor):
@@ -98,7 +128,7 @@ class _Deep(_Shallow):
             self._opaque.add(type(value).__name__)
             return super()._other(value)
         self._within.add(id(value))
-        contents = self(parts)
+        contents = self(parts) if self._path else self._named(type(value).__name__, parts)
         self._within.remove(id(value))
         return contents
 

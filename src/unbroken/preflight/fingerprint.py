@@ -61,6 +61,8 @@ class PreflightResult(msgspec.Struct, frozen=True):
     rates: RateHashes = RateHashes()
     hashed: Hashed = Hashed.BATCH
     """What the run hashes of a batch. The agent takes it from the run's directory."""
+    notes: tuple[str, ...] = ()
+    """Likewise. See `BatchHasher.notes`."""
     optimizers: OptimizerPlan = OptimizerPlan()
     """Whoever trains the job must first pass it to `with_plan`."""
 

@@ -80,7 +80,7 @@ def work(
     device = default_device()
     model = Model(job, Calls(job.seed, device, training.announce_call), device)
     model.calls.retries_loads, model.allowed_uses = False, profile.allowed_uses
-    model.hasher.hashed, model.rates = preflight.hashed, preflight.rates
+    model.hasher.hashed, model.hasher.notes, model.rates = preflight.hashed, preflight.notes, preflight.rates
     model.sparse_dims = profile.sparse_dims
     store = open_registered(settings.directory, credentials.run)
     writer = Writer(store, name, lambda writing: inbox.post(partial(protocol.wrote, writing)), deadline)

@@ -10,9 +10,10 @@ from functools import partial
 from unbroken.errors import JobFailed
 from unbroken.job import Job
 from unbroken.numerics import new_memory
-from unbroken.numerics.batch_hashes import BatchHasher
+from unbroken.numerics.batch_hashes import Attributes, BatchHasher, attributes_of
 from unbroken.numerics.batches import Batch, data_order, held_out, load_batch, load_held_out
 from unbroken.numerics.data_order import Hashed
+from unbroken.numerics.digests import keyed
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.step_result import data_hash
 
@@ -20,6 +21,10 @@ _TRIAL_BATCHES, _TRIAL_SECONDS = 32, 0.25
 """How many micro-batches are loaded twice to choose what is hashed, and for how long at most."""
 _KINDS = Hashed.BATCH, Hashed.EXAMPLES, Hashed.BATCH_WITHOUT_OBJECTS
 """From the most to the least that can be hashed."""
+_NOTE_BATCHES, _NOTE_SECONDS = range(8, 256), 2.0
+"""The least and the most micro-batches in which a note must have one value, and the time for those beyond the least."""
+_DEFAULTS = {"0", "-1", "0.0", "1.0", "''", "False", "True"}
+"""An attribute that has such a value in every sample is more likely data with rare exceptions than a note."""
 
 
 class Unreadable(Exception):
@@ -28,7 +33,13 @@ class Unreadable(Exception):
 
 class _EveryHasher(BatchHasher):
     def __call__(self, examples: object, collated: object, *key: int | str) -> int:
-        self.hashes = {hashed: BatchHasher(hashed)(examples, collated, *key) for hashed in _KINDS}
+        self.hashes = {hashed: BatchHasher(hashed, self.notes)(examples, collated, *key) for hashed in _KINDS}
+        return 0
+
+
+class _AttributeFinder(BatchHasher):
+    def __call__(self, examples: object, collated: object, *key: int | str) -> int:
+        self.attributes = attributes_of(examples) | attributes_of(collated)
         return 0
 
 
@@ -74,6 +85,22 @@ class BatchReader:
                 raise Unreadable
         return first
 
+    def find_notes(self) -> tuple[str, ...]:
+        """The attributes that do not depend on the example: they have one value for all, or a new one in each load."""
+        if not (first := self._attributes(1, 0)):
+            return ()
+        constant = {name for name, values in first.items() if len({*values}) == 1 and values[0] not in _DEFAULTS}
+        steps, end = -(-self._order.size // self._order.global_batch), self.now() + _NOTE_SECONDS
+        for number in range(_NOTE_BATCHES.stop):
+            if not constant or (number >= _NOTE_BATCHES.start and self.now() > end):
+                break
+            # From all over the data set, which may be sorted by its labels.
+            step, micro_batch = divmod(keyed(number) % (steps * self._order.micro_batches), self._order.micro_batches)
+            if (found := self._attributes(step + 1, micro_batch)) is not None:
+                constant = {name for name in constant if {*found.get(name, ())} == {first[name][0]}}
+        again = self._attributes(1, 0) or first  # Last, so that it shows a clock that has ticked meanwhile.
+        return tuple(sorted(constant | {name for name in first if again.get(name) != first[name]}))
+
     def stable_hashing(self) -> Hashed:
         """The most that can be hashed of this job's batches. Bytes that vary by themselves would look like an edit."""
         # All are loaded before any is loaded again, so that a cache which the batches refer to has grown meanwhile.
@@ -100,12 +127,23 @@ class BatchReader:
         yield
         self._timeout = usual
 
+    def _attributes(self, step: int, micro_batch: int) -> Attributes | None:
+        """None if the micro-batch does not load."""
+        self._model.hasher = finder = _AttributeFinder()
+        try:
+            load_batch(self._model, self._order, step, micro_batch)
+        except JobFailed:
+            return None
+        finally:
+            self._model.hasher = self.hasher
+        return finder.attributes
+
     def _trial(self, numbers: Iterable[int], byte: int, end: float) -> dict[int, dict[Hashed, int]]:
         """Every kind of hash of the run's first micro-batches. Those that raise are left out."""
         found, order = {}, self._order
         for number in numbers:
             step, micro_batch = divmod(number, order.micro_batches)
-            self._model.hasher = hasher = _EveryHasher()
+            self._model.hasher = hasher = _EveryHasher(notes=self.hasher.notes)
             with suppress(JobFailed), new_memory.filled_with(byte):
                 load_batch(self._model, order, step + 1, micro_batch)
                 found[number] = hasher.hashes

@@ -97,9 +97,13 @@ class InputCheck:
 
     def check_data(self, reader: BatchReader, is_new: bool) -> None:
         """`is_new` says that this host has just begun the run, so that it has no other's data to match."""
-        hashing = fingerprints.read_hashing(self.store)
-        hashing = hashing or fingerprints.agree_on_hashing(self.store, Hashing(reader.stable_hashing(), self._trained))
-        self._hashing, reader.hasher.hashed = hashing, hashing.hashed
+        hashing = fingerprints.read_hashing(self.store) or self._choose_hashing(reader)
+        self._hashing, reader.hasher.hashed, reader.hasher.notes = hashing, hashing.hashed, hashing.notes
+        if hashing.notes:
+            self.warn(
+                f"Not compared between hosts or at a resume: {', '.join(hashing.notes)}. Like a process id or a time, "
+                "each was the same in all examples tried, or changed from load to load. If it is data, use a tensor."
+            )
         if hashing.hashed in _LESS_THAN_THE_BATCH:
             self.warn(
                 f"{_LESS_THAN_THE_BATCH[hashing.hashed]}. Loaded twice, a batch had other bytes, as when it is padded "
@@ -121,6 +125,10 @@ class InputCheck:
             )
         elif not is_new and not held_out_known:
             self.warn("Only samples of this host's held-out set could be compared with the run's.")
+
+    def _choose_hashing(self, reader: BatchReader) -> Hashing:
+        reader.hasher.notes = notes = reader.find_notes()
+        return fingerprints.agree_on_hashing(self.store, Hashing(reader.stable_hashing(), self._trained, notes))
 
     def _damaged(self, message: str) -> None:
         self.warn(f"{message} This host's data and rates cannot be compared with a step whose record is lost.")

@@ -23,6 +23,8 @@ class Hashing(msgspec.Struct, frozen=True):
     hashed: Hashed
     since: int
     """The steps up to this one were recorded earlier, perhaps with another kind of hash."""
+    notes: tuple[str, ...] = ()
+    """See `BatchHasher.notes`."""
 
 
 def read_hashing(store: Store) -> Hashing | None:
