@@ -15,3 +15,6 @@ Severity: wrong answer. Status: fixed.
 
 **Found by an independent audit.** If the store was away for more than that deadline, the successor trained on, and ignored the tie when it read it at last. The run finished with wrong bits.
 It now stops as after a failed spot check (`tests/simulation/test_ties.py`). [One case](tie-dies-with-all-who-knew.md) remains.
+
+That stop also hit a sound run: the successor took a tie that it had found itself, later in the same outage, for one that it had missed. Only earlier coordinators' ties count now
+(`tests/simulation/test_ties.py::test_a_tie_that_the_successor_itself_found_puts_nothing_in_doubt`).

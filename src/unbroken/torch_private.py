@@ -119,6 +119,30 @@ def raise_recompile_limit() -> None:
     config.recompile_limit = config.accumulated_recompile_limit
 
 
+class TooManyVariants(SystemExit):
+    """No `Exception`, which the compiler's `suppress_errors` would turn into a fallback to eager mode."""
+
+
+def forbid_eager_fallback(stop: bool) -> None:
+    """At its limit, `torch.compile` now compiles on, or raises `TooManyVariants` if `stop`.
+
+    Eager mode has other bits, and whether a process reaches the limit depends on the layers that it has had.
+    """
+    frames, sizes = (importlib.import_module(f"torch._dynamo.{name}") for name in ("convert_frame", "cache_size"))
+
+    def exceeds(*arguments: Any) -> tuple[bool, str]:
+        exceeded, limit = sizes.exceeds_recompile_limit(*arguments)
+        if exceeded and stop:
+            raise TooManyVariants(
+                f"torch.compile has reached its {limit} of {getattr(frames.config, limit)} variants of one function. "
+                "It would go on in eager mode, and the bits would then depend on the layout. Raise recompile_limit and "
+                "accumulated_recompile_limit of torch._dynamo.config in the job's file, or compile fewer variants."
+            )
+        return False, ""
+
+    vars(frames)["exceeds_recompile_limit"] = exceeds
+
+
 def needs_compiler(run: Callable[[], object]) -> bool:
     """Calls `run` with `torch.compile` turned off. True if it would have used that, and then its errors are dropped."""
     found, earlier = False, sys.getprofile()

@@ -2,11 +2,14 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from pathlib import Path
 from unittest.mock import DEFAULT, patch
 
 import pytest
 import torch
 
+from tests.jobs import many_variants
+from tests.support.harness import JOBS, sets, unbroken
 from tests.worker.test_trainer import JOB
 from unbroken import Job
 from unbroken.device.arithmetic import Arithmetic
@@ -97,3 +100,18 @@ def test_a_layer_is_compiled_however_many_other_layers_its_process_has() -> None
             default_device().configure(Arithmetic())
         compiled = torch.compile(lambda x, name: x * len(name), backend=backend)
         assert [compiled(torch.zeros(()), "a" * length).item() for length in range(2, 14)] == [1] * 12
+
+
+def test_a_checker_compiles_past_the_limit_that_would_stop_a_worker() -> None:
+    """It has the layers of all its host's workers. A run of revision 1 has PyTorch's limit of 8."""
+    with torch._dynamo.config.patch(recompile_limit=8), patch.object(default_device(), "revision", 1):
+        with patch("unbroken.device.cpu.device.kernels"):
+            default_device().configure(Arithmetic())
+        compiled = torch.compile(lambda x, name: len(name) * x, backend=many_variants.backend)
+        assert all(compiled(torch.zeros(()), "a" * length).item() for length in range(2, 14))
+
+
+@pytest.mark.parametrize("command", [("reference",), ("run", "--workers", 1, "--dashboard", "off")])
+def test_a_job_stops_instead_of_falling_back_to_eager_mode(tmp_path: Path, command: tuple[object, ...]) -> None:
+    ended = unbroken(command[0], JOBS / "many_variants.py", "--dir", tmp_path, *command[1:], *sets(limit=3), status=1)
+    assert "at step 4" in ended.errors and "its recompile_limit of 3 variants" in ended.errors

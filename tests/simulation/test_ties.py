@@ -49,3 +49,26 @@ def test_a_tie_that_the_successor_reads_of_too_late_puts_its_steps_in_doubt(seed
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The survivor looks like one whose update was sound.")
 def test_a_tie_counts_although_all_who_knew_of_it_died_with_the_store_away() -> None:
     assert isinstance(ending(0, recorded=False), events.Failed)
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_tie_that_the_successor_itself_found_puts_nothing_in_doubt(seed: int) -> None:
+    """The sound survivor gets its replica back, which goes wrong. Both drop their state, and wait for the store."""
+    script = Script(scenario((0, 1, 1), Shape(3, False, 4), LayoutConfig(1, 1), steps=60), seed)
+    run, hosts = script.run, [host.name for host in script.run.hosts]
+    run.spot_checks.enabled = True
+    script.until_event(events.Saved)
+    script.declare("tie_and_lose_witness", "store_away", "partition")
+    store_returns, replica_returns = script.cut(["store"], hosts), script.cut(hosts[2:], [*hosts[:2], "etcd"])
+    script.leader.kill()
+    script.until_event(events.LaidOut)
+    script.until_event(events.Stepped)
+    assert len(script.dp_groups()[0]) == 1
+    replica_returns()
+    script.until(lambda: len(script.dp_groups()[0]) == 2)
+    script.until_event(events.Stepped)
+    run.workers["h2-0-0"].trainer.miscomputes = True
+    script.until_event(events.Evicted, outvoted=True)
+    store_returns()
+    script.until(lambda: script.leader.machine.ended)
+    assert isinstance(script.leader.machine.ended, events.Finished) and script.events(events.Restored)

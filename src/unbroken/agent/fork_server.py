@@ -29,6 +29,7 @@ from unbroken.comm.timings import FIRST_CALL
 from unbroken.coordinator.server import stand
 from unbroken.errors import UnbrokenError
 from unbroken.numerics.split_backward import backward
+from unbroken.torch_private import forbid_eager_fallback
 from unbroken.worker.process import work
 
 _CHECKER_SHARE = 0.05
@@ -110,6 +111,7 @@ def run_role(role: Role, agent: socket.socket, descriptors: list[int]) -> None:
         case fork_client.WorkerRole():
             settings = role.settings
             job = open_profiled(settings.job, role.preflight, _call_timeout(settings), settings.memory, role.restarted)
+            forbid_eager_fallback(stop=True)  # Otherwise a job could compile at every step, for ever.
             work(job, role.preflight, settings, role.credentials, role.name, role.restarted, agent, descriptors[0])
         case fork_client.CheckerRole(settings, profiled, sources):
             profiled = import_from(sources, profiled)

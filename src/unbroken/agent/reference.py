@@ -34,6 +34,7 @@ from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.reference import build_whole, evaluate, train
 from unbroken.preflight.fingerprint import PreflightResult
+from unbroken.torch_private import forbid_eager_fallback
 
 _FLUSH_SECONDS = 1.0
 
@@ -44,6 +45,7 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
         file = with_run_revision(file, open_store(directory))
     preflight = preflight_in_child(file)
     job = open_profiled(file, preflight, math.inf, memory_share(1), restarted=False)
+    forbid_eager_fallback(stop=True)
     store = open_store(directory)
     with ExitStack() as stack:
         claim_directory(store, directory, stack, alone=True)

@@ -70,6 +70,8 @@ class Recovery:
         """Workers that have yet to drop a state that is known to be wrong."""
         self.condemned: dict[str, int] = {}
         """By worker, the last generation in which this or an earlier coordinator found its state to be wrong."""
+        self._condemned_before: dict[str, int] = {}
+        """The same for earlier coordinators alone. This one's own findings are of later states, which were dropped."""
         self._unconfirmed: dict[str, tuple[int, int]] = {}
         """The workers whose state the run took without the history, each with its step and `_renewed_in`."""
         self.failure: m.Problem | None = None
@@ -77,6 +79,7 @@ class Recovery:
         self.may_repair = True
         self._profile, self._membership, self._balancer = config.profile, membership, balancer
         self._log, self._out, self._deadline = log, out, config.deadline
+        self._first_generation = config.generation
         self._dead_slots: tuple[str, ...] = ()
         """Id prefixes of workers that will not be restarted. Their host may say so before their connections close."""
 
@@ -125,6 +128,8 @@ class Recovery:
 
     def condemn(self, workers: Mapping[str, int]) -> None:
         self.condemned = self.condemned | {w: g for w, g in workers.items() if g > self.condemned.get(w, 0)}
+        before = self._condemned_before
+        before |= {w: g for w, g in workers.items() if before.get(w, 0) < g < self._first_generation}
 
     def find_condemned(self, reports: Mapping[str, m.Report]) -> bool:
         """Whether any of these answers to a quiesce has a state that was found to be wrong. It must then be dropped."""
@@ -156,7 +161,7 @@ class Recovery:
     def adopted_wrong_state(self) -> m.Finding | None:
         """Call once the history is read. Later steps have been reported by then, so the run cannot just go back."""
         for worker, (step, renewed_in) in sorted(self._unconfirmed.items()):
-            if renewed_in <= self.condemned.get(worker, -1):
+            if renewed_in <= self._condemned_before.get(worker, -1):
                 message = (
                     f"the replicas' hashes had rejected the state of worker {worker} at step {step}, and the run went "
                     "on from it after a failover, while the store could not be read."

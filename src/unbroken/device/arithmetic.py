@@ -20,7 +20,7 @@ alters any job's bits needs a new revision, and must leave the older ones as the
    A Hugging Face model keeps a head of its own, and obeys `is_causal`. `linalg.lstsq` is repeatable.
    An optimizer's state includes its changed attributes and its containers' types. It gets a tied weight under the name
    in its earliest layer, and is a part of the whole model's optimizer where that makes a difference.
-   `torch.compile` makes up to 256 variants of a function, and not 8, before it falls back to eager mode.
+   `torch.compile` makes up to 256 variants of a function, and not 8.
 """
 EARLY_REVISIONS = (0, -1)
 """Only the hashes of its layers tell a run of these from one of revision 1."""

@@ -13,7 +13,7 @@ from unbroken.device.arithmetic import Arithmetic
 from unbroken.device.cpu import fused, kernels, least_squares, seeds
 from unbroken.device.host import tensor_digest
 from unbroken.device.interface import Device
-from unbroken.torch_private import raise_recompile_limit
+from unbroken.torch_private import forbid_eager_fallback, raise_recompile_limit
 
 _WORTH_TRIMMING = 32 << 20
 """Bytes. The planner allows for smaller holes, and a trim also drops the pages of the next step's activations."""
@@ -28,6 +28,7 @@ class CpuDevice(Device):
 
     def configure(self, arithmetic: Arithmetic) -> None:
         kernels.configure(arithmetic)
+        forbid_eager_fallback(stop=False)  # A checker or the preflight needs more variants than any worker.
         if self.revision >= 2:
             least_squares.install()
             raise_recompile_limit()  # How many variants a process needs depends on the layers that it has.
