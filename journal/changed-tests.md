@@ -766,3 +766,7 @@ the record that begins timeline 1, and `history` now reads that record and right
 | What did they miss? | A tie whose witness dies while the store is away. That was [a bug](bugs/rejected-state-adopted-after-failover.md), and `tests/simulation/test_ties.py` has it now. |
 | `CleanUp(seq)` became "a `CleanUp` with that `seq`" | As strict. It only triggers the test's answer. |
 | Do the new tests fail without their fixes? | 21 parts of the fixes were taken out, one at a time, and the tests meant for them missed four: the wait for the checkers at a stop, the check of an evaluation before the last, that of the last one, and a worker's passing on of a finding. Each has a test that fails now. |
+## Long times are no longer refused
+
+`test_a_value_that_no_message_can_carry_is_refused` lost the cases `--deadline 1000h` and a `--stop-timeout` of 20 digits, since such times now count as the longest possible. The test that ran
+with `--deadline 168h` now runs two workers with 20 digits in every time, and must still exit 0.

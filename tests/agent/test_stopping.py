@@ -12,7 +12,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from tests.support.checkpoint_runs import assert_exact, last, run, start, step_on
+from tests.support.checkpoint_runs import JOB, UNHURRIED, assert_exact, last, run, start, step_on
 from tests.support.harness import PATIENCE, Command, Event
 from tests.support.servers import EtcdCluster
 from unbroken.checkpoint.catalog import saved_steps
@@ -148,6 +148,20 @@ def test_a_signal_that_arrives_in_a_finaliser_is_remembered_and_prints_nothing()
     )
     done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
     assert (done.stdout, done.stderr) == (f"{signal.SIGTERM:d}\n", "")
+
+
+@pytest.mark.parametrize("nohup", [False, True])
+def test_a_hang_up_is_a_stop_except_under_nohup(nohup: bool, tmp_path: Path) -> None:
+    prefix = ["env", f"--{'ignore' if nohup else 'default'}-signal=HUP"]
+    words = ("run", JOB, "--dir", tmp_path / "run", "--json", "--save-every", "1h")
+    with Command(*words, env=UNHURRIED, prefix=prefix) as host:
+        step_on(host)
+        host.signal_all(signal.SIGHUP)
+        if nohup:
+            step_on(host, 20)
+            host.process.terminate()
+        host.wait(TERMINATED if nohup else 128 + signal.SIGHUP)
+    assert_saved_first(tmp_path, host)
 
 
 def warnings(host: Command) -> str:

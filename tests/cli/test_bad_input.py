@@ -16,7 +16,7 @@ import pytest
 from tests.support.checkpoint_runs import JOB
 from unbroken.agent import main as agent
 from unbroken.agent.etcd_server import EtcdServer
-from unbroken.cli import flags
+from unbroken.cli import flags, parser
 from unbroken.cli.main import command_line
 from unbroken.errors import OUT_OF_MEMORY, CallRaised, Refused
 
@@ -26,9 +26,7 @@ LATIN_1 = os.fsdecode(b"caf\xe9")
 @pytest.mark.parametrize(
     ("flag", "value"),
     [
-        ("--deadline", "1000h"),
         ("--deadline", "0.001"),
-        ("--stop-timeout", "9" * 20),
         ("--memory", "99999999999T"),
         ("--memory", "9" * 400),
         ("--save-every", "9" * 23),
@@ -51,8 +49,14 @@ def test_chaos_refuses_fewer_workers_than_stages(tmp_path: Path) -> None:
         args.command(args)
 
 
-def test_a_run_with_closed_streams_and_the_longest_deadline_finishes(tmp_path: Path) -> None:
-    words = [sys.executable, "-m", "unbroken", "run", JOB, "--dir", tmp_path, "--set", "steps=2", "--deadline", "168h"]
+def test_a_deadline_of_ten_days_or_of_20_ms_is_taken_as_it_is() -> None:
+    assert (parser.deadline("240h"), parser.deadline("0.02")) == (864_000, 0.02)
+
+
+def test_a_run_with_closed_streams_and_endless_times_finishes(tmp_path: Path) -> None:
+    words = [sys.executable, "-m", "unbroken", "run", JOB, "--dir", tmp_path, "--set", "steps=2", "--workers", "2"]
+    words += [f"--{flag}={'9' * 20}s" for flag in ("deadline", "stop-timeout", "call-timeout", "save-every")]
+    words += [f"--max-restarts={10**19}"]
     assert subprocess.run(["sh", "-c", 'exec "$@" <&- >&- 2>&-', "sh", *words]).returncode == 0
 
 

@@ -11,6 +11,7 @@ from tests.simulation.arithmetic import Shape
 from tests.simulation.test_findings import CoordinatorHarness, _checkpoint, _state, _working
 from unbroken import events
 from unbroken.comm import messages as m
+from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.dispatcher import Dispatcher
 from unbroken.numerics.data_order import HeldOut
 
@@ -111,3 +112,15 @@ def test_a_dismissed_worker_s_exit_is_no_sign_of_a_rival(dismissed: bool) -> Non
     if dismissed:
         harness.machine.commit.dismiss(["a"])
     assert dispatcher.take_closed(0, unsure=True) == (0 if dismissed else 2)
+
+
+def test_a_worker_at_an_older_step_writes_no_frozen_layer_for_a_paused_run(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Its shards would go to the folder of its own step, and a manifest that names them is damaged."""
+    harness, state = CoordinatorHarness(), _state(3, "0", "1")
+    machine = harness.machine
+    monkeypatch.setattr(Balancer, "usable", lambda *_: [])
+    harness.arrive("a", state)
+    harness.arrive("b", m.StateHashes(2, {"0": state.digests["0"]}))
+    machine.membership.leaving.add("a")
+    machine.commit.advance()
+    assert machine.command.writers == {"0": ("a",), "1": ("a",)}

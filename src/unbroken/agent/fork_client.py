@@ -283,7 +283,7 @@ def warm_environment(arithmetic: Arithmetic) -> dict[str, str]:
 
 
 def detach(parent: int) -> None:
-    """Makes this process die with `parent`, and ignore SIGINT and SIGTERM: the agent decides how the run stops."""
+    """Makes this process die with `parent`, and ignore the signals to stop: the agent decides how the run stops."""
     die_with_parent(parent)
-    for stop in (signal.SIGINT, signal.SIGTERM):
+    for stop in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(stop, signal.SIG_IGN)

@@ -38,7 +38,7 @@ _RELAY_DRAIN = 0.3  # The fraction of the deadline for which a stopping agent ke
 
 
 class StopSignals:
-    """Handles SIGINT and SIGTERM. Until `graceful` is set, either exits at once. Then only a second Ctrl-C does."""
+    """Handles SIGINT, SIGTERM and SIGHUP. Until `graceful` is set, each exits at once. Then only a second Ctrl-C."""
 
     def __init__(self, stop_timeout: float | None = None) -> None:
         self._stop_timeout = stop_timeout
@@ -47,6 +47,8 @@ class StopSignals:
         self._first = 0.0
         for number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(number, self._handle)
+        if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # Under `nohup` the host goes on.
+            signal.signal(signal.SIGHUP, self._handle)
         # Python drops a SystemExit raised in a finaliser or a fork hook. The main loop then acts on `received`.
         sys.unraisablehook = lambda error: None if error.exc_type is SystemExit else sys.__unraisablehook__(error)
 

@@ -8,10 +8,10 @@ from typing import Any, NoReturn
 from unbroken.comm.settings import Cadence
 from unbroken.errors import Refused
 
-_MAX_INTEGER, _MAX_SECONDS = 2**63 - 1, 1e9
-"""The most that a message can carry, and that a thread can be told to wait."""
-_DEADLINES = 0.05, 7 * 24 * 3600
-"""In seconds. No heartbeat is in time for a shorter deadline, and sockets count a few deadlines in 31 bits of ms."""
+_MAX_INTEGER, _MAX_SECONDS = 2**64 - 1, 1e9
+"""The most that a message can carry, and that a thread can be told to wait. A longer time counts as that."""
+_MIN_DEADLINE, _MAX_DEADLINE = 0.01, 12 * 24 * 3600.0
+"""In seconds. No heartbeat is in time for a shorter deadline, and sockets count two deadlines in 31 bits of ms."""
 
 
 class Parser(ArgumentParser):
@@ -54,17 +54,15 @@ def duration(text: str) -> float:
     """Returns seconds."""
     match = re.fullmatch(r"(\d+\.?\d*|\.\d+)([smh]?)", text)
     seconds = float(match[1]) * {"m": 60, "h": 3600}.get(match[2], 1) if match else 0
-    if seconds > _MAX_SECONDS:
-        raise ArgumentTypeError(f"{text!r} is too long a time")
     if not seconds:
         raise ArgumentTypeError(f"{text!r} is not a time such as 5, 0.5s or 10m")
-    return seconds
+    return min(seconds, _MAX_SECONDS)
 
 
 def deadline(text: str) -> float:
-    if not _DEADLINES[0] <= (seconds := duration(text)) <= _DEADLINES[1]:
-        raise ArgumentTypeError(f"{text!r} is not a time from {_DEADLINES[0]}s to {_DEADLINES[1] // 3600}h")
-    return seconds
+    if (seconds := duration(text)) < _MIN_DEADLINE:
+        raise ArgumentTypeError(f"{text!r} is not a time of {_MIN_DEADLINE}s or more")
+    return min(seconds, _MAX_DEADLINE)
 
 
 def step_list(text: str) -> tuple[int, ...]:

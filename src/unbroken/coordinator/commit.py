@@ -369,7 +369,9 @@ class CommitProtocol:
 
     def _save_without_layout(self, state: m.StateHashes) -> None:
         """Has the members write a checkpoint from where they are. That takes a holder of each layer, not a pipeline."""
-        held = {worker: up_to_date(report.state_hashes, state) for worker, report in self.round.reports().items()}
+        # A frozen layer has the same hashes at every step, but a worker writes to the folder of the step that it is at.
+        hashes = sorted(self.round.state_hashes().items())
+        held = {worker: up_to_date(own, state) for worker, own in hashes if own.step == state.step}
         holders = {name: tuple(worker for worker in held if name in held[worker]) for name in state.digests}
         writers = self.checkpointing.start_among(holders, state, self.round.next_generation())
         if (profile := self.config.profile).held_out and state.step >= profile.steps and not self._evaluated_at_end:
