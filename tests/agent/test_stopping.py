@@ -1,5 +1,6 @@
 """A host that is told to stop hands its work over, and a run that is told to stop writes a checkpoint first."""
 
+import json
 import os
 import signal
 import subprocess
@@ -14,7 +15,7 @@ import pytest
 
 from tests.support.checkpoint_runs import JOB, UNHURRIED, assert_exact, last, run, start, step_on
 from tests.support.harness import PATIENCE, Command, Event
-from tests.support.servers import EtcdCluster
+from tests.support.servers import EtcdCluster, eventually
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.store import open_store
 from unbroken.observe.status import status
@@ -250,3 +251,30 @@ with display(as_json=True) as show:
 """
     with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE) as process:
         assert process.wait(PATIENCE) == status
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stop-with-no-coordinator-saves-nothing.md")
+def test_a_stop_checkpoints_although_the_coordinator_and_etcd_are_gone(tmp_path: Path) -> None:
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd:
+        flags = ("--etcd", etcd.endpoints, "--save-every", "1h", "--stop-timeout", 5)
+        with start(tmp_path / "run", *flags, command="join") as host:
+            coordinator = laid_out(host, 1)["coordinator"]["pid"]
+            etcd.kill(0)
+            os.kill(coordinator, signal.SIGKILL)
+            host.process.terminate()
+            host.wait(None)
+    assert saved_steps(open_store(str(tmp_path / "run")))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stop-in-a-long-pass-saves-nothing.md")
+def test_a_stop_checkpoints_although_one_pass_outlasts_the_stop_timeout(tmp_path: Path) -> None:
+    words = ("run", JOB, "--dir", tmp_path / "run", "--json", "--save-every", "1h", "--call-timeout", "1h")
+    trap = {"only": None, "spare": [], "name": "fired", "again": False, "action": "sleep", "argument": 3600}
+    with Command(*words, "--stop-timeout", 3, env={"TRAPS": str(tmp_path)}) as host:
+        step_on(host)
+        (tmp_path / "unarmed").write_text(json.dumps(trap))
+        (tmp_path / "unarmed").rename(tmp_path / "forward")
+        eventually(lambda: any(tmp_path.glob("fired *")), "the pass to begin")
+        host.process.terminate()
+        host.wait(None)
+    assert saved_steps(open_store(str(tmp_path / "run")))

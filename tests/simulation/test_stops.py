@@ -13,6 +13,7 @@ from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.dispatcher import Dispatcher
+from unbroken.coordinator.recovery import Recovery
 from unbroken.numerics.data_order import HeldOut
 
 
@@ -60,6 +61,17 @@ def test_a_hand_over_waits_for_the_step_for_a_quarter_of_the_stop_timeout() -> N
     assert harness.machine.command is step
     _wait(harness, 14, 16)
     assert harness.machine.round.is_quiesce
+
+
+def test_a_hand_over_does_not_repair_the_step_that_it_has_abandoned(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A repair keeps every worker that has finished passes, so the step would be abandoned again and again."""
+    harness = _working("abcd")
+    same = harness.machine.balancer.layout
+    monkeypatch.setattr(Recovery, "_repair", lambda *_: (same, None))
+    harness.machine.membership.leaving.add("d")
+    _wait(harness, 0, 16)
+    _answer_quiesce(harness)
+    assert "d" not in harness.machine.command.layout.workers
 
 
 def test_a_stop_saves_before_a_long_last_evaluation_and_the_run_is_not_finished(

@@ -308,6 +308,7 @@ class CommitProtocol:
         if not (asked and isinstance(command, m.Work)) or self.out.ended or self._final_checkpoint:
             return
         if (command.compute or command.evaluate) and self._stop_is_overdue():
+            self.recovery.may_repair &= self._stopping()  # A repair would keep the leaving workers in their places.
             self.quiesce()
 
     def _stop_is_overdue(self) -> bool:
