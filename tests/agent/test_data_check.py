@@ -313,6 +313,12 @@ def test_an_object_in_a_batch_may_note_which_process_loaded_it(store: Store) -> 
         start(store, in_objects(X, partial(Graph, source=process)))
 
 
+@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/process-id-outside-an-object.md")
+def test_a_dictionary_in_a_batch_may_note_which_process_loaded_it(store: Store) -> None:
+    start(store, in_objects(X, lambda x: {"features": x, "process": 1001}))
+    start(store, in_objects(X, lambda x: {"features": x, "process": 1002}))
+
+
 NOTES: dict[str, Callable[[int], object]] = {
     "host and process": lambda host: (f"host{host}", 1000 + host),
     "local path": lambda host: {"folder": Path(f"/scratch{host}")},

@@ -6,7 +6,10 @@ from pathlib import Path
 
 import pytest
 
+from tests.simulation.test_findings import CoordinatorHarness, _state
 from tests.support.harness import JOBS, Command, sets, unbroken
+from unbroken import events
+from unbroken.comm import messages as m
 from unbroken.comm.messages import Vote, host_of
 from unbroken.coordinator.inputs import Difference, Disputes, input_difference
 from unbroken.job import Job, load_job
@@ -14,6 +17,7 @@ from unbroken.numerics.batches import data_order
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.numerics.step import Step
+from unbroken.numerics.step_result import StepStats
 from unbroken.worker.witnesses import witnesses
 
 JOB = JOBS / "copies.py"
@@ -145,3 +149,24 @@ def test_who_is_outvoted(values: str, first_steps: str, outvoted: str) -> None:
     assert disputes.open(10, difference) and not disputes.open(10, difference)
     assert disputes.outvoted(difference) == set(outvoted)
     assert disputes.of(11) is None and disputes.open(11, difference)
+
+
+@pytest.mark.parametrize(("second_read", "is_applied"), [(1, False), (2, True), (3, True)])
+def test_a_host_does_not_win_a_dispute_by_surviving_the_other(second_read: int, is_applied: bool) -> None:
+    """Host a loads 1 and host b loads 2, and then b dies. If a's second read is another, its first was a bad one."""
+    harness, held = CoordinatorHarness(), {"a-0-0": "0", "a-1-0": "1", "b-0-0": "0", "b-1-0": "1"}
+    for reads in ({"a": 1, "b": 2}, {"a": second_read}):
+        workers = [worker for worker in held if host_of(worker) in reads]
+        harness.machine.closed(sorted(harness.machine.membership.live.keys() - workers))
+        for worker in workers:
+            harness.arrive(worker, _state(3, *"01"), last_workers=list(held))
+        assign = harness.machine.command
+        assert isinstance(assign, m.Assign)
+        held = {worker: str(assign.layout.stage_of(worker)) for worker in workers}
+        for worker in workers:
+            harness.say(worker, m.Done(), _state(3, held[worker]))
+        for worker in workers:
+            stats = StepStats({}, {}, {held[worker]: 1.0}, True, True, None, batches=((0, reads[host_of(worker)]),))
+            harness.say(worker, Vote(stats, 1.0), _state(3, held[worker]))
+    assert bool(harness.machine.log.decisions) == is_applied
+    assert isinstance(harness.machine.ended, events.Failed) != is_applied

@@ -205,7 +205,8 @@ class CommitProtocol:
         return {w: report.answer for w, report in self.round.reports().items() if isinstance(report.answer, m.Vote)}
 
     def _input_difference(self) -> Difference | None:
-        return input_difference(self.state.step + 1, self._votes(), self.config.profile.order)
+        step, votes = self.state.step + 1, self._votes()
+        return input_difference(step, votes, self.config.profile.order) or self._disputes.unsettled(step, votes)
 
     def _inputs_differ(self, difference: Difference) -> None:
         """One bad read gets a second attempt. Then hosts that are outvoted must leave, or else the run stops."""

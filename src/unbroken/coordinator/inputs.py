@@ -34,7 +34,7 @@ class Disputes:
     """Remembers what has differed in the step that the run is at, and since when each host has trained."""
 
     def __init__(self) -> None:
-        self._step, self._subjects = 0, list[Subject]()
+        self._step, self._subjects = 0, dict[Subject, Difference]()
         self._first_steps: dict[str, int] = {}
 
     def laid_out(self, workers: Iterable[str], step: int) -> None:
@@ -50,10 +50,23 @@ class Disputes:
 
     def open(self, step: int, difference: Difference) -> bool:
         """Returns whether the difference is new, and so gets another attempt."""
-        self._step, self._subjects = step, self._subjects if step == self._step else []
+        self._step, self._subjects = step, self._subjects if step == self._step else {}
         is_new = difference.subject not in self._subjects and len(self._subjects) < _MAX_DISPUTES
-        self._subjects += [difference.subject] * is_new
+        if is_new or difference.subject in self._subjects:
+            self._subjects[difference.subject] = difference
         return is_new
+
+    def unsettled(self, step: int, votes: Mapping[str, Vote]) -> Difference | None:
+        """A difference that is gone only because one host is left, which still has what no other host had."""
+        if step != self._step or len(hosts := {*map(host_of, votes)}) > 1:
+            return None
+        for subject, difference in self._subjects.items():
+            own = {value for worker, value in difference.values if host_of(worker) in hosts}
+            others = {value for worker, value in difference.values if host_of(worker) not in hosts}
+            now = {value for _, value in _loads(votes).get(subject, ())} or own
+            if own and others and now == own and own.isdisjoint(others):
+                return difference
+        return None
 
     def outvoted(self, difference: Difference) -> set[str]:
         """The hosts that differ from most hosts. Newcomers may share a stale copy, so they outvote no earlier host."""
@@ -89,13 +102,7 @@ def _differences(step: int, votes: Mapping[str, Vote], order: DataOrder) -> Iter
     ):
         message = f"Up to step {step}, workers {pair} have different schedules for the learning rate. {_SAME_JOB}"
         yield Difference(("rates", 0), message, values)
-    loads: dict[Subject, list[tuple[str, str]]] = defaultdict(list)
-    for worker, vote in votes.items():
-        for micro_batch, hashed in vote.stats.batches:
-            loads["batch", micro_batch].append((worker, repr(hashed)))
-        for micro_batch, hashed in vote.held_out_batches:
-            loads["held-out", micro_batch].append((worker, repr(hashed)))
-    for (kind, micro_batch), values in loads.items():
+    for (kind, micro_batch), values in _loads(votes).items():
         if pair := _two_that_differ(values):
             when, what = f"After step {step - 1}", f"micro-batch {micro_batch} of the held-out set"
             if kind == "batch":
@@ -103,6 +110,16 @@ def _differences(step: int, votes: Mapping[str, Vote], order: DataOrder) -> Iter
                 when, what = f"At step {step}", f"the examples {examples}"
             message = f"{when}, workers {pair} loaded different data for {what}. {_SAME_DATA}"
             yield Difference((kind, micro_batch), message, values)
+
+
+def _loads(votes: Mapping[str, Vote]) -> dict[Subject, list[tuple[str, str]]]:
+    loads: dict[Subject, list[tuple[str, str]]] = defaultdict(list)
+    for worker, vote in votes.items():
+        for micro_batch, hashed in vote.stats.batches:
+            loads["batch", micro_batch].append((worker, repr(hashed)))
+        for micro_batch, hashed in vote.held_out_batches:
+            loads["held-out", micro_batch].append((worker, repr(hashed)))
+    return loads
 
 
 def _two_that_differ(values: Iterable[tuple[str, str]]) -> str:
