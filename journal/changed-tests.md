@@ -770,3 +770,8 @@ the record that begins timeline 1, and `history` now reads that record and right
 
 `test_a_value_that_no_message_can_carry_is_refused` lost the cases `--deadline 1000h` and a `--stop-timeout` of 20 digits, since such times now count as the longest possible. The test that ran
 with `--deadline 168h` now runs two workers with 20 digits in every time, and must still exit 0.
+
+## A late count moved from a dictionary to a list
+
+The trap "optimizer" of `tests/jobs/late.py` counted in a global dictionary, which the preflight now refuses. It counts by the length of a global list instead, so that the spot checks' test still reaches step 121, with
+the same assertions. The expected failure that uses it is renamed, and a new test requires the dictionary's refusal. The recipe "a late timer" also keeps a time in whole nanoseconds, which makes its test stricter.

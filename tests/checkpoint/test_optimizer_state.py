@@ -143,6 +143,14 @@ def test_replicas_agree_and_share_a_checkpoint_although_a_timer_starts_late(tmp_
     assert resumed.layer_states["0"].optimizer.times == replicas[0].layer_states["0"].optimizer.times
 
 
+def test_a_count_of_updates_is_hashed_also_after_a_resume(tmp_path: Path) -> None:
+    hashes(model := empty_model(job := planned(load("recipes", optimizer="a count"))), 0, 3)
+    for one in (restored(empty_model(job), checkpoint(model, tmp_path)), model):
+        before = one.digests()
+        one.layer_states["0"].optimizer.count ^= 64
+        assert one.digests() != before
+
+
 def plain(kind: str, name: str, *content: object) -> object:
     return flatten({"@kind": kind, "name": name, "of": list(content)}, "", {})
 
@@ -174,5 +182,5 @@ def test_an_early_run_is_refused_if_its_extra_state_changes(monkeypatch: Any) ->
 
 
 @pytest.mark.xfail(reason="It is a known issue: journal/bugs/optimizer-counts-out-of-reach.md.")
-def test_a_count_in_a_global_dictionary_of_optimizers_is_refused_at_the_start() -> None:
+def test_a_count_by_the_length_of_a_global_list_is_refused_at_the_start() -> None:
     assert outcomes(JOBS / "late.py", {"": {"trap": "optimizer"}})[""][0] == 2

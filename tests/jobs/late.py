@@ -68,15 +68,15 @@ class Mixer(nn.Linear):
         return y
 
 
-UPDATES: dict[torch.optim.Optimizer, int] = {}
+UPDATES: dict[torch.optim.Optimizer, list[None]] = {}
 
 
 class Forgetful(torch.optim.SGD):
-    """It counts its updates in a global, which no checkpoint has."""
+    """It counts its updates by the length of a global list, which no checkpoint has."""
 
     def step(self) -> None:
-        UPDATES[self] = UPDATES.get(self, 0) + 1
-        for parameter in self.param_groups[0]["params"] if UPDATES[self] > 120 else ():
+        UPDATES.setdefault(self, []).append(None)
+        for parameter in self.param_groups[0]["params"] if len(UPDATES[self]) > 120 else ():
             parameter.grad.mul_(0.5)
         super().step()
 

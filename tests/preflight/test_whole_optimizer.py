@@ -40,6 +40,7 @@ REFUSALS = [
     ({"optimizer": "blockwise"}, r"Blockwise of layer \d .* their number or order"),
     ({"optimizer": "a random block"}, r"RandomBlock of layer \d .* their number or order"),
     ({"optimizer": "dithering and averaging"}, r"Dithering of layer \d .* their number or order"),
+    ({"optimizer": "layer-wise decay with a list"}, "ByPosition of layer 1 .* not in a list by position"),
     ({"optimizer": "an empty list, and no whole model"}, "0.weight would never be trained"),
 ]
 
@@ -87,6 +88,18 @@ def test_a_count_in_a_global_is_refused_if_it_would_act_late() -> None:
     (status, message), idle = outcomes(path("recipes"), cases).values()
     assert status == 2 and re.search("CountsInGlobal of layer 0 .* each update changes UPDATES", message), message
     assert idle == (0, "")
+
+
+def test_a_count_in_a_global_dictionary_is_refused_if_it_would_act_late() -> None:
+    cases = {name: {"optimizer": name} for name in ("a count by parameter", "an idle count by parameter")}
+    (status, message), idle = outcomes(path("recipes"), cases).values()
+    assert status == 2 and re.search("CountsByKey of layer 0 .* each update changes a variable", message), message
+    assert idle == (0, "")
+
+
+def test_an_optimizer_that_chooses_by_its_layer_may_also_count_the_layer_s_parameters() -> None:
+    job = load("recipes", optimizer="blockwise, by layer")
+    assert plain_loop.disagreements(train(job)[0], plain_loop.train(job, each_layer=True)) == []
 
 
 @pytest.mark.parametrize(("arguments", "message"), REFUSALS, ids=str)

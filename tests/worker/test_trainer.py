@@ -183,3 +183,15 @@ def test_a_failed_check_of_the_last_update_before_a_stop_counts_once_it_is_saved
     (stop,) = protocol.obey(m.Quiesce(m.SequenceNumber(2, 0), m.RecentHistory(saved=saved), (), ()))
     trainer.perform(stop)
     assert bool(trainer.spot_checks.finding) == bool(saved)
+
+
+@pytest.mark.parametrize(("memory", "copied"), [(1 << 20, ["1"]), (100, [])])
+def test_a_large_update_by_the_user_s_optimizer_is_checked_or_else_reported(
+    trainer: Trainer, memory: int, copied: list[str], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    state, told = trainer.replica.model.layer_states["1"], list[object]()
+    state.use_optimizer(type("Own", (torch.optim.SGD,), {})(list(state.parameters.values())))
+    monkeypatch.setattr("unbroken.worker.spot_checks._PENDING_BYTES", 200)
+    monkeypatch.setattr(trainer.spot_checks, "_tell_agent", told.append)
+    assert list(trainer.spot_checks._copy_states(trainer.replica, memory)) == copied
+    assert ("the update of layer 1" in str(told)) == (not copied)

@@ -3,8 +3,9 @@
 They are found by comparing fingerprints around each real update, so neither a long period nor a large size hides one.
 An attribute that no update has changed is a constant, which the job makes again.
 
-One that first changes late may be a timer, which differs by worker. So only counts and tensors are hashed. The rest are
-the layer state's notes, which any replica may save. If a note acts on an update, the weights show any difference.
+Any of them may be a timer, which differs by worker. So only tensors are hashed, and counts: integers that the first
+update changed by 1. The rest are the layer state's notes, which any replica may save. If a note acts on an update, the
+weights show any difference.
 """
 
 import random
@@ -31,7 +32,6 @@ from unbroken.torch_private import OPTIMIZER_FLAGS
 Key = tuple[int, str]
 """The place of an attribute's owner, and the attribute's name."""
 _MISSING = Unsavable()
-_LARGEST_COUNT = 2**31
 _PATH = re.compile(r"^[/~.]|\.\./|\.(py|pyc|pth|sh|so)$")
 """Such a string is never saved or restored. A writer of the store could choose the file that an optimizer logs to."""
 _NO_HELPERS = (type, Enum, Optimizer, nn.Module, Tensor, dict, list, tuple)
@@ -44,6 +44,8 @@ class OptimizerAttributes:
         """`unsaved` has the labels of attributes that the preflight found to change to no effect, as a timer does."""
         self.changed: set[Key] = set()
         """Those that an update has changed so far, even if a later one changed them back."""
+        self._counts: set[Key] | None = None
+        """None before the first update."""
         self._optimizers, self._parameters, self._unsaved = optimizers, parameters, unsaved
         self._owners = _owners(optimizers)
         stand_ins = self._stand_ins()
@@ -77,9 +79,15 @@ class OptimizerAttributes:
         yield
         after = self.fingerprints(skipped)
         self.changed |= {key for key in {*before, *after} if before.get(key, _MISSING) != after.get(key, _MISSING)}
+        if self._counts is None:
+            self._counts = set(filter(self._has_changed_by_one, self.changed))
 
-    def record(self, name: str, tensors: State, owner: str) -> tuple[list[Any], list[Any]]:
-        """The changed counts, and the notes, as JSON. Tensors are moved into `tensors`. `owner` is for messages."""
+    def _has_changed_by_one(self, key: Key) -> bool:
+        initial, now = self._initial[key][0] if key in self._initial else 0, self.namespace(key).get(key[1])
+        return type(initial) is int and type(now) is int and abs(now - initial) == 1
+
+    def record(self, name: str, tensors: State, owner: str) -> tuple[list[Any] | None, list[Any]]:
+        """The counts, if it has updated, and the notes, as JSON. Tensors go into `tensors`. `owner` is for messages."""
         keys, record = self.saved(), list[Any]()
         stand_ins = self._stand_ins() if keys else {}
         for key in keys:
@@ -94,9 +102,13 @@ class OptimizerAttributes:
                     "numbers, strings other than paths, and lists or dictionaries of them there, and draw from the "
                     "global generators."
                 ) from None
-        return [one for one in record if _is_count(one[2])], [one for one in record if not _is_count(one[2])]
+        if (counts := self._counts) is None:
+            return None, record
+        return [one for one in record if tuple(one[:2]) in counts], [n for n in record if tuple(n[:2]) not in counts]
 
-    def restore(self, record: list[Any], tensors: State, device: torch.device) -> None:
+    def restore(self, counts: list[Any] | None, notes: list[Any], tensors: State, device: torch.device) -> None:
+        record = [*(counts or ()), *notes]
+        self._counts = None if counts is None else {(place, name) for place, name, _ in counts}
         for key in set(self.saved()) - {(place, name) for place, name, _ in record}:  # The record is an earlier state.
             self.namespace(key).pop(key[1], None)
             if key in self._initial:
@@ -180,11 +192,6 @@ def _owners(optimizers: Sequence[Optimizer]) -> list[_Owner]:
 def _own_items(owner: _Owner) -> list[tuple[str, Any]]:
     elsewhere = ("state", "param_groups", *OPTIMIZER_FLAGS) if isinstance(owner.itself, Optimizer) else ()
     return [item for item in owner.attributes.items() if item[0] not in elsewhere]
-
-
-def _is_count(held: list[Any]) -> bool:
-    """A larger number is more likely a time in nanoseconds."""
-    return all(isinstance(value, int) and abs(value) < _LARGEST_COUNT for value in held)
 
 
 def _holds_path(plain: object) -> bool:

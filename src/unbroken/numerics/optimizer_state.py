@@ -82,7 +82,7 @@ class OptimizerState:
         if self.attributes and self._complete:
             name = f"{EXTRA}{self._name}.attributes"
             counts, others = self.attributes.record(name, tensors, describe_state(self._name))
-            record |= {"attributes": counts} if counts else {}
+            record |= {} if counts is None else {"attributes": counts}
             tensors[NOTES + self._name] = write_json(others if notes else [])
         if self._revision < 0:
             sort_dictionaries(record)
@@ -93,8 +93,8 @@ class OptimizerState:
         for place, saved in zip(range(len(self._optimizers)), record["optimizers"], strict=True):
             self._restore(place, saved, tensors)
         if self.attributes and self._complete:
-            attributes = [*record.get("attributes", []), *read_json(tensors[NOTES + self._name])]
-            self.attributes.restore(attributes, tensors, self._parameters[0].device)
+            notes = read_json(tensors[NOTES + self._name])
+            self.attributes.restore(record.get("attributes"), notes, tensors, self._parameters[0].device)
 
     def _record(self, place: int, tensors: State) -> dict[str, Any]:
         optimizer, suffix = self._optimizers[place], "#" * place

@@ -36,7 +36,7 @@ from unbroken.comm.transport import Abandoned, Key, Message, Transport
 from unbroken.device.host import memory_of
 from unbroken.device.interface import get_device
 from unbroken.numerics.digests import keyed
-from unbroken.numerics.names import layer_name
+from unbroken.numerics.names import describe_state, layer_name
 from unbroken.numerics.optimizer_state import is_stock
 from unbroken.numerics.samples import Named, PassSample, Sample, Sampler, UpdateSample, chosen_micro_batch
 from unbroken.numerics.step import Step
@@ -170,7 +170,7 @@ class SpotChecks:
         """Wraps an update. In some steps it samples the state from before it, for the checker to update again."""
         self.settle_updates(kept=True)  # This step would not have committed if the last one's hashes had differed.
         is_due = step.number % _PERIOD == _PERIOD // 2 or step.number == self._profile.steps - 1
-        copies = self._copy_states(replica, min(spare_memory // 2, _PENDING_BYTES)) if is_due else {}
+        copies = self._copy_states(replica, spare_memory // 2) if is_due else {}
         before = replica.state_hashes.digests
         yield
         samples: list[tuple[Sample, Named]] = []
@@ -193,14 +193,20 @@ class SpotChecks:
     def _copy_states(self, replica: Replica, memory: int) -> dict[str, Named]:
         """Copies the layer states whose updates are to be checked, smallest first, as far as `memory` bytes allow.
 
-        PyTorch's own optimizers have no hidden state, so one layer state is enough to check the learning rate.
+        PyTorch's own optimizers have no hidden state, so one layer state is enough to check the learning rate. Only
+        the first with an optimizer of the user's may take more than `_PENDING_BYTES`.
         """
         trained = [state for state in replica.model.layer_states.values() if state.optimizer is not None]
         trained.sort(key=lambda state: self._profile.state_bytes([state.name]))
+        first_own, size = next((state for state in trained if state.has_own_optimizer), None), 0
         copies: dict[str, Named] = {}
         for state in (state for state in trained if state is trained[0] or not is_stock(state.optimizer)):
-            if (memory := memory - 2 * self._profile.state_bytes([state.name])) >= 0:
+            size += 2 * self._profile.state_bytes([state.name])
+            if size <= memory and (size <= _PENDING_BYTES or (state is first_own and _host_can_check(size))):
                 copies[state.name] = {name: tensor.clone() for name, tensor in state.state().items()}
+            elif state is first_own:
+                what = f"the update of {describe_state(state.name)}"
+                self._tell_agent(Unchecked(f"there is too little free memory to compute {what} a second time"))
         return copies
 
     def _other_hosts(self, peers: Collection[str], step: int) -> list[str]:
@@ -214,7 +220,7 @@ class SpotChecks:
         return sorted(others[start:] + others[:start], key=lambda peer: machine_of(peer) == machine_of(me))
 
     def _has_memory(self, tensors: Named, layer: int) -> bool:
-        if (size := _size(tensors)) <= _PENDING_BYTES or _COPIES * size <= get_device("cpu").available_memory():
+        if (size := _size(tensors)) <= _PENDING_BYTES or _host_can_check(size):
             return True
         name = layer_name(layer, self._profile.layers[layer].kind)
         self._tell_agent(Unchecked(f"this host has too little free memory to compute {name} a second time"))
@@ -376,6 +382,10 @@ class SpotChecks:
     def _drop_arriving(self, sender: str) -> None:
         if (file := self._arriving.pop(sender, None)) is not None:
             os.close(file)
+
+
+def _host_can_check(size: int) -> bool:
+    return _COPIES * size <= get_device("cpu").available_memory()
 
 
 def _size(*samples: Named) -> int:

@@ -94,6 +94,7 @@ class Profiled(optim.SGD):
         if self.updates > 110:
             self.times = {"last": time.time_ns(), "mean": numpy.mean([time.perf_counter() - began])}
             self.padding = " " * (os.getpid() % 7 * 300)
+            self.nanoseconds = int((time.perf_counter() - began) * 1e9)
 
 
 UPDATES = 0
@@ -110,6 +111,36 @@ class CountsInGlobal(optim.SGD):
         UPDATES += 1
         for p in self.param_groups[0]["params"] if UPDATES % 10_007 == 0 else ():
             p.mul_(0.9 if self.acts else 1.0)
+        super().step()
+
+
+COUNTS: dict[object, int] = {}
+
+
+class CountsByKey(optim.SGD):
+    def __init__(self, named: Named, acts: bool) -> None:
+        super().__init__(named, lr=0.01)
+        self.acts = acts
+
+    def step(self) -> None:
+        for p in self.param_groups[0]["params"]:
+            COUNTS[p] = COUNTS.get(p, 0) + 1
+            if COUNTS[p] % 10_007 == 0:
+                self.last_report = COUNTS[p]
+                p.data.mul_(0.9 if self.acts else 1.0)
+        super().step()
+
+
+class ByPosition(optim.SGD):
+    """Keeps its momenta in a list, in the order of its parameters."""
+
+    def __init__(self, groups: Any) -> None:
+        super().__init__(groups)
+        self.momenta = [torch.zeros_like(p) for group in self.param_groups for p in group["params"]]
+
+    def step(self) -> None:
+        for place, p in enumerate(p for group in self.param_groups for p in group["params"]):
+            p.grad = self.momenta[place].lerp_(p.grad, 0.5).clone()
         super().step()
 
 
@@ -302,6 +333,10 @@ OPTIMIZERS: dict[str, Callable[[Named], optim.Optimizer]] = {
     "a late timer": Profiled,
     "a count in a global": partial(CountsInGlobal, acts=True),
     "an idle count in a global": partial(CountsInGlobal, acts=False),
+    "a count by parameter": partial(CountsByKey, acts=True),
+    "an idle count by parameter": partial(CountsByKey, acts=False),
+    "layer-wise decay with a list": partial(decayed, kind=ByPosition),
+    "blockwise, by layer": lambda named: Blockwise(named, lr=0.01 / (1 + depth(named[0][0]))),
     "only the head": lambda named: optim.SGD(unnamed(named, lambda name: depth(name) == 3), lr=0.05),
     "an empty list, and no whole model": only_the_head,
     "by name": by_name,

@@ -168,6 +168,8 @@ def _writer(holder: Any, key: Any) -> Callable[[Any], object] | None:
     match holder:
         case CellType():
             return partial(setattr, holder, "cell_contents")
+        case dict() if named := [one for one in holder if id(one) == key]:  # `items_of` names an object by its `id`.
+            return partial(holder.__setitem__, named[0])
         case dict() if key in holder:
             return partial(holder.__setitem__, key)
         case list() if isinstance(key, int):

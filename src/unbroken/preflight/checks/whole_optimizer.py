@@ -268,9 +268,12 @@ class _Trial:
         self.moves = 0
         """How often an update has changed a parameter."""
         self.is_random = False
+        self.failed: LayerState | None = None
+        """The layer state whose update began and did not end."""
 
     def update(self, step: int, size: float, sparse: bool) -> None:
         for state in (state for state in self.states if state.optimizer is not None):
+            self.failed = state
             before = {trainable.name: trainable.parameter.detach().clone() for trainable in state.trainables}
             seed = "check", step, f"{state.name} {self._noise}"
             with self._model.calls("", "", *seed):
@@ -285,6 +288,7 @@ class _Trial:
                 self.is_random |= _draws() != untouched
             self.weights |= {trainable.name: trainable.parameter.detach() for trainable in state.trainables}
             self.moves += sum(not torch.equal(self.weights[name], old) for name, old in before.items())
+        self.failed = None
 
     def distance(self, other: "_Trial") -> tuple[float, str]:
         """The largest difference in a parameter, as a share of how far it moved, and that parameter's name."""
@@ -305,6 +309,14 @@ def _draws() -> tuple[float, ...]:
     return torch.rand(()).item(), random.random(), numpy.random.random()
 
 
+def _needs_the_others(state: LayerState, error: JobFailed) -> Refused:
+    return Refused(
+        f"{trials.cannot_be_exact(state)}: its settings depend on the whole model, and its update fails once other "
+        "layers' parameters are taken out of its groups. Keep what belongs to a parameter in `state`, and not in a "
+        f"list by position, and allow for empty groups. The error was: {str(error).splitlines()[-1]}"
+    )
+
+
 def _compare_updates(model: Model, specs: Specs, from_whole: bool, sparse: bool) -> None:
     if len({spec.layer_state for spec in specs}) < 2:
         return
@@ -319,8 +331,13 @@ def _compare_updates(model: Model, specs: Specs, from_whole: bool, sparse: bool)
         expected, got = _Trial(model, [whole]), _Trial(cut, parts)
         done, end = 0, time.process_time() + trials.LONG_TRIAL_SECONDS  # A busy host must not decide otherwise.
         while done < 3 or (done < steps and time.process_time() < end):
-            for trial in (expected, got):
-                trial.update(done, size, sparse)
+            expected.update(done, size, sparse)
+            try:
+                got.update(done, size, sparse)
+            except JobFailed as error:
+                if from_whole and got.failed:
+                    raise _needs_the_others(got.failed, error) from None
+                raise
             done += 1
         share, name = expected.distance(got)
         is_random = expected.is_random or got.is_random
