@@ -3,6 +3,7 @@
 import ast
 import json
 import os
+import shutil
 import signal
 import socket
 from collections.abc import Iterator
@@ -21,6 +22,7 @@ from tests.support.browser import fetch
 from tests.support.harness import GPT, PATIENCE, ROOT, Bits, Command, sets, unbroken
 from tests.support.loopback import KEYS, TOKEN, network_of
 from tests.support.servers import EtcdCluster, S3Server, eventually
+from unbroken.agent.startup_checks import refuse_wrong_token
 from unbroken.checkpoint.records.run import read_run
 from unbroken.checkpoint.store import open_store
 from unbroken.comm import messages as m
@@ -28,6 +30,8 @@ from unbroken.comm.etcd import Etcd
 from unbroken.comm.sockets import Connection, Keys, Network, Socket, drain, encode
 from unbroken.comm.transport import Transport
 from unbroken.coordinator.election import Claim, Election
+from unbroken.coordinator.registration import Registered, Registration
+from unbroken.errors import Refused
 
 SMALL = {"blocks": 2, "width": 16, "heads": 2, "sequence": 8, "batch": 8, "micro_batch": 2}
 ENDLESS = sets(steps=100_000, **SMALL)
@@ -279,6 +283,28 @@ def test_a_wrong_token_cannot_join_and_etcd_cannot_steer(tmp_path: Path) -> None
         (complaint,) = intruder.wait(2).errors.splitlines()
         assert "UNBROKEN_TOKEN" in complaint and "guess" not in complaint and intruder.output == ""
         assert_undisturbed_and_stop(run, processes, since)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only a coordinator's claim shows the token.")
+def test_a_wrong_token_is_refused_while_the_run_is_between_two_coordinators(tmp_path: Path) -> None:
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        etcd = Etcd(cluster.endpoints, PATIENCE)
+        Registration(etcd, TOKEN, "/run").register(Registered("run", 0, 100))
+        lease = etcd.grant(600)
+        assert Election(etcd, "run", KEYS).take(Claim(1, "address"), 0, lease)
+        etcd.revoke(lease)
+        with pytest.raises(Refused):
+            refuse_wrong_token(Election(etcd, "run", Keys("wrong", "run")), deadline=1)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The keys depend only on the token and run.json.")
+def test_two_copies_of_a_run_s_directory_have_different_keys(tmp_path: Path) -> None:
+    unbroken("reference", GPT, "--dir", tmp_path / "run", *sets(steps=1, **SMALL))
+    shutil.copytree(tmp_path / "run", tmp_path / "copy")
+    original, copy = (read_run(open_store(str(tmp_path / name))) for name in ("run", "copy"))
+    assert original and copy
+    if Keys(TOKEN, original.id).server_public == Keys(TOKEN, copy.id).server_public:
+        pytest.fail("A host of one copy can connect to the other.")
 
 
 def test_hosts_that_start_together_with_two_tokens_do_not_make_two_runs(tmp_path: Path) -> None:

@@ -1,5 +1,6 @@
 """`status` never shows a step without its loss, and does not call a run dead while its workers train."""
 
+import socket
 from pathlib import Path
 
 import pytest
@@ -58,3 +59,19 @@ def test_a_run_is_live_if_only_its_coordinator_cannot_write(tmp_path: Path, monk
     monkeypatch.setattr("time.sleep", train)
     report = status(str(tmp_path))
     assert (report.state, report.live) == ("training", True) and "out of date" in report.detail
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="`status` asks only the store.")
+def test_a_run_that_trains_without_its_store_is_not_called_dead(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Its last status names a coordinator that still listens."""
+    run(tmp_path, steps=2)
+    written = read_status(store := open_store(str(tmp_path)))
+    assert written is not None
+    monkeypatch.setattr("unbroken.observe.status._WAIT_SECONDS", 0.2)
+    with socket.create_server(("127.0.0.1", 0)) as coordinator:
+        address = f"127.0.0.1:{coordinator.getsockname()[1]}"
+        write_status(store, replace(written, state="training", coordinator=address))
+        if status(str(tmp_path)).state == "dead":
+            pytest.fail("It is called dead.")

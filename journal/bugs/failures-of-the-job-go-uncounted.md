@@ -1,0 +1,13 @@
+# Errors and crashes in the job's code can go uncounted
+
+Severity: broken promise. Status: open.
+
+**How it showed.** A job that always raises is retried for as long as the coordinator changes every two attempts. A crash whose report is lost with a relay is never counted.
+
+**Cause.** The counts are only in the coordinator's memory. A host sends each incident once, and nothing acknowledges it.
+
+**Fix.** None was attempted. Workers could carry the counts, and hosts could repeat incidents.
+
+**Test.** `tests/simulation/test_known_issues.py::test_a_job_that_always_raises_fails_although_the_coordinator_keeps_changing`, `tests/agent/test_incidents.py::test_a_crash_is_reported_again_if_its_heartbeat_was_lost_with_a_relay` are expected to fail.
+
+**Cost.** A faulty job fails later.

@@ -1,0 +1,103 @@
+"""Bugs in the coordinator's parts that are still open. Each has a line in the README's known issues."""
+
+from unittest.mock import MagicMock
+
+import msgspec
+import pytest
+
+from tests.simulation.test_findings import CoordinatorHarness, _state
+from unbroken import events
+from unbroken.agent.election_backoff import backoff
+from unbroken.comm import messages as m
+from unbroken.comm.sockets import encode
+from unbroken.coordinator.dispatcher import Dispatcher
+from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.retries import Retries
+from unbroken.plan.layout import Chunk, Layout
+
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is a known issue.")
+_DEADLINE = 5
+
+
+def report(worker: str, serial: int = 1, live_peers: tuple[str, ...] = ()) -> m.Report:
+    peer, seq = m.Peer(worker, m.host_of(worker), 1, worker, 1 << 30), m.SequenceNumber(0, 0)
+    return m.Report(peer, serial, seq, None, m.StateHashes(), None, None, (), (), "", False, live_peers=live_peers)
+
+
+@pytest.mark.parametrize("call", ["a layer", pytest.param("the builder", marks=known_issue)])
+def test_a_bad_host_does_not_fail_the_job_although_the_other_has_two_transient_errors(call: str) -> None:
+    retries, workers = Retries(_DEADLINE), {worker: report(worker) for worker in ("bad-0-0", "good-0-0")}
+    transient = [call, call]
+    for generation in range(1, 10):
+        worker = min(workers.keys() - retries.avoided(workers, usable=bool))
+        if worker == "good-0-0" and not transient:
+            return
+        raised = "a layer" if worker == "bad-0-0" else transient.pop()
+        problem = m.Problem(kind="raised", message="", generation=generation, call=raised)
+        retries.record(workers[worker].peer, problem, step=1, now=0)
+        assert not retries.exhausted(raised, step=1), f"the job failed in attempt {generation}"
+    pytest.fail("The good host got no third attempt.")
+
+
+def successor(replicas: int, awaited: tuple[str, ...], absent: int = 0, has_state: bool = True) -> CoordinatorHarness:
+    """A new coordinator, to which all but the last `absent` replicas of each of two stages have just reported."""
+    groups = tuple(tuple(f"s{stage}r{replica}-0-0" for replica in range(replicas)) for stage in range(2))
+    quotas = ((4, *(0,) * (replicas - 1)),) * 2
+    layout = Layout((Chunk(0, 1, 0, 1), Chunk(1, 2, 1, 1)), groups, quotas, "1f1b")
+    harness = CoordinatorHarness()
+    inventory = m.Inventory(None, None, m.RecentHistory(), layout, suspects=m.Suspects(awaited=awaited))
+    for stage, group in enumerate(groups):
+        for worker in group[: replicas - absent]:
+            harness.say(worker, inventory, _state(3, str(stage)) if has_state else m.StateHashes())
+    return harness
+
+
+@pytest.mark.parametrize(
+    ("replicas", "has_state"),
+    [(1, True), pytest.param(1, False, marks=known_issue), pytest.param(150, True, marks=known_issue)],
+    ids=["a small run", "a restore", "a large run"],
+)
+def test_a_successor_gives_time_to_a_worker_that_its_predecessor_still_awaited(replicas: int, has_state: bool) -> None:
+    assert events.Evicted not in successor(replicas, awaited=("late-0-0",), has_state=has_state).events()
+
+
+@known_issue
+def test_a_large_run_evicts_no_worker_that_its_peers_hear_while_its_first_packets_are_slow() -> None:
+    machine = successor(150, awaited=(), absent=1).machine
+    membership, late = machine.membership, tuple(sorted(machine.membership.awaited))
+    membership.now = 0.95 * _DEADLINE
+    for worker in list(membership.live):
+        membership.hear(report(worker, 1000, live_peers=late), needed=False)
+    if len(membership.vouched_for()) != 2:
+        pytest.fail("The two late workers were to be heard by their peers.")
+    assert not machine.rendezvous.overdue()
+
+
+@known_issue
+def test_a_large_run_elects_within_the_deadline_although_all_its_first_candidates_are_gone() -> None:
+    delays = sorted(backoff(1000, host / 1000, True, _DEADLINE).candidacy_delay for host in range(1000))
+    assert delays[10] < _DEADLINE
+
+
+@pytest.mark.parametrize("hiccups", [2, pytest.param(12, marks=known_issue)])
+def test_a_frozen_worker_is_suspected_before_its_eviction_although_another_has_had_hiccups(hiccups: int) -> None:
+    membership = Membership(_DEADLINE)
+    membership.hear(report("shaky-0-0"), needed=False)
+    for serial in range(2, 2 + hiccups):
+        membership.now += 3
+        membership.suspect("shaky-0-0")
+        membership.hear(report("shaky-0-0", serial), needed=False)
+    membership.hear(report("frozen-0-0"), needed=False)
+    membership.now += 0.75 * _DEADLINE
+    assert membership.unresponsive(["frozen-0-0"])
+
+
+@pytest.mark.parametrize("name", ["HostHeartbeat", pytest.param("Watch", marks=known_issue)])
+def test_a_host_that_cannot_take_part_is_told_so_even_if_it_has_another_version(name: str) -> None:
+    """Commit fae5830 called its heartbeat `Watch`. Without an answer, that host waits in silence for ever."""
+    fields = msgspec.to_builtins(m.HostHeartbeat("host", "flags", 9, 1, m.SequenceNumber(0, 0)))
+    listener = MagicMock(receive=lambda _: [(b"route", encode(fields | {"type": name}))])
+    listener.__contains__.return_value = True
+    candidacy = MagicMock(relays=(), hosts=0)
+    Dispatcher(candidacy, CoordinatorHarness().machine, MagicMock(), listener, "address").take_messages(0, 1)
+    assert listener.send.called

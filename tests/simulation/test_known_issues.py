@@ -1,0 +1,191 @@
+"""Scripted scenarios for bugs that are still open. Each has a line in the README's known issues.
+
+Only `expect` may fail. Any other failure means that the scenario did not come about, or broke another invariant.
+"""
+
+from collections.abc import Callable
+
+import pytest
+
+from tests.simulation.arithmetic import Shape
+from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.world import DEADLINE
+from unbroken import events
+from unbroken.comm import messages as m
+from unbroken.comm.settings import KEPT, Cadence
+from unbroken.coordinator.effects import Send
+from unbroken.plan.layout import LayoutConfig
+
+pytestmark = [
+    pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It is a known issue."),
+    pytest.mark.parametrize("seed", JITTERS),
+]
+_SHAPE, _ONE_STAGE = Shape(4, False, 6), LayoutConfig(1, 1)
+
+
+def expect(holds: object, otherwise: str) -> None:
+    if not holds:
+        pytest.fail(otherwise)
+
+
+def happens(script: Script, condition: Callable[[], object], within: float) -> bool:
+    end = script.world.now + within
+    script.until(lambda: condition() or script.world.now >= end, 2 * within)
+    return bool(condition())
+
+
+def training(seed: int, hosts: tuple[int, ...], step_seconds: float = 1.0, steps: int = 200) -> Script:
+    script = Script(scenario(hosts, _SHAPE, _ONE_STAGE, step_seconds, steps=steps), seed)
+    script.until_event(events.Saved)
+    return script
+
+
+def cut_off_etcd(script: Script) -> Callable[[], None]:
+    return script.cut(["etcd"], [host.name for host in script.run.hosts])
+
+
+# Evictions.
+
+
+def test_a_frozen_worker_is_evicted_although_the_coordinator_died_while_etcd_is_away(seed: int) -> None:
+    script = training(seed, (0, 1, 1, 1))
+    script.declare("etcd_away", "kill_coordinator", "freeze_worker")
+    cut_off_etcd(script)
+    script.leader.kill()
+    script.run.workers["h3-0-0"].freeze()
+    expect(happens(script, script.evicted, within=2 * DEADLINE), "nobody was evicted in two deadlines")
+
+
+def test_no_healthy_worker_is_evicted_if_etcd_goes_away_just_after_an_election(seed: int) -> None:
+    script = training(seed, (1, 1, 1), steps=12)
+    script.declare("etcd_away", "freeze_coordinator")
+    script.leader.freeze()
+    script.elect(script.run.hosts[1])
+    script.world.after(0.6 * DEADLINE, None, cut_off_etcd(script))
+    script.finish()
+    expect(not script.evicted(), f"{sorted(script.evicted())} were evicted")
+
+
+def test_a_dead_worker_is_reported_once_although_the_coordinator_dies_next(seed: int) -> None:
+    script = training(seed, (0, 1, 1, 1), steps=12)
+    script.declare("kill_worker", "kill_coordinator")
+    script.run.workers["h3-0-0"].kill()
+    script.until(script.evicted)
+    script.leader.kill()
+    script.finish()
+    evicted = [event.worker for event in script.events(events.Evicted)]
+    expect(evicted == ["h3-0-0"], f"{evicted} were evicted")
+
+
+def test_a_worker_that_two_unfinished_layouts_left_out_is_reported_when_it_dies(seed: int) -> None:
+    """The last `layout` event lists it. The second coordinator takes the first's unfinished layout for the last."""
+    script = training(seed, (0, 1, 1, 1), steps=12)
+    script.declare("lose_mount", "kill_worker", "kill_coordinator", "hiccup")
+    left_out, laid_out = script.run.workers["h3-0-0"], len(script.events(events.LaidOut))
+
+    def die_once_the_assign_has_arrived() -> None:
+        script.cut(script.run.workers, [script.leader.name], both_ways=False)
+        seq = script.commands(m.Assign)[-1].seq
+        script.until(lambda: all(worker.protocol.seq == seq for worker in script.dp_groups()[0]))
+        script.leader.kill()
+
+    script.run.errors.bad_host = "h3"
+    script.until_command(m.Assign)
+    script.run.errors.bad_host = ""
+    die_once_the_assign_has_arrived()
+    script.until_command(m.Assign)
+    assert left_out.name not in script.commands(m.Assign)[-1].layout.workers
+    die_once_the_assign_has_arrived()
+    left_out.kill()
+    assert len(script.events(events.LaidOut)) == laid_out
+    script.run.checks.unreported.tick = lambda _: None  # It would fail before `expect` does.
+    script.finish()
+    expect(left_out.name in script.evicted(), "it was never evicted")
+
+
+# Errors in the job.
+
+
+def test_a_job_that_always_raises_fails_although_the_coordinator_keeps_changing(seed: int) -> None:
+    script = training(seed, (0, 1))
+    script.declare("plant_bug", "kill_coordinator")
+    script.run.errors.bug = "a layer", 8
+    for attempts in range(2, 14, 2):
+        script.until(lambda n=attempts: script.run.is_over() or len(script.events(events.Warned)) >= n)
+        if script.run.is_over():
+            break
+        script.leader.kill()
+    expect(isinstance(script.run.checks.ending, events.Failed), "the step is still retried after twelve attempts")
+
+
+# Checkpoints.
+
+
+def test_checkpoints_go_on_while_etcd_is_away_and_only_the_coordinator_s_host_lacks_the_store(seed: int) -> None:
+    script = training(seed, (1, 1, 1))
+    script.declare("etcd_away", "store_away")
+    cut_off_etcd(script)
+    script.cut(["h0"], ["store"])
+    script.wait(DEADLINE)
+    saved = script.run.checks.saved
+    expect(happens(script, lambda: script.run.checks.saved > saved, 10 * DEADLINE), "no save in ten deadlines")
+
+
+def test_a_worker_that_was_left_out_as_slow_writes_the_last_checkpoint_if_nobody_else_can(seed: int) -> None:
+    script = training(seed, (0, 1, 1), step_seconds=0.03, steps=30)
+    script.declare("slow_worker", "lose_store")
+    script.run.workers["h2-0-0"].speed = 0.05
+    script.until(lambda: len(script.events(events.LaidOut)[-1].workers) == 1)
+    script.cut(["h1"], ["store"])
+    script.until_event(events.Stepped, step=30)
+    layouts = len(script.events(events.LaidOut))
+    finished = happens(script, script.run.is_over, within=20 * DEADLINE)
+    expect(finished, f"no end after {len(script.events(events.LaidOut)) - layouts} more layouts")
+
+
+def checkpoints_in_the_store(script: Script) -> int:
+    return len({path.split("/")[1] for path in script.run.storage.files.list("saves")})
+
+
+def with_all_checkpoints_kept(seed: int, hosts: tuple[int, ...]) -> Script:
+    script = Script(scenario(hosts, _SHAPE, _ONE_STAGE, 0.3, cadence=Cadence(1), steps=1000), seed)
+    script.until(lambda: len(script.events(events.Saved)) > KEPT)
+    return script
+
+
+def expect_room_for_one_more_to_do(script: Script) -> None:
+    overflows = happens(script, lambda: checkpoints_in_the_store(script) > KEPT + 1, within=6 * DEADLINE)
+    expect(not overflows, f"the store holds {checkpoints_in_the_store(script)} checkpoints")
+
+
+def test_room_for_four_checkpoints_is_enough_after_a_late_upload(seed: int) -> None:
+    script = with_all_checkpoints_kept(seed, (0, 1, 1, 1))
+    script.declare("slow_store", "freeze_worker")
+    writer = script.run.workers["h1-0-0"]
+    script.until_effect(lambda e: isinstance(e, Send) and isinstance(e.message, m.Permit) and writer.name in e.workers)
+    script.run.storage.delays[writer.name] = 1.0
+    script.wait(0.5)
+    writer.freeze()
+    script.until(script.evicted)
+    script.until_event(events.Saved)
+    script.until_event(events.Saved)
+    script.until(lambda: checkpoints_in_the_store(script) == KEPT)
+    script.until(lambda: checkpoints_in_the_store(script) == KEPT + 1)
+    writer.thaw()
+    expect_room_for_one_more_to_do(script)
+
+
+def test_room_for_four_checkpoints_is_enough_while_the_store_refuses_deletes(seed: int) -> None:
+    script = with_all_checkpoints_kept(seed, (1, 1))
+    script.declare("refuse_deletes")
+    script.run.storage.deletes = False
+    expect_room_for_one_more_to_do(script)
+
+
+def test_room_for_four_checkpoints_is_enough_while_both_sides_of_a_partition_train(seed: int) -> None:
+    script = with_all_checkpoints_kept(seed, (1, 1))
+    script.declare("partition")
+    script.cut(["h0"], ["h1", "etcd"])
+    script.run.storage.latency = 0.1
+    script.elect(script.run.hosts[1])
+    expect_room_for_one_more_to_do(script)
