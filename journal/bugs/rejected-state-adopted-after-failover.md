@@ -18,3 +18,7 @@ It now stops as after a failed spot check (`tests/simulation/test_ties.py`). [On
 
 That stop also hit a sound run: the successor took a tie that it had found itself, later in the same outage, for one that it had missed. Only earlier coordinators' ties count now
 (`tests/simulation/test_ties.py::test_a_tie_that_the_successor_itself_found_puts_nothing_in_doubt`).
+
+**A second audit** found two more ways to wrong bits with exit 0. A rejection took its generation from the layout before it, and that was read only if it lay in the history's tail. So in any layout
+older than a segment, the history's rejections were ignored. The reader now goes back to that layout (`tests/simulation/test_ties.py::test_a_tie_is_read_although_its_layout_began_long_before_the_checkpoint`).
+And only the successor knew that it had gone on without the history, so a second failover forgot it. Workers now remember that too (`tests/simulation/test_ties.py::test_a_late_tie_outlives_the_successor`).

@@ -143,6 +143,16 @@ class OpenChecks(msgspec.Struct, frozen=True, array_like=True):
     since: float
 
 
+class Adoption(msgspec.Struct, frozen=True, array_like=True):
+    """The run went on from a worker's state of `step`, unable to read whether the history had rejected it."""
+
+    worker: str
+    step: int
+    since: int
+    until: int
+    """A rejection in a generation from `since` to before `until` was of that state, and not of a later one."""
+
+
 class Quiesce(_Message, frozen=True):
     """Starts a generation. Workers apply the current step if it is among `decisions`, stop, and send an `Inventory`."""
 
@@ -222,6 +232,7 @@ class Assign(_Message, frozen=True):
     """Use the ZeroMQ backend whatever `--exchange` says, because torch.distributed keeps failing."""
     suspects: Suspects = Suspects()
     open_checks: tuple[OpenChecks, ...] = ()
+    adoptions: tuple[Adoption, ...] = ()
 
 
 class Learner(msgspec.Struct, frozen=True):
@@ -358,6 +369,7 @@ class Inventory(_Message, frozen=True):
     condemned: dict[str, int] = {}
     stateless_in: int = 0
     """The last generation in which the worker held no state."""
+    adoptions: tuple[Adoption, ...] = ()
 
 
 class Vote(_Message, frozen=True):

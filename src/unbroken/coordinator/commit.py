@@ -425,6 +425,7 @@ class CommitProtocol:
             force_zeromq=self.recovery.failures.groups_given_up,
             suspects=self.membership.suspects(left_out),
             open_checks=self.open_checks.current(),
+            adoptions=self.recovery.open_adoptions(),
         )
         return self.round.start(command)
 

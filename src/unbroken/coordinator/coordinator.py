@@ -259,6 +259,7 @@ class Coordinator:
                 self.commit.quiesce()
         if self.round.take_answer(report, self.commit.state.step) and isinstance(report.answer, m.Inventory):
             self._take_inventory(report, report.answer)
+            self.commit.halt_for(self.recovery.adopted_wrong_state())  # The history may have come first.
 
     def _take_inventory(self, report: m.Report, inventory: m.Inventory) -> None:
         """A new coordinator has no log of its own to read. It learns the run's past from the answers to `Quiesce`."""
@@ -267,6 +268,7 @@ class Coordinator:
         membership.have_left(inventory.departed)
         self.recovery.corrupt.discard(report.peer.id)
         self.recovery.condemn(inventory.condemned)
+        self.recovery.adoptions.update(inventory.adoptions)
         self.open_checks.add(inventory.open_checks)
         # A worker that was away knows only an old layout, and may well be the first to report.
         newer = not self.commit.laid_out and self._inherited_from < inventory.as_of < m.SequenceNumber(generation, 0)

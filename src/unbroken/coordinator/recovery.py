@@ -9,6 +9,8 @@ from collections.abc import Callable, Mapping, Sequence, Set
 from functools import cache, partial
 from typing import NamedTuple
 
+from msgspec.structs import astuple
+
 from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.coordinator.balancer import Balancer
@@ -70,10 +72,10 @@ class Recovery:
         """Workers that have yet to drop a state that is known to be wrong."""
         self.condemned: dict[str, int] = {}
         """By worker, the last generation in which this or an earlier coordinator found its state to be wrong."""
-        self._condemned_before: dict[str, int] = {}
-        """The same for earlier coordinators alone. This one's own findings are of later states, which were dropped."""
-        self._unconfirmed: dict[str, tuple[int, int]] = {}
-        """The workers whose state the run took without the history, each with its step and `_renewed_in`."""
+        self.adoptions: set[m.Adoption] = set()
+        """Those of this and earlier coordinators. Workers remember them until the history has been read."""
+        self._rejections: set[tuple[str, int]] = set()
+        """Each entry that `condemned` has been offered, since a later one must not hide an adopted state's."""
         self.failure: m.Problem | None = None
         """Ends the run, but only once a quiesce has shown that no corrupt state was its cause."""
         self.may_repair = True
@@ -128,8 +130,7 @@ class Recovery:
 
     def condemn(self, workers: Mapping[str, int]) -> None:
         self.condemned = self.condemned | {w: g for w, g in workers.items() if g > self.condemned.get(w, 0)}
-        before = self._condemned_before
-        before |= {w: g for w, g in workers.items() if before.get(w, 0) < g < self._first_generation}
+        self._rejections.update(workers.items())
 
     def find_condemned(self, reports: Mapping[str, m.Report]) -> bool:
         """Whether any of these answers to a quiesce has a state that was found to be wrong. It must then be dropped."""
@@ -155,13 +156,16 @@ class Recovery:
             return bool(alone)
         for worker in alone:
             if isinstance(inventory := reports[worker].answer, m.Inventory):
-                self._unconfirmed.setdefault(worker, (state.step, _renewed_in(inventory)))
+                self.adoptions.add(m.Adoption(worker, state.step, _renewed_in(inventory), self._first_generation))
         return False
 
+    def open_adoptions(self) -> tuple[m.Adoption, ...]:
+        return () if self.restore.has_answered else tuple(sorted(self.adoptions, key=astuple))
+
     def adopted_wrong_state(self) -> m.Finding | None:
-        """Call once the history is read. Later steps have been reported by then, so the run cannot just go back."""
-        for worker, (step, renewed_in) in sorted(self._unconfirmed.items()):
-            if renewed_in <= self._condemned_before.get(worker, -1):
+        """Later steps have been reported by the time that the history shows this, so the run cannot just go back."""
+        for worker, step, since, until in sorted(map(astuple, self.adoptions)):
+            if any(rejected == worker and since <= generation < until for rejected, generation in self._rejections):
                 message = (
                     f"the replicas' hashes had rejected the state of worker {worker} at step {step}, and the run went "
                     "on from it after a failover, while the store could not be read."

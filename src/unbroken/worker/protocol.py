@@ -118,6 +118,7 @@ class WorkerProtocol:
         self._steps: dict[int, Stepped] = {}
         self._recorded = self._saved = self._stateless_in = 0
         self._open_checks: tuple[m.OpenChecks, ...] = ()
+        self._adoptions: tuple[m.Adoption, ...] = ()
         self._condemned: dict[str, int] = {}
 
     def obey(self, command: m.Command) -> list[Task]:
@@ -216,6 +217,7 @@ class WorkerProtocol:
             open_checks=() if known else self._open_checks,
             condemned={} if known else self._condemned,
             stateless_in=self._stateless_in,
+            adoptions=() if known else self._adoptions,
         )
 
     def _tasks(self, command: m.Command, previous: m.SequenceNumber) -> list[Task]:
@@ -234,7 +236,7 @@ class WorkerProtocol:
                 return [*self._apply(command.decisions), *snapshot, Stop(seq, discard, saved)]
             case m.Assign():
                 self._prepared, self.layout, self._departed = None, command.layout, ()
-                self._open_checks = command.open_checks
+                self._open_checks, self._adoptions = command.open_checks, command.adoptions
                 return [Load(seq, command)]
             case m.Work():
                 tasks = self._apply((command.decision,) if command.decision else ())

@@ -6,7 +6,7 @@ Each coordinator writes one log of events, and together these are the run's hist
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from itertools import chain, groupby
+from itertools import chain, groupby, islice
 from typing import Any
 
 import msgspec
@@ -14,11 +14,11 @@ from msgspec.structs import replace
 
 from unbroken.checkpoint import timelines
 from unbroken.checkpoint.records import markers
-from unbroken.checkpoint.records.results import RecordedResults, binding_results
+from unbroken.checkpoint.records.results import RecordedResults, binding_results, condemned_in
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import term_of, timeline_of
 from unbroken.errors import Damaged
-from unbroken.events import Evaluated, Event, Failed, Saved, Started, Stepped
+from unbroken.events import Evaluated, Event, Evicted, Failed, LaidOut, Saved, Started, Stepped
 from unbroken.numerics.digests import Digests
 
 _SEGMENT_BYTES = 128 << 10
@@ -138,19 +138,29 @@ def read_recorded_results(store: Store, step: int, skip: Skip) -> RecordedResult
     """
     terms = _paths_by_term(store)
     known = markers.timelines_with_late_findings(store) if terms and _timeline_of_log(terms[-1][0]) else []
-    tails = (_standing(known, paths[0], _read_since(store, paths, step, skip)) for paths in terms)
-    return binding_results(chain.from_iterable(tails))
+    tails = {paths[0]: _standing(known, paths[0], _read_since(store, paths, step, skip)) for paths in terms}
+    found = binding_results(chain.from_iterable(tails.values()))
+    for path, tail in tails.items():
+        found.condemned |= condemned_in(tail, _generation_of_log(path))
+    return found
 
 
 def _read_since(store: Store, paths: list[str], step: int, skip: Skip) -> Iterator[Event]:
-    """The tail of one coordinator's log, starting before `step`. The steps' example indices are dropped."""
+    """The tail of one coordinator's log, starting before `step`. The steps' example indices are dropped.
+
+    If it has a rejection of a worker's state, it also has the layout before that, however long ago it began.
+    """
     segments: list[list[Event]] = []
-    for path in reversed(paths):
+    for path in (backwards := reversed(paths)):
         events = _read_events(store, path, skip)
         segments.append([replace(e, examples=None) if isinstance(e, Stepped) else e for e in events])
         if any(isinstance(event, Stepped) and event.step < step for event in events):
             break
-    return chain.from_iterable(reversed(segments))
+    tail = list(chain.from_iterable(reversed(segments)))
+    first = next((e for e in tail if isinstance(e, LaidOut) or (isinstance(e, Evicted) and e.outvoted)), None)
+    earlier = (event for path in backwards for event in reversed(_read_events(store, path, skip)))
+    layouts = (event for event in earlier if isinstance(event, LaidOut))
+    return chain(islice(layouts, int(isinstance(first, Evicted))), tail)
 
 
 def _read_events(store: Store, path: str, skip: Skip | None) -> list[Event]:
@@ -240,8 +250,12 @@ def _standing(known: timelines.Timelines, path: str, events: Iterable[Event]) ->
 
 
 def _timeline_of_log(path: str) -> int:
+    return timeline_of(_generation_of_log(path))
+
+
+def _generation_of_log(path: str) -> int:
     generation = path.removeprefix("history/")[:20]
-    return timeline_of(int(generation)) if generation.isdecimal() else 0
+    return int(generation) if generation.isdecimal() else 0
 
 
 def _paths_by_term(store: Store) -> list[list[str]]:

@@ -45,21 +45,29 @@ class RecordedResults:
 
 def binding_results(history: Iterable[Event]) -> RecordedResults:
     """The results that the run must reproduce: all but those in doubt. `history` is in the order it was written."""
-    found, generation = RecordedResults(), 0
+    found = RecordedResults()
     for event in history:
         match event:
             case Stepped():
                 found.steps[event.step] = event
-            case LaidOut():
-                generation = event.generation
-            case Evicted(outvoted=True):
-                found.condemned[event.worker] = generation
             case Evaluated():
                 found.evaluations[event.step] = event
             # These steps may be wrong, so their results may change.
             case Failed(in_doubt=(first, _)) | Started(retracts_from=first) if first:
                 found.steps = {step: kept for step, kept in found.steps.items() if step < first}
                 found.evaluations = {step: kept for step, kept in found.evaluations.items() if step < first}
+    return found
+
+
+def condemned_in(log: Iterable[Event], generation: int) -> dict[str, int]:
+    """`RecordedResults.condemned` for the log of the coordinator that began with `generation`."""
+    found = {}
+    for event in log:
+        match event:
+            case LaidOut():
+                generation = event.generation
+            case Evicted(outvoted=True):
+                found[event.worker] = generation
     return found
 
 
