@@ -19,6 +19,7 @@ from tests.support.harness import PATIENCE
 from unbroken.agent import going_back
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.records import in_doubt
+from unbroken.checkpoint.store import StoreError
 from unbroken.comm.messages import Finding, HostChecks, OpenChecks, Peer, Quiesce, RecentHistory
 from unbroken.comm.settings import CHECK_LAG, DOUBT_STEPS, KEPT
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, MarkInDoubt
@@ -211,3 +212,17 @@ def test_a_worker_passes_a_finding_that_it_was_told_of_to_the_next_coordinator()
     worker.obey(Quiesce(seq(0, 0), RecentHistory(), (), (), finding=finding(3)))
     successor.hear(worker.report())
     assert MarkInDoubt(finding(3), 0) in successor.effects()
+
+
+def test_a_full_store_is_cleaned_up_although_the_open_checks_cannot_be_written() -> None:
+    save(files := Files(), 0, 1, 2, 3, 4, 5)
+    deleting = threading.Event()
+
+    def full(path: str, _: bytes) -> bool:
+        raise StoreError(f"No space is left for {path}.")
+
+    files.put = files.create = full
+    files.delete = lambda _: deleting.set()
+    (storage := Storage(files)).thread.clean_up(CleanUp(seq(0, 6), 6, (OpenChecks("a", 6, time.time()),)))
+    assert deleting.wait(PATIENCE)
+    storage.thread.close(0)
