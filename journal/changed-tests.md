@@ -775,3 +775,8 @@ with `--deadline 168h` now runs two workers with 20 digits in every time, and mu
 
 The trap "optimizer" of `tests/jobs/late.py` counted in a global dictionary, which the preflight now refuses. It counts by the length of a global list instead, so that the spot checks' test still reaches step 121, with
 the same assertions. The expected failure that uses it is renamed, and a new test requires the dictionary's refusal. The recipe "a late timer" also keeps a time in whole nanoseconds, which makes its test stricter.
+
+## Readers of a manifest know the timelines
+
+`_newest_listed`, the planted bug of `test_trusting_the_store_is_caught`, takes the new second argument of the function that it replaces.
+`test_a_server_that_answers_only_reads_is_called_full_and_not_silent` now requires `NoRoom`, a kind of `StoreError`.

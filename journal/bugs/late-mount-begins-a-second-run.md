@@ -17,7 +17,11 @@ there takes the entry, and the provisional run's host exits 2. Second, an etcd t
 that restarted. A coordinator now takes the entry back from a run that has no coordinator. Third, one relative `--dir` in two folders shared an entry, which
 now goes by the absolute path.
 
-**Test.** `tests/agent/test_whose_store.py::test_if_etcd_was_emptied_too_the_run_of_a_host_without_its_mount_gives_way`,
+A second audit found that a first host with an old copy went on after the real hosts had returned. The second host to start now registers its own checkpoint,
+and a coordinator whose directory has not reached that one exits 2. Later hosts do not, or one with a private copy could stop a whole cluster.
+
+**Test.** `tests/agent/test_whose_store.py::test_so_does_a_lone_host_with_an_old_copy`,
+`tests/agent/test_whose_store.py::test_if_etcd_was_emptied_too_the_run_of_a_host_without_its_mount_gives_way`,
 `tests/agent/test_whose_store.py::test_only_a_run_that_no_second_host_has_seen_gives_way_and_only_a_live_one_keeps_the_entry`,
 `tests/agent/test_whose_store.py::test_one_relative_path_in_two_folders_names_two_directories`,
 `tests/agent/test_whose_store.py::test_a_host_with_an_old_copy_trains_on_it_only_if_told_to`,

@@ -10,7 +10,11 @@ Severity: lost work. Status: fixed.
 **Fix.** `put` makes its first request without the client's retries, and says if it needed more. The log then starts a new segment. The simulation
 delivers such writes late, both the failed and the repeated ones.
 
-**Test.** `tests/checkpoint/test_store.py::test_a_request_that_s3_s_client_repeated_takes_nothing_out_of_a_log`,
+An independent audit showed that a gateway which applies a write again, after acknowledging it, still shortened a log. Now each write of a segment names the
+version that it replaces (`If-Match`), so the server rejects a second copy. A server that ignores or refuses that header is used as before, without this protection.
+
+**Test.** `tests/checkpoint/test_store.py::test_a_write_that_a_gateway_applies_again_takes_nothing_out_of_a_log`,
+`tests/checkpoint/test_store.py::test_a_request_that_s3_s_client_repeated_takes_nothing_out_of_a_log`,
 `tests/simulation/test_simulation.py::test_trusting_the_store_is_caught`
 
-**Cost.** None.
+**Cost.** Writes of logs to S3 are conditional. Their number is the same.

@@ -2,23 +2,32 @@
 
 import re
 import signal
+from dataclasses import replace
 from pathlib import Path
+from queue import SimpleQueue
 
 import pytest
 
 from tests.agent.test_checkers import finding
 from tests.checkpoint.test_timelines import save
 from tests.simulation.store import Files
+from tests.simulation.test_findings import CoordinatorHarness
 from tests.support.checkpoint_runs import assert_exact, last, start
-from tests.support.harness import Command
+from tests.support.harness import PATIENCE, Command
 from tests.support.servers import EtcdCluster
 from unbroken import events
 from unbroken.agent import going_back
+from unbroken.agent.main import _highest_term
 from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.records import in_doubt, logs
+from unbroken.checkpoint.records.results import RecordedResults
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import first_generation, first_term
-from unbroken.errors import JobFailed, Refused
+from unbroken.comm.settings import KEPT
+from unbroken.coordinator.coordinator import Coordinator
+from unbroken.coordinator.effects import FindCheckpoint
+from unbroken.coordinator.storage_thread import StorageThread
+from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.observe.history_checks import check_steps, first_reports
 
 
@@ -205,6 +214,46 @@ def test_nor_does_a_host_whose_own_finding_came_late() -> None:
     in_doubt.mark(files, finding(20, 30), [10], timeline=0)
     with pytest.raises(JobFailed, match="a spot check failed"):
         going_back.refuse_to_follow_after_a_finding(files, 0)
+
+
+def test_a_deleted_timeline_record_is_named_and_no_other_takes_its_place() -> None:
+    save(files := Files(), 0, 10, 20)
+    assert obeys(files, 20)
+    save(files, 1, 30)
+    record_steps(files, range(21, 31))
+    files.delete(record := files.list("history")[0])
+    for start_host in (lambda: _highest_term(files, 0), lambda: obeys(files, 10)):
+        with pytest.raises(Damaged, match=f"{record} is missing"):
+            start_host()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="A restart line looks just like the line that the finding asks for.")
+def test_a_flag_that_is_still_on_the_restart_line_does_not_lift_a_later_finding() -> None:
+    save(files := Files(), 0, 100)
+    assert obeys(files, 100)
+    save(files, 1, 200)
+    in_doubt.mark(files, finding(150, 250), [100, 200], timeline=1)
+    assert not obeys(files, 100)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="A coordinator reads the history only once.")
+def test_a_late_finding_frees_a_coordinator_that_has_read_the_history(monkeypatch: pytest.MonkeyPatch) -> None:
+    save(files := Files(), 0, 10)
+    record_steps(files, range(1, 31))
+    assert obeys(files, 10)
+    generation = first_generation(first_term(1) + 1, 0)
+    machine = Coordinator(replace(CoordinatorHarness().machine.config, generation=generation))
+    binding: list[RecordedResults] = []
+    found = SimpleQueue[object]()
+    monkeypatch.setattr(machine, "must_reproduce", lambda results, _: binding.append(results))
+    monkeypatch.setattr(machine, "found", found.put)
+    storage = StorageThread(files, machine, lambda call: call(), KEPT)
+    for _ in range(2):  # A restore asks again when its workers have loaded the checkpoint.
+        storage.submit(FindCheckpoint())
+        found.get(timeout=PATIENCE)
+        in_doubt.mark(files, finding(15, 30), [10], timeline=0)
+    storage.close(PATIENCE)
+    assert max(binding[-1].steps) == 14
 
 
 def test_a_frozen_host_rejoins_without_its_state_and_the_same_line_then_resumes(tmp_path: Path) -> None:

@@ -11,11 +11,12 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
+from tests.checkpoint.test_timelines import save
 from tests.support.checkpoint_runs import JOB, last, run, start, step_on
 from tests.support.fault_trial import Trial, settled
 from tests.support.harness import PATIENCE, Command, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
-from unbroken.agent.startup_checks import claim_directory, require_registered_run
+from unbroken.agent.startup_checks import claim_directory, register, require_registered_run
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.records.run import Status, read_run, write_status
 from unbroken.checkpoint.store import StoreError, open_store
@@ -61,6 +62,24 @@ def test_if_etcd_was_emptied_too_the_run_of_a_host_without_its_mount_gives_way(t
         step_on(second)
 
 
+def test_so_does_a_lone_host_with_an_old_copy(tmp_path: Path) -> None:
+    run(real := tmp_path / "mounted" / "run", steps=2)
+    shutil.copytree(real, tmp_path / "unmounted" / "run")
+    run(real, steps=4)
+    with EtcdCluster(tmp_path, size=1) as etcd, ExitStack() as stack:
+
+        def join(host: str) -> Command:
+            flags = "--etcd", etcd.endpoints, "--stages", 2  # So the first host cannot train past the real run.
+            with chdir(tmp_path / host):
+                return stack.enter_context(start("/proc/self/cwd/run", *flags, command="join"))
+
+        (first := join("unmounted")).wait_for("paused")
+        second = join("mounted")
+        assert "check that it is mounted" in first.wait(2).errors
+        join("mounted")
+        second.wait_for("step", lambda event: event["step"] > 4)
+
+
 def test_only_a_run_that_no_second_host_has_seen_gives_way_and_only_a_live_one_keeps_the_entry(tmp_path: Path) -> None:
     with EtcdCluster(tmp_path, size=1) as cluster:
         etcd = Etcd(cluster.endpoints, PATIENCE)
@@ -88,6 +107,21 @@ def test_the_first_host_waits_for_its_mount_even_if_etcd_was_emptied(tmp_path: P
         cluster.restart_empty()
         with pytest.raises(StoreError):
             require_registered_run(open_store(str(mount_point)), registration, settings)
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="etcd sees the same as when the lone host lacks its mount.")
+def test_a_sound_run_of_one_host_keeps_out_a_host_with_another_run_s_checkpoints(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    save(leftover := open_store(str(tmp_path / "run"), make=True), 0, 10)
+    monkeypatch.setattr("unbroken.agent.startup_checks.stored_run", lambda _: "leftover")
+    settings: Any = SimpleNamespace(directory="/run", forget_run=None)
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        etcd = Etcd(cluster.endpoints, PATIENCE)
+        (registration := Registration(etcd, "token", "/run")).register(Registered("sound", 0, 900, provisional=True))
+        assert Election(etcd, "sound", Keys("token", "sound")).take(Claim(1, "address"), 0, 0)
+        with pytest.raises(StoreError):
+            register(leftover, registration, Registered("leftover"), settings)
 
 
 def test_one_relative_path_in_two_folders_names_two_directories(tmp_path: Path) -> None:

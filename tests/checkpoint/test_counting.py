@@ -1,7 +1,9 @@
 """Which checkpoints count, in a store that lists from a stale cache, takes writes late, or has had another run."""
 
+import errno
 import json
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -11,7 +13,7 @@ from tests.simulation.store import Files
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.manifest import Manifest, decode_manifest, folder, manifest_path
 from unbroken.checkpoint.records.logs import history_log
-from unbroken.checkpoint.store import StoreError
+from unbroken.checkpoint.store import StoreError, open_store, temp_files
 from unbroken.comm.settings import KEPT
 from unbroken.errors import Damaged
 from unbroken.events import Event, Saved, Started
@@ -156,3 +158,22 @@ def test_a_manifest_without_a_run_keeps_its_encoding_and_one_with_a_run_has_it_u
     assert decode_manifest(data, 1).run == "ours"
     with pytest.raises(Damaged, match=f"{folder(1)}.*checksum"):
         decode_manifest(data.replace(b"ours", b"mine"), 1)
+
+
+def test_a_disk_that_filled_up_before_a_receipt_is_pruned_but_keeps_the_last_reported_checkpoint(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    store, write = open_store(str(tmp_path)), temp_files.write
+    for step in (100, 200, 260):
+        attempts.commit(store, written(store, step, OLD), OLD)
+    store.put(manifest_path(270), written(store, 270, OLD).encode())
+    room = len(store.list(""))
+
+    def write_if_there_is_room(folder: int, data: bytes) -> object:
+        if len(store.list("")) >= room:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return write(folder, data)
+
+    monkeypatch.setattr(temp_files, "write", write_if_there_is_room)
+    attempts.clean_up(store, KEPT, NEW)
+    assert catalog.saved_steps(store) == [100, 260, 270] and len(store.list("receipts")) == 3

@@ -10,20 +10,23 @@ import subprocess
 import sys
 import threading
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
 
 import pytest
+from obstore.exceptions import BaseError, GenericError
 
 from tests.simulation.store import Files
 from tests.support.servers import S3Server
 from unbroken.checkpoint.records.logs import history_log, read_terms
 from unbroken.checkpoint.records.run import open_registered
-from unbroken.checkpoint.store import Store, StoreError, open_store, temp_files
+from unbroken.checkpoint.store import NoRoom, Store, StoreError, open_store, temp_files
 from unbroken.checkpoint.store.base import Owner
 from unbroken.checkpoint.store.directory import DirectoryStore
 from unbroken.checkpoint.store.s3 import S3Store
@@ -292,7 +295,7 @@ def test_a_server_that_answers_only_reads_is_called_full_and_not_silent(
     with socket.create_server(("127.0.0.1", 0)) as listener:
         threading.Thread(target=serve, daemon=True).start()
         monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{listener.getsockname()[1]}")
-        with pytest.raises(StoreError, match=r"answers reads, but did not take this write.*whether it is full"):
+        with pytest.raises(NoRoom, match=r"answers reads, but did not take this write.*whether it is full"):
             S3Store(s3, silence_seconds=3).put("shard", b"x")
         listener.shutdown(socket.SHUT_RDWR)
     with pytest.raises(StoreError, match="does not answer"):
@@ -341,6 +344,32 @@ def test_a_request_that_s3_s_client_repeated_takes_nothing_out_of_a_log(monkeypa
         gateway.shutdown()
     files.put(*held[0])
     assert read_terms(files) == [events]
+
+
+@pytest.mark.parametrize("conditions", ["honoured", "refused"])
+def test_a_write_that_a_gateway_applies_again_takes_nothing_out_of_a_log(
+    s3: str, conditions: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Each request is acknowledged, and sent to the server once more at the end, newest first."""
+    store, requests = S3Store(s3), list[Callable[[], object]]()
+    client = store._client()
+
+    def put(path: str, data: bytes, **options: Any) -> object:
+        if conditions == "refused" and isinstance(options.get("mode"), dict):
+            raise GenericError("<Code>NotImplemented</Code>")
+        requests.append(partial(client.put, path, data, **options))
+        return requests[-1]()
+
+    monkeypatch.setattr(store, "_client", lambda *_, **__: SimpleNamespace(put=put))
+    log, events = history_log(store, 1), [Restored(0, n) for n in range(9)]
+    for event in events:
+        log.append(event)
+        log.flush()
+    for request in reversed(requests) if conditions == "honoured" else ():
+        with suppress(BaseError):
+            request()
+    assert read_terms(open_store(s3)) == [events]
+    assert len(open_store(s3).list("history")) == (1 if conditions == "honoured" else 2)
 
 
 def test_s3_notices_every_change_of_the_record_that_it_remembers(s3: str) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
-from itertools import product
+from itertools import count, product
 from queue import SimpleQueue
 
 import pytest
@@ -58,6 +58,43 @@ def test_an_earlier_timeline_s_manifest_that_replaces_a_later_one_s_costs_no_che
     files.put(manifest_path(20), stale)
     catalog.clean(files)
     assert newest(files) == (20, 1)
+
+
+@pytest.mark.parametrize("work", ["clean", "restore", "go back", "commit again"])
+def test_nor_does_it_if_it_lands_between_any_two_requests(work: str) -> None:
+    save(before := Files(), 0, 10, 20)
+    stale = before.data[manifest_path(20)]
+    catalog.go_back(before, start(1, 10))
+    catalog.settle(before)
+    save(before, 1, 20)
+    right = catalog.read_manifest(before, 20)
+
+    def act(store: Store) -> int:
+        if work == "clean":
+            catalog.clean(store)
+        elif work == "go back":
+            catalog.go_back(store, start(2, 20))
+        elif work == "commit again":
+            catalog.commit(store, right)
+        catalog.settle(store)
+        assert catalog.newest_checkpoint(store) == catalog.read_manifest(store, 20) == right
+        return 1
+
+    for requests in count():
+        (files := Files()).data.update(before.data)
+        (client := Client(files, act)).go(requests)
+        if client.result:
+            break
+        files.put(manifest_path(20), stale)
+        client.go()
+        assert client.result and newest(files) == (20, 1)
+
+
+def test_a_stale_manifest_is_not_read_in_place_of_one_that_has_no_receipt_yet() -> None:
+    save(files := Files(), 0, 10, 20)
+    catalog.go_back(files, start(1, 10))
+    with pytest.raises(Damaged, match="has gone back"):
+        catalog.read_manifest(files, 20)
 
 
 def test_every_timeline_s_generations_fit_in_63_bits_and_follow_the_earlier_ones() -> None:

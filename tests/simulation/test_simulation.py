@@ -131,7 +131,7 @@ def test_the_invariants_hold_in_a_store_that_cannot_be_taken_at_its_word() -> No
     assert [path for path in required if sum(path in result.paths for result in results) < 10] == []
 
 
-def _newest_listed(store: Store) -> int:
+def _newest_listed(store: Store, *_: object) -> int:
     return max((int(path.rpartition("-")[2]) for path in store.list("receipts")), default=0)
 
 

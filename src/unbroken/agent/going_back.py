@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.records import in_doubt, markers
-from unbroken.checkpoint.records.logs import read_first_segments
+from unbroken.checkpoint.records.logs import highest_term, read_first_segments
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import LAST_TIMELINE
 from unbroken.comm.settings import DOUBT_STEPS
@@ -28,6 +28,7 @@ def is_due(store: Store, step: int | None, timeline: int | None) -> bool:
 def go_back(store: Store, start: Started, timeline: int | None) -> Started | None:
     """Begins a timeline at `start.from_step`, and returns its event. None if another host has just obeyed the flag."""
     step = start.from_step
+    timelines.require_records(store, highest_term(store))  # Or the new timeline would inherit another's checkpoints.
     while _is_due(store, known := timelines.read(store), step, timeline):
         if len(known) == LAST_TIMELINE:
             raise Refused(f"--from-save {step}: a run can go back only {LAST_TIMELINE} times. Use a new --dir.")

@@ -192,6 +192,7 @@ def _highest_term(store: Store, timeline: int) -> int:
     status = read_status(store)  # A coordinator that had no event to record has still written this.
     term = max(highest_term(store), first_term(timeline), term_of(status.generation) if status else 0)
     if term + 1 >= first_term(timelines.current(store) + 1):
+        timelines.require_records(store, term)
         again = f"--from-save {max(catalog.saved_steps(store), default=0)} --timeline {timeline + 1}"
         raise Refused(f"The run has had too many elections. Resume it from its newest checkpoint with {again}.")
     return term

@@ -16,7 +16,7 @@ import msgspec
 import psutil
 
 from unbroken.agent.fork_client import Answer, DataCheckRole, DataFinding, ForkClient, PreflightRole
-from unbroken.checkpoint.catalog import has_reached, saved_steps
+from unbroken.checkpoint.catalog import has_reached, last_confirmed, saved_steps
 from unbroken.checkpoint.records.run import Status, read_run, read_status, stored_run
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.etcd import Etcd, EtcdAway, EtcdDenies
@@ -159,7 +159,10 @@ def require_registered_run(store: Store, registration: Registration, settings: S
 
 
 def register(store: Store, registration: Registration, own: Registered, settings: Settings) -> None:
-    registered = registration.register(own, settings.forget_run)
+    # Only against a lone host, or one host with a private copy that is further could stop a whole cluster.
+    if (found := registration.look()) and found.alone and found.run == own.run:
+        own = Registered(own.run, *last_confirmed(store))
+    registered = registration.register(own._replace(alone=True), settings.forget_run)
     if _gives_way(registered, store, registration):
         registered = registration.register(own, forget=registered.run)
     _compare(store, registered, settings)

@@ -25,7 +25,7 @@ from unbroken.checkpoint.manifest import (
     manifest_path,
 )
 from unbroken.checkpoint.records.logs import last_reported_save
-from unbroken.checkpoint.store import Store, StoreError
+from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.timelines import Timelines, is_abandoned, is_retracted
 from unbroken.comm.messages import SequenceNumber, Shard
 from unbroken.comm.settings import DOUBT_STEPS, KEPT
@@ -49,17 +49,22 @@ def saved_steps(store: Store) -> list[int]:
     return _committed_steps(store, store.list("saves") + store.list("receipts"))
 
 
-def newest_step(store: Store) -> int:
+def newest_step(store: Store, known: Timelines | None = None) -> int:
     """The step that the run must resume from. If the store has lost a reported checkpoint, it is that one's."""
-    known = timelines.read(store)
+    known = timelines.read(store) if known is None else known
     # The history is read too, since a late write may have set the hint back, and older versions wrote none.
     return max([_hint(store, known), last_reported_save(store, len(known)), *saved_steps(store)])
 
 
+def last_confirmed(store: Store) -> tuple[int, int]:
+    """The timeline, and the step of a durable checkpoint of it, which is nearly always the newest. Needs no listing."""
+    return len(known := timelines.read(store)), _hint(store, known)
+
+
 def has_reached(store: Store, timeline: int, step: int) -> bool:
     """False for a copy of the store from before that checkpoint. Usually this needs no listing."""
-    known = timelines.read(store)
-    return (len(known), _hint(store, known)) >= (timeline, step) or (len(known), newest_step(store)) >= (timeline, step)
+    confirmed = last_confirmed(store)
+    return confirmed >= (timeline, step) or (confirmed[0], newest_step(store)) >= (timeline, step)
 
 
 def is_committed(store: Store, step: int) -> bool:
@@ -74,11 +79,17 @@ def vanished_steps(store: Store) -> list[int]:
     return [step for step in others if not store.get(manifest_path(step)) and _receipt(store, step) is not None]
 
 
-def read_manifest(store: Store, step: int) -> Manifest:
+def read_manifest(store: Store, step: int, known: Timelines | None = None) -> Manifest:
+    """Passing the run's timelines as `known` saves a request."""
     data = store.get(manifest_path(step), LARGEST_MANIFEST)
     if data is None and not (data := _receipt(store, step)):
         raise damaged(manifest_path(step), "is missing")
     manifest, run = decode_manifest(data, step), _read_run(store)
+    if is_abandoned(timelines.read(store) if known is None else known, manifest.timeline, step):
+        # Either it was reinstated, or a process of that timeline has woken and written it. The receipt knows.
+        if not (copy := _receipt(store, step)):
+            raise damaged(manifest_path(step), "is of a checkpoint from which the run has gone back")
+        manifest = decode_manifest(copy, step)
     if run and manifest.run and manifest.run != run.id:
         raise damaged(manifest_path(step), f"belongs to run {manifest.run}, and this is run {run.id}")
     if run and manifest.layer_states.keys() != run.layer_states:
@@ -99,9 +110,9 @@ def read_shard(store: Store, shard: Shard) -> bytes:
 
 def newest_checkpoint(store: Store) -> Manifest | None:
     """The newest checkpoint, if any. Raises `Damaged` if it is damaged, and never falls back to an older one."""
-    while step := newest_step(store):
+    while step := newest_step(store, known := timelines.read(store)):
         try:
-            return _read_checkpoint(store, step)
+            return _read_checkpoint(store, step, known)
         except Damaged:
             if newest_step(store) == step:  # Otherwise it was pruned while we read it.
                 raise
@@ -111,7 +122,7 @@ def newest_checkpoint(store: Store) -> Manifest | None:
 def confirm(store: Store, step: int) -> None:
     """Completes a commit that may have been cut short. Without a receipt, a manifest may not be durable yet."""
     if _receipt(store, step) is None:
-        commit(store, _read_checkpoint(store, step))
+        commit(store, _read_checkpoint(store, step, ()))  # `commit` refuses one that was abandoned.
 
 
 def commit(store: Store, manifest: Manifest) -> int:
@@ -126,7 +137,7 @@ def commit(store: Store, manifest: Manifest) -> int:
             store.delete(manifest_path(step))
             continue
         try:
-            earlier = _read_checkpoint(store, step)
+            earlier = _read_checkpoint(store, step, known)
         except Damaged:
             if (newest := max(saved_steps(store), default=0)) > step:
                 return newest  # Another coordinator, which is far ahead, has just pruned this step.
@@ -152,24 +163,25 @@ def clean(
 
     A shard that no manifest names is deleted if it is no newer than that step, or belongs to a `dead` attempt.
     """
-    settle(store)
+    known = settle(store)
     files, receipts = store.list("saves"), store.list("receipts")
     steps = _committed_steps(store, files + receipts)
     newest = max(steps, default=0)
-    with suppress(Damaged):
-        if newest and newest not in map(_step_of, receipts):
-            confirm(store, newest)  # Before it takes the place of an older checkpoint.
-    steps = [step for step in steps if step == newest or _has_shards(store, step, files)]
+    # The newest is confirmed before it takes the place of an older checkpoint, unless there is no room for that.
+    is_full = newest > 0 and newest not in map(_step_of, receipts) and not _can_confirm(store, newest)
+    steps = [step for step in steps if step == newest or _has_shards(store, known, step, files)]
     # Checkpoints that --from-save set aside count towards `keep`. The newest stays until the run has saved as far.
     aside = _set_aside(store, files, newest)[-max(1, keep - len(steps)) :]
     kept = to_keep(steps, max(1, keep - len(aside)), horizon)
+    if is_full:  # The one before it may be the last that was reported.
+        kept = [*to_keep(steps[:-1], max(1, keep - len(aside) - 1), horizon), newest]
     for step in sorted({step for step in map(_step_of, receipts) if 0 < step < newest} - {*kept}):
         for path in (*(receipt for receipt in receipts if _step_of(receipt) == step), manifest_path(step)):
             store.delete(path)
     wanted = {manifest_path(step) for step in kept} | {shard.path for other in aside for shard in other.shards}
     for step in kept:
         try:
-            wanted.update(shard.path for shard in read_manifest(store, step).shards)
+            wanted.update(shard.path for shard in read_manifest(store, step, known).shards)
         except Damaged:
             wanted.update(path for path in files if _step_of(path) == step)
     for path in files:
@@ -178,7 +190,20 @@ def clean(
     for claim in store.list("claims") if len(steps) >= keep else ():
         if _step_of(claim) < kept[0]:
             store.delete(claim)
+    if is_full:
+        with suppress(Damaged):
+            confirm(store, newest)
     return newest
+
+
+def _can_confirm(store: Store, step: int) -> bool:
+    """Tries to `confirm`. False if the store has no room for that."""
+    try:
+        with suppress(Damaged):
+            confirm(store, step)
+    except NoRoom:
+        return False
+    return True
 
 
 def to_keep(steps: Sequence[int], keep: int, horizon: float = math.inf) -> list[int]:
@@ -199,20 +224,20 @@ def go_back(store: Store, start: Started) -> bool:
     """`--from-save`: begins the timeline of `start`, if its checkpoint is there. False if another host was first."""
     store, step = timelines.Fenced(store, start.timeline - 1), start.from_step
     try:
-        settle(store)
+        known = settle(store)
         steps, aside = saved_steps(store), [manifest.step for manifest in set_aside(store)]
         check_checkpoint_exists(steps + aside, step)
         if step in steps:  # The copy brings the checkpoint back if a coordinator is pruning it just now.
-            store.put(_set_aside_path(step), _read_checkpoint(store, step).encode())
+            store.put(_set_aside_path(step), _read_checkpoint(store, step, known).encode())
         return timelines.begin(store, start)
     except WentBack:
         return False
 
 
-def settle(store: Store) -> None:
-    """Makes the files agree with the current timeline. It can be repeated, and interrupted at any point."""
+def settle(store: Store) -> Timelines:
+    """Makes the files agree with the timelines, which it returns. It can be repeated, and interrupted at any point."""
     if not (known := timelines.read(store)):
-        return
+        return known
     store, start = timelines.Fenced(store, len(known)), known[-1].from_step
     files = store.list("saves") + store.list("receipts")
     steps = _committed_steps(store, files)
@@ -230,10 +255,11 @@ def settle(store: Store) -> None:
     if start >= max(steps, default=1) and _receipt_path(start, len(known)) not in files:
         reinstate(store, up_to=start)
         with suppress(Damaged):  # That is reported when it is loaded, and must not prevent going back further.
-            _write_receipt(store, read_manifest(store, start), len(known))
+            _write_receipt(store, read_manifest(store, start, known), len(known))
     if steps and manifest_path(steps[-1]) not in files and (copy := _receipt(store, steps[-1])):
         store.create(manifest_path(steps[-1]), copy)
     timelines.keep_copy(store, known)
+    return known
 
 
 def set_aside(store: Store) -> list[Manifest]:
@@ -307,9 +333,9 @@ def check_checkpoint_exists(steps: list[int], step: int) -> None:
         raise Refused(f"--from-save {step}: there is no such checkpoint. The run has {steps or 'none'}.")
 
 
-def _read_checkpoint(store: Store, step: int) -> Manifest:
+def _read_checkpoint(store: Store, step: int, known: Timelines) -> Manifest:
     """Reads the manifest and checks that all its shards exist. Their contents are checked when they are read."""
-    manifest = read_manifest(store, step)
+    manifest = read_manifest(store, step, known)
     files = set(store.list(folder(step)))
     for shard in manifest.shards:
         if shard.path not in files and store.get(shard.path, shard.size) is None:  # The listing may be stale.
@@ -354,12 +380,12 @@ def _is_foreign(store: Store, step: int) -> bool:
     return False
 
 
-def _has_shards(store: Store, step: int, files: Collection[str]) -> bool:
+def _has_shards(store: Store, known: Timelines, step: int, files: Collection[str]) -> bool:
     """False for a pruned checkpoint whose manifest and receipt came back, as late writes."""
     if any(path.startswith(f"{folder(step)}/") and path != manifest_path(step) for path in files):
         return True
     with suppress(Damaged):
-        return bool(_read_checkpoint(store, step))
+        return bool(_read_checkpoint(store, step, known))
     return False
 
 

@@ -51,6 +51,12 @@ def current(store: Store) -> int:
     return len(read(store))
 
 
+def require_records(store: Store, term: int) -> None:
+    """Raises if a coordinator has had a `term` of a timeline whose record is gone, so that `read` stops short of it."""
+    if term >= first_term(following := current(store) + 1):
+        raise Damaged(f"The run's record is damaged: {_path(following)} is missing. Put the file back.")
+
+
 def begin(store: Store, start: Started) -> bool:
     """Begins the timeline that `start` names. Returns False if another host began it first."""
     data, path = msgspec.json.encode(start) + b"\n", _path(start.timeline)

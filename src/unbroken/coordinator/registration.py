@@ -6,6 +6,7 @@ host can read.
 
 If etcd has lost the entry too, that host cannot know. So a run that began without an entry is provisional until a
 second host finds it in --dir, and until then it gives way to a host that finds another run's checkpoints there.
+Likewise, a first host that resumes a run gives way to a second one that finds a later checkpoint of it.
 """
 
 import hmac
@@ -37,6 +38,8 @@ class Registered(NamedTuple):
     provisional: bool = False
     displaced: str = ""
     """The provisional run whose place this one took. That run ends when its coordinator reads this."""
+    alone: bool = False
+    """Whether only the host that made the entry has started so far."""
 
     @property
     def name(self) -> str:
@@ -49,7 +52,7 @@ class Registered(NamedTuple):
 
     def in_place_of(self, other: "Registered") -> "Registered":
         displaced = other.run if other.provisional and other.run != self.run else ""
-        return self._replace(provisional=False, displaced=displaced)
+        return self._replace(provisional=False, displaced=displaced, alone=False)
 
 
 class Registration:
@@ -73,7 +76,7 @@ class Registration:
         def change(found: Registered) -> Registered:
             if found.is_forgotten(forget, own.run):
                 return own.in_place_of(found)
-            return _advanced(found, own)._replace(provisional=False) if found.run == own.run else found
+            return _advanced(found, own)._replace(provisional=False, alone=False) if found.run == own.run else found
 
         return self._update(own, change)
 
@@ -95,12 +98,13 @@ class Registration:
         self,
         latest: Callable[[], Registered],
         stored_run: Callable[[], str | None],
-        give_way: Callable[[str], None],
+        has_reached: Callable[[int, int], bool],
+        give_way: Callable[[Registered], None],
         interval: float,
     ) -> None:
         """Starts a thread that registers each new checkpoint, and every `interval` seconds in case etcd was emptied.
 
-        It calls `give_way` with the id of a run that has displaced this one.
+        It calls `give_way` with an entry that has displaced this run, or has a checkpoint that --dir has not reached.
         """
 
         def update() -> None:
@@ -110,8 +114,10 @@ class Registration:
                 if (own := latest()) != written or time.monotonic() > due:
                     written, due = own, time.monotonic() + interval
                     with suppress(EtcdAway, UnbrokenError):
-                        if (entry := self.renew(own, stored_run)).displaced == own.run:
-                            return give_way(entry.run)
+                        entry = self.renew(own, stored_run)
+                        is_ahead = entry.run == own.run and (entry.timeline, entry.step) > (own.timeline, own.step)
+                        if entry.displaced == own.run or (is_ahead and not has_reached(entry.timeline, entry.step)):
+                            return give_way(entry)
 
         threading.Thread(target=update, name="registration", daemon=True).start()
 

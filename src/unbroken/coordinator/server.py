@@ -15,6 +15,7 @@ import zmq
 from msgspec.structs import replace
 
 from unbroken import events
+from unbroken.checkpoint.catalog import has_reached
 from unbroken.checkpoint.records.logs import highest_term
 from unbroken.checkpoint.records.run import Status, open_registered, read_status, stored_run
 from unbroken.checkpoint.store import Store
@@ -75,7 +76,8 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
         server = _Server(candidacy, claim, router, store, lease, agent)
         if not candidacy.owns_etcd:
             registration = Registration(election.etcd, credentials.token, settings.directory)
-            registration.keep(server.registered, partial(stored_run, store), server.give_way, settings.deadline)
+            stored = partial(stored_run, store), partial(has_reached, store)
+            registration.keep(server.registered, *stored, server.give_way, settings.deadline)
         server.run()
         lease.give_up()
 
@@ -153,11 +155,14 @@ class _Server:
     def registered(self) -> Registered:
         return Registered(self._candidacy.credentials.run, self._candidacy.timeline, self._saved)
 
-    def give_way(self, run: str) -> None:
-        """Makes this host exit, since it began its run where the cluster has another. Any thread may call this."""
+    def give_way(self, entry: Registered) -> None:
+        """Makes this host exit, since its --dir is not the cluster's. Any thread may call this."""
+        ours, theirs = "began a new run", f"the earlier run {entry.run}"
+        if entry.run == self._candidacy.credentials.run:
+            ours, theirs = "resumed an old copy of the run", f"the checkpoint of step {entry.step}"
         refusal = (
-            f"This host began a new run in {self._candidacy.settings.directory}, but other hosts find the earlier run "
-            f"{run} there: check that it is mounted. What this host has saved is not part of that run."
+            f"This host {ours} in {self._candidacy.settings.directory}, but other hosts find "
+            f"{theirs} there: check that it is mounted. What this host has saved is not part of that run."
         )
         self._inbox.post(partial(self._resign, m.term_of(self._coordinator.config.generation), refusal=refusal))
 

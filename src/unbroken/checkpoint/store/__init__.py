@@ -6,11 +6,11 @@ s3          the backend for S3
 timeouts    detects a store that hangs, and lets a reader give up on it
 """
 
-from unbroken.checkpoint.store.base import Owner, Store, StoreError
+from unbroken.checkpoint.store.base import NoRoom, Owner, Store, StoreError
 from unbroken.checkpoint.store.directory import DirectoryStore
 from unbroken.errors import Refused
 
-__all__ = ["Owner", "Store", "StoreError", "open_store"]
+__all__ = ["NoRoom", "Owner", "Store", "StoreError", "open_store"]
 
 
 def open_store(location: str, *, make: bool = False, owner: Owner | None = None) -> Store:

@@ -11,6 +11,10 @@ class StoreError(UnbrokenError):
     """The store is slow, full, unreachable or denies access. A write that raised this may still have happened."""
 
 
+class NoRoom(StoreError):
+    """The store is full, or acts as if it were. Deleting something may help."""
+
+
 class Owner(NamedTuple):
     """The run that a store must hold. A path may come to name another run's files, or a mount point with none."""
 

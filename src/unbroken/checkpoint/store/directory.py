@@ -11,7 +11,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from unbroken.checkpoint.store import temp_files
-from unbroken.checkpoint.store.base import OWNER_BYTES, Owner, StoreError, check_size, folder_parts, path_parts
+from unbroken.checkpoint.store.base import OWNER_BYTES, NoRoom, Owner, StoreError, check_size, folder_parts, path_parts
 from unbroken.errors import Damaged
 
 # A write is retried if another process's clean-up removes a folder that the write was about to use.
@@ -105,7 +105,8 @@ class DirectoryStore:
         except OSError as error:
             if error.errno in (errno.ELOOP, errno.ENOTDIR, errno.EISDIR, errno.ENAMETOOLONG):
                 raise self._not_a_file(path) from error
-            raise StoreError(f"Cannot {verb} {path} in {self._root}: {error.strerror}.") from error
+            kind = NoRoom if error.errno in (errno.ENOSPC, errno.EDQUOT) else StoreError
+            raise kind(f"Cannot {verb} {path} in {self._root}: {error.strerror}.") from error
 
     def _open_root(self, stack: ExitStack) -> int:
         advice = "check that it exists, is mounted and may be read."

@@ -11,11 +11,11 @@ from typing import TYPE_CHECKING
 import obstore.store
 from obstore.exceptions import AlreadyExistsError, BaseError, NotModifiedError
 
-from unbroken.checkpoint.store.base import OWNER_BYTES, Owner, StoreError, check_size, folder_parts, path_parts
+from unbroken.checkpoint.store.base import OWNER_BYTES, NoRoom, Owner, StoreError, check_size, folder_parts, path_parts
 from unbroken.errors import Refused
 
 if TYPE_CHECKING:
-    from obstore import GetOptions
+    from obstore import GetOptions, PutMode
 
 _SILENCE_SECONDS = 10
 _PROBE_SECONDS = 0.5  # The timeout of the read that tells a full server from an unreachable one.
@@ -23,6 +23,7 @@ _PROBE_SECONDS = 0.5  # The timeout of the read that tells a full server from an
 _BYTES_PER_SILENCE = 8 << 20
 # S3 takes 5 GiB in one request. Smaller objects go in one, since a killed multipart upload leaves orphaned parts.
 _MULTIPART_ABOVE = 4 << 30
+_SEGMENT = re.compile(r"(.+)-\d+\.jsonl")  # A part of a log (records/logs.py), after that log's name.
 
 
 class S3Store:
@@ -38,6 +39,9 @@ class S3Store:
         self._clients: dict[tuple[int, int], obstore.store.S3Store] = {}
         self._last_start: tuple[str | None, bytes] = None, b""
         """The ETag and the first bytes of the owner's record, as last read."""
+        self._last_segments: dict[str, tuple[str, str | None]] = {}
+        """For each log, the path and the ETag of the last write, if that was acknowledged."""
+        self._takes_if_match = True
 
     def get(self, path: str, limit: int | None = None) -> bytes | None:
         with self._request("read", path):
@@ -56,13 +60,29 @@ class S3Store:
             multipart, began = len(data) > _MULTIPART_ABOVE, time.monotonic()
             if not multipart:
                 try:  # The client would not say that it has repeated a request.
-                    self._client(len(data), retries=0).put(path, data, use_multipart=False)
+                    self._put_once(path, data)
                     return False
                 except (BaseError, OSError):
                     if time.monotonic() - began > self._silence_seconds / 2:
                         raise
             self._client(len(data)).put(path, data, use_multipart=multipart)
             return True
+
+    def _put_once(self, path: str, data: bytes) -> None:
+        """A log's segment replaces only its previous version, so a gateway that repeats the request undoes nothing."""
+        client = self._client(len(data), retries=0)
+        if not (self._takes_if_match and (segment := _SEGMENT.fullmatch(path))):
+            client.put(path, data, use_multipart=False)
+            return
+        last_path, tag = self._last_segments.pop(segment[1], ("", None))
+        mode: PutMode = {"e_tag": tag} if tag and last_path == path else "create"
+        try:
+            self._last_segments[segment[1]] = path, client.put(path, data, mode=mode, use_multipart=False)["e_tag"]
+        except BaseError as error:
+            # A log has one writer, so this server cannot compare. Each refusal would cost the log a new segment.
+            if mode != "create" and _code(error) in ("NotImplemented", "PreconditionFailed"):
+                self._takes_if_match = False
+            raise
 
     def create(self, path: str, data: bytes) -> bool:
 
@@ -124,11 +144,12 @@ class S3Store:
         except (BaseError, OSError, ValueError) as error:
             # Not chained: a server's refusal can quote the request, with its key and token.
             reason, advice = _reason(error), "check the server, the bucket, the AWS_* variables and this host's clock"
+            kind = NoRoom if re.search("Full|Quota", _code(error) or "") else StoreError
             # A full server may hold a write until it times out, or answer it with an error that names no cause.
             if verb == "write" and _is_vague(error) and self._answers_reads():
                 reason = f"the server answers reads, but did not take this write ({_code(error) or 'no reply'})"
-                advice = "check whether it is full"
-            raise StoreError(f"Cannot {verb} {path} in {self._location}: {reason}; {advice}.") from None
+                kind, advice = NoRoom, "check whether it is full"
+            raise kind(f"Cannot {verb} {path} in {self._location}: {reason}; {advice}.") from None
 
     def _read_start(self, path: str) -> bytes | None:
         """Precedes most requests, so the server is asked to send the bytes only if they have changed."""
