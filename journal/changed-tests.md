@@ -746,6 +746,11 @@ and `tests/device/test_seeds.py` checks the offset by itself. The audit made two
 |---|---|
 | `test_a_layer_that_will_act_on_the_clock_is_refused` runs the whole preflight | It ran only the probes, so a fix beside the check of counters could not have made it pass. |
 | `tests/jobs/flaky.py` does not raise for the preflight's check of held-out inputs | That check would use up the errors that the evaluation is meant to meet. The assertions are the same. |
+
+A second audit checked both. The clock's test is stricter: it is still a strict `xfail`, and now covers every check. `flaky.py` is as strict: the examples, the number of errors and
+the assertions are unchanged, and the errors still reach the evaluation. It only leaves the new check's own retries untested.
+That audit tightened two tests itself. `test_trying_a_counter_changes_no_file_and_prints_nothing` also runs without seccomp, and requires a refusal there. The older run with
+an injected loss must now warn. The pattern for a count's refusal takes two more names.
 ## An audit of the tests of messages, `export` and the balancer
 
 | what | judgement |

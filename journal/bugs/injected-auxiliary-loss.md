@@ -8,10 +8,13 @@ Severity: wrong answer. Status: fixed.
 and the layer does not say how its loss should be weighted across micro-batches, so the job cannot be trained as it means.
 
 **Fix.** The preflight runs a backward pass from gradients of zero through each layer that has a custom autograd function. If that function turns them into
-a gradient that reaches a parameter or an input, the job is refused. A function that adds random noise is allowed, and so is a hook, which is documented to see the summed loss's gradient.
+a gradient that reaches a parameter or an input, the job is refused. A function that adds random noise is allowed.
 
 An independent audit found two faults in this. Noise anywhere in the layer hid an injected loss, so each function is now judged by itself, from gradients of zero.
 And an older run was stranded, even one whose loss was weighted for the sum on purpose, since the mended job has other layers. It now keeps its old arithmetic.
+
+A second audit showed that the same loss, added by `Tensor.register_hook`, still trained divided by the count. Each hook on an activation is now judged as a function is.
+And the older run went on without a word. It now gets a warning.
 
 **Test.** `tests/preflight/test_hidden_state.py::test_each_is_refused_with_the_layer_and_the_reason`, `tests/preflight/test_hidden_state.py::test_their_sound_twins_are_accepted`
 

@@ -7,14 +7,15 @@ Severity: wrong answer. Status: cannot be fixed.
 **Cause.** Such a layer is no function of the job and the step, so no run of it can be exact, and the only remedy is to find it. Until it acts, it cannot be told from a
 sound layer that times itself or logs. Whether a program will ever act on what it reads is undecidable, and the same goes for hidden state that acts only on a rare input.
 
-**Fix.** None. Shifting `time.time` by 32 powers of two, as the check of counters does with counts, found one of four such layers: it missed `from time import time`,
+**Fix.** None in general. Shifting `time.time` by 32 powers of two, as the check of counters does with counts, found one of four such layers: it missed `from time import time`,
 `datetime.now` and the instant in a million. It would also write false times into a sound job's logs. Refusing every layer that reads a clock would refuse those sound jobs.
 Computing every micro-batch twice would double the cost, and still miss a date or a file on which both copies agree. What remains is the
 [spot checks](../../docs/spot-checks.md), which find a layer that acts often.
 
 An independent audit agrees that no check can find every such layer, since one that acts at a single instant computes what a sound layer does at all others.
-A part could be found: a layer that compares the clock with a start time that it keeps, by moving that time back as the check of counters does. That has not been tried.
+One part is now found: a layer that keeps a reading of `time.time`, `time.monotonic` or `time.perf_counter` as a float. The preflight moves it back by a minute, an hour, a day
+and a year, and refuses the layer if a result changes (the cases "a start time" of `test_each_is_refused_with_the_layer_and_the_reason`).
 
 **Test.** `tests/preflight/test_hidden_state.py::test_a_layer_that_will_act_on_the_clock_is_refused`, which is expected to fail.
 
-**Cost.** None.
+**Cost.** One more process and about ten passes in the preflight, for a layer that keeps a time.

@@ -62,3 +62,16 @@ def test_it_survives_a_checkpoint_and_another_layout(tmp_path: Path) -> None:
 def test_a_forward_pass_may_not_change_it() -> None:
     with pytest.raises(Refused, match=r"layer 1 .* its forward pass changes 1\._extra_state"):
         probe(load("extras", forms="tensor count"))
+
+
+UNSEEN = pytest.mark.xfail(reason="See journal/bugs/extra-state-that-cannot-be-saved.md.", strict=True)
+
+
+@pytest.mark.parametrize("form", ["boxed", pytest.param("locked", marks=UNSEEN)])
+def test_an_update_may_not_change_what_a_checkpoint_cannot_hold(form: str) -> None:
+    with pytest.raises(Refused, match=r"layer 1 .* an update changes the extra state 1\._extra_state"):
+        probe(load("extras", forms=f"tensor {form}"))
+
+
+def test_what_a_checkpoint_cannot_hold_may_be_computed_from_the_weights() -> None:
+    probe(load("extras", forms="tensor derived"))

@@ -15,8 +15,10 @@ from unbroken.preflight.profiling.passes import LayerRunner
 SUBTLE = runpy.run_path(str(path("subtle")))
 REASONS = {
     "an injected loss": r"layer [15] \(Layer\) .* Injects adds a gradient of its own.*tuple of outputs",
+    "a hook": r"layer 1 \(Layer\) .* a hook on an activation adds a gradient of its own",
     "a value kept": r"layer 1 \(Layer\) .* if the next micro-batch's forward pass comes first.*local variable",
-    "a count": r"layer \d \(Layer\) .* each call changes (calls|CALLS|number|ticks), and when that is",
+    "a count": r"layer \d \(Layer\) .* changes (calls|CALLS|number|ticks|kept|the length of .*), and when that is",
+    "a start time": r"layer 0 \(Timed\) .* began holds a time",
     "an evaluation with running": r"layer 1 \(Layer\) .* depends on earlier training passes",
     "an evaluation that carries": r"layer 1 \(Layer\) .* depends on earlier micro-batches",
     "an evaluation of longer": r"layer 1 \(Layer\) .* depend on which held-out micro-batches it saw before",
@@ -51,15 +53,29 @@ def test_a_layer_that_will_act_on_the_clock_is_refused() -> None:
     assert status == 2
 
 
-def test_trying_a_counter_changes_no_file_and_prints_nothing(tmp_path: Path) -> None:
+@pytest.mark.xfail(reason="See journal/bugs/count-that-no-trial-reaches.md.", strict=True)
+def test_a_layer_that_acts_at_one_length_of_a_list_is_refused() -> None:
+    ((status, _),) = outcomes(path("subtle"), {"": {"case": "one special length of a list"}}).values()
+    assert status == 2
+
+
+@pytest.mark.parametrize("machine", ["", "without_seccomp"])
+def test_trying_a_counter_changes_no_file_and_prints_nothing(tmp_path: Path, machine: str) -> None:
     (tmp_path / "snapshot").write_text("Three weeks of training.")
-    assert outcomes(path("subtle"), {"": {"case": "snapshots", "folder": str(tmp_path)}}) == {"": (0, "")}
+    snapshots = {"case": "snapshots", "folder": str(tmp_path)} | ({"machine": machine} if machine else {})
+    found = outcomes(path("subtle"), {"harmless": snapshots, "acts": snapshots | {"case": "a count with a period"}})
+    assert found["harmless"] == (0, "") and found["acts"][0] == 2
     assert {file.name: file.read_bytes() for file in tmp_path.iterdir()} == {"snapshot": b"Three weeks of training."}
+
+
+def test_a_layer_that_counts_may_read_back_what_it_writes(tmp_path: Path) -> None:
+    assert outcomes(path("subtle"), {"": {"case": "scratch files", "folder": str(tmp_path)}}) == {"": (0, "")}
 
 
 def test_a_run_of_the_first_revision_that_trained_exactly_is_not_stranded(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(default_device(), "revision", 1)
-    probe(load("subtle", case="an injected loss"))
+    with pytest.warns(UserWarning, match="goes on with the weakened loss"):
+        probe(load("subtle", case="an injected loss"))
     probe(load("subtle", case="a value kept in a buffer"))  # In a pipeline, autograd raises.
     for case in ("an evaluation with running statistics", "an evaluation that carries a state"):
         with pytest.warns(UserWarning, match="do not trust its held-out losses"):
@@ -67,6 +83,13 @@ def test_a_run_of_the_first_revision_that_trained_exactly_is_not_stranded(monkey
     for case in ("a value kept in an attribute", "an evaluation that changes training"):
         with pytest.raises(Refused):
             probe(load("subtle", case=case))
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="See journal/bugs/older-run-goes-on-with-a-warning.md.", strict=True)
+@pytest.mark.filterwarnings("ignore:.*do not trust its held-out losses")
+def test_a_run_of_the_first_revision_reports_no_loss_that_is_not_exact(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(default_device(), "revision", 1)
+    assert not any(one.inexact_evaluations for one in probe(load("subtle", case="an evaluation that carries a state")))
 
 
 def test_a_mended_job_has_the_fingerprint_of_the_one_that_kept_a_value(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -51,6 +51,18 @@ class ExtraState:
                 with self._call("set_extra_state"):
                     owner.set_extra_state(value)
 
+    def unsaved(self) -> dict[str, object]:
+        """The values that cannot be flattened, by name."""
+        found = {}
+        for name, owner in self._owners.items():
+            with self._call("get_extra_state"):
+                value = owner.get_extra_state()
+            try:
+                flatten(value, name, {})
+            except Refused:
+                found[name] = value
+        return found
+
     def _tensors(self) -> State:
         return {key: tensor for name in self._owners for key, tensor in self._state_of(name).items()}
 
@@ -66,7 +78,7 @@ class ExtraState:
         tensors: State = {}
         try:
             flat = flatten([value], EXTRA + name, tensors)  # In a list, so that no tensor takes the JSON's name.
-        except Refused:  # An object that cannot be flattened is assumed to be a constant.
+        except Refused:  # An object that cannot be flattened must be a constant: see `check_unsaved_state`.
             return {EXTRA + name: write_json([None])}
         return tensors | {EXTRA + name: write_json(flat)}
 

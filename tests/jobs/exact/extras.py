@@ -1,6 +1,7 @@
 """Layers with `get_extra_state`. The optimizer changes a gain that only the extra state holds."""
 
 from functools import partial
+from types import SimpleNamespace
 from typing import Any
 
 import torch
@@ -21,10 +22,14 @@ class Gained(nn.Linear):
 
     def get_extra_state(self) -> Any:
         gain = torch.tensor(self.weight.gain, dtype=torch.float64)
+        if self.form in ("boxed", "derived"):
+            return SimpleNamespace(value=gain if self.form == "boxed" else self.weight.detach().norm())
+        if self.form == "locked":  # A function cannot be pickled.
+            return SimpleNamespace(value=gain, how=lambda: None)
         return {"tensor": gain, "dict": {"gain": gain}, "count": self.calls, "object": object()}[self.form]
 
     def set_extra_state(self, state: Any) -> None:
-        self.weight.gain = float(state["gain"] if self.form == "dict" else state)
+        self.weight.gain = float(state["gain"] if self.form == "dict" else getattr(state, "value", state))
 
 
 class Fading(torch.optim.SGD):

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import platform
 import time
 from collections.abc import Callable
 from functools import partial
@@ -180,6 +181,9 @@ class Curriculum(list[Any]):
 def takes_snapshots(folder: str, layer: Layer, h: Tensor) -> Tensor:
     """Changes files in several ways at counts that the preflight only pretends to reach."""
     layer.calls += 1
+    layer.kept = layer.kept or open(f"{folder}/snapshot", "a+")  # noqa: SIM115
+    if layer.calls == 1234:
+        print("A false line.", file=layer.kept, flush=True)
     if layer.calls % 1000 == 0:
         torch.save(layer.state_dict(), f"{folder}/snapshot")
     if layer.calls == 2345:
@@ -195,7 +199,51 @@ def logs_then_acts(calls: int) -> bool:
     return calls == 4567
 
 
+def count_in_list(layer: Layer) -> int:
+    layer.ring.append(None)
+    return len(layer.ring)
+
+
+def count_in_numpy(layer: Layer) -> Any:
+    layer.kept = numpy.zeros(1) if layer.kept is None else layer.kept + 1
+    return layer.kept[0]
+
+
+def keeps_history(layer: Layer, h: Tensor) -> Tensor:
+    layer.ring.append(h)
+    return layer.ring[-1] * 1
+
+
+def through_scratch_files(folder: str, layer: Layer, h: Tensor) -> Tensor:
+    """Reads back what it has just written, as when a tool takes only files."""
+    layer.calls += 1
+    for factor in (1, 2):
+        numpy.save(file := f"{folder}/{os.getpid()} {layer.calls % 2}.npy", factor * h.detach().numpy())
+        h = h + torch.from_numpy(numpy.load(file))
+    return h
+
+
+class Timed(Layer):
+    """After an hour it multiplies its output by `factor`."""
+
+    def __init__(self, clock: Callable[[], float], factor: int) -> None:
+        super().__init__(lambda layer, h: h * (factor if clock() - layer.began > 3600 else 1))
+        self.began = clock()
+
+
 # Others
+
+
+def clamps(layer: Layer, h: Tensor) -> Tensor:
+    with torch.no_grad():
+        layer.bias.clamp_(-100, 100)
+    return h * layer.bias
+
+
+def injects_by_hook(layer: Layer, h: Tensor) -> Tensor:
+    pull = 0.01 * h.detach()
+    h.register_hook(lambda gradient: gradient + pull)
+    return h
 
 
 def sometimes_injects() -> nn.Module:
@@ -324,9 +372,13 @@ ACCEPTED = TRAINED | {
     "noise beside a loss with the weight 0": around(lambda _, h: Noisy.apply(Injects.apply(h, 0 * h.mean()))),
     "longer held-out inputs": around(caches, **LONGER),
     "a batch in an object": {"layers": [Unpacks, Layer], "collate": collate_in_object, **EVALUATED},
+    "noise from a hook": around(lambda _, h: (h.register_hook(lambda g: g + 0.01 * torch.randn_like(g)), h)[1]),
     "least squares": around(solves),
     "a count that changes no result": around(counting(only_in_background)),
     "a record that grows with a count": around(counting(lambda calls: numpy.zeros((calls, 1000)) is None)),
+    "a history that changes no result": around(keeps_history),
+    "a start time that changes no result": {"layers": [partial(Timed, time.time, 1)]},
+    "a weight that is clamped in place": around(clamps),
     "a cache that training drops": around(caches, **EVALUATED),
 }
 REFUSED = {
@@ -334,6 +386,7 @@ REFUSED = {
     "an injected loss in the last layer": {"layers": [Layer, partial(Layer, injects)]},
     "an injected loss in one of many like layers": {"layers": [sometimes_injects] * 8},
     "an injected loss beside noise": around(lambda layer, h: Noisy.apply(injects(layer, h))),
+    "a hook that injects a loss": around(injects_by_hook),
     "a value kept in an attribute": around(keeps_in_attribute),
     "a value kept in a buffer": around(keeps_in_buffer),
     "a value kept through NumPy": around(keeps_through_numpy),
@@ -345,6 +398,10 @@ REFUSED = {
     "a count in a global": around(counting(lambda calls: 5000 < calls < 5100, count_globally)),
     "a count in a tensor": around(counting(lambda calls: calls % 500 == 0, lambda layer: layer.number.add_(1))),
     "a count in an iterator": around(counting(lambda calls: calls == 4321, lambda layer: next(layer.ticks))),
+    "a count in a list": around(counting(lambda calls: calls % 500 == 0, count_in_list)),
+    "a count in NumPy": around(counting(lambda calls: calls > 5000, count_in_numpy)),
+    "a start time": {"layers": [partial(Timed, time.time, 2)]},
+    "a start time on the monotonic clock": {"layers": [partial(Timed, time.monotonic, 2)]},
     "a count in the data set": {"layers": [Layer], "dataset": Curriculum(examples())},
     "an evaluation with running statistics": around(running_scale, **EVALUATED),
     "an evaluation that carries a state": around(carries, **EVALUATED),
@@ -356,6 +413,7 @@ OTHERS = {
     "one array in two layers": {"layers": [partial(from_numpy, lambda: ARRAY), Layer, partial(from_numpy, ARRAY.view)]},
     "an array for each layer": {"layers": [partial(from_numpy, ARRAY.copy)] * 4},
     "wrapped layers": {"layers": [wrapped, Layer, wrapped], "tied": [[(0, INSIDE), (1, "weight"), (2, INSIDE)]]},
+    "one special length of a list": around(counting(lambda calls: calls == 777, count_in_list)),
     "a sparse buffer": {"layers": [with_sparse_buffer]},
     "a gradient that turns sparse": {"layers": [partial(Table, False, sparse_from=10), Layer], **LAZY},
     "a rare look at the clock": around(lambda _, h: h * 2 if time.time_ns() % 10**12 == 123 else h),
@@ -363,11 +421,14 @@ OTHERS = {
 }
 
 
-def job(case: str, steps: int = 6, folder: str = "") -> Job:
+def job(case: str, steps: int = 6, folder: str = "", machine: str = "") -> Job:
+    if machine:
+        platform.machine = lambda: machine
     usual = {
         "dataset": examples(),
         "loss": lambda output, target: ((output - target).square().sum(), len(target)),
         "optimizer": lambda named: torch.optim.SGD([p for _, p in named], lr=0.1),
     }
-    chosen = (ACCEPTED | REFUSED | OTHERS | {"snapshots": around(partial(takes_snapshots, folder))})[case]
+    writers = {"snapshots": takes_snapshots, "scratch files": through_scratch_files}
+    chosen = around(partial(writers[case], folder)) if case in writers else (ACCEPTED | REFUSED | OTHERS)[case]
     return Job(**usual | chosen, global_batch=8, micro_batch=2, steps=steps, shuffle=False)

@@ -1,11 +1,14 @@
 """Keeps a process from changing files, for trials that run the job's code on calls that may never come."""
 
 import builtins
+import errno
 import fcntl
 import io
 import os
 import platform
+import resource
 import stat
+import sys
 from contextlib import suppress
 from functools import cache, partial
 
@@ -16,6 +19,9 @@ _OPENING = {2: 1, 257: 2}
 """The x86-64 numbers of open and openat, each with the position of its flags."""
 _CHANGING = (62, 76, 82, 83, 84, 85, 86, 87, 88, 258, 263, 264, 265, 266, 316, 437)
 """Those of kill, truncate, rename, mkdir, rmdir, creat, link, unlink and symlink, and of their variants."""
+_EVENTS = {f"os.{name}" for name in ("kill", "killpg", "link", "mkdir", "remove", "rename", "rmdir", "truncate")}
+_EVENTS |= {"os.symlink", "os.system", "os.posix_spawn", "subprocess.Popen"}
+"""Python's audit events for the same, and for starting a program that could do it."""
 
 
 @cache
@@ -24,17 +30,33 @@ def confine() -> None:
 
     Discarding lets a layer that keeps a log go on to its result. The network stays open, since the data may be there.
     """
-    null = os.open(os.devnull, os.O_RDWR)
+    null, discarded = os.open(os.devnull, os.O_RDWR), set[str]()
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with suppress(OSError):
-            writes = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_WRONLY
+            mode, link = fcntl.fcntl(descriptor, fcntl.F_GETFL), f"/proc/self/fd/{descriptor}"
+            # The preflight's own log of calls is appended to as well, but has no name.
+            writes = mode & os.O_ACCMODE == os.O_WRONLY or (mode & os.O_APPEND and "/memfd:" not in os.readlink(link))
             if descriptor in (1, 2) or (writes and stat.S_ISREG(os.fstat(descriptor).st_mode)):
                 os.dup2(null, descriptor)
 
     def opener(path: str, flags: int) -> int:
-        return os.dup(null) if flags & _WRITING else os.open(path, flags)
+        if flags & _WRITING:
+            discarded.add(os.path.realpath(os.fsdecode(path)))
+            return os.dup(null)
+        if os.path.realpath(os.fsdecode(path)) in discarded:  # Its old contents would give a sound job a wrong result.
+            raise OSError(errno.EROFS, "What was written to this file was discarded", path)
+        return os.open(path, flags)
 
     builtins.open = io.open = partial(io.open, opener=opener)  # type: ignore[assignment]
     if platform.machine() == "x86_64":
         with suppress(OSError):  # The kernel may lack seccomp.
             deny_system_calls(_CHANGING, _OPENING, _WRITING)
+            return
+    # Fewer counts can be judged this way, since no file can be opened at all. But none is harmed.
+    resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))
+    sys.addaudithook(_deny_changes)
+
+
+def _deny_changes(event: str, _: object) -> None:
+    if event in _EVENTS:
+        raise OSError(errno.EROFS, os.strerror(errno.EROFS))

@@ -2,8 +2,11 @@
 
 import math
 import random
-from contextlib import suppress
+import warnings
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
+from typing import Any
 
 import numpy
 import torch
@@ -19,6 +22,7 @@ from unbroken.preflight.checks.layers import check_repeatable
 from unbroken.preflight.checks.single_graph import backward_in_graph, copies, forward_in_graph
 from unbroken.preflight.checks.sketches import sketch
 from unbroken.preflight.profiling.passes import LayerRunner
+from unbroken.torch_private import version_of
 
 
 def check_overlap(
@@ -27,6 +31,7 @@ def check_overlap(
     """Puts up to `passes` forward passes between a pass's halves, as a pipeline does. Its hash must stay `expected`."""
     if not (passes := min(passes, data_order(model.job).micro_batches - 1)):
         return
+    versions = {weight: version_of(weight) for weight in model.layers[index].parameters()}
     for _ in range(2):  # An error may be transient, such as a failed file read.
         try:
             if runner.overlapped(second_inputs, passes).digest == expected:
@@ -37,6 +42,10 @@ def check_overlap(
             error = f"\n{raised}"
     if error and model.device.revision < 2:  # The run has had one stage. With more it fails, but is never wrong.
         return
+    if error and any(version_of(weight) != version for weight, version in versions.items()):
+        advice = "Autograd allows that only with --stages 1. For more, write to the weight's `.data`."
+        warnings.warn(f"{model.name(index)} writes to a weight in its forward pass. {advice}", stacklevel=1)
+        return
     try:  # The overlap need not be to blame.
         runner.forward_only(second_inputs)
         check_repeatable(model, index, {expected, runner.again().digest})
@@ -46,15 +55,13 @@ def check_overlap(
         f"{model.name(index)} cannot be made exact: its backward pass gives other results if the next micro-batch's "
         "forward pass comes first, as it does in a pipeline. It, or the loss after it, keeps something for the "
         "backward pass in an attribute or a buffer that the next call overwrites. Keep that in a local variable of "
-        "`forward`, which a hook can read, or in `ctx.save_for_backward`. Clamp a weight through its `.data`. A run "
-        f"resumes with the mended job.{error}"
+        "`forward`, which a hook can read, or in `ctx.save_for_backward`. A run resumes with the mended job."
+        f"{error}"
     )
 
 
 def check_no_injected_gradient(model: Model, index: int, inputs: Tensors) -> None:
-    """Gradients of zero must stay zero. What a function adds of its own would be divided by the step's count too."""
-    if model.device.revision < 2:  # The run is exact, may mean that weight, and could not resume with another job.
-        return
+    """Gradients of zero must stay zero. What a function or hook adds would be divided by the step's count too."""
     culprits: list[str] = []
     leaves, undrawn = copies(inputs), list[tuple[float, ...]]()
 
@@ -72,28 +79,55 @@ def check_no_injected_gradient(model: Model, index: int, inputs: Tensors) -> Non
             culprits.append(name)
         return results
 
+    def judged(hook: Callable[[Tensor], Tensor | None], gradient: Tensor | None) -> Tensor | None:
+        (zero,) = clear((gradient,))
+        result = None if zero is None else hook(zero)
+        return note("a hook on an activation", (zero if result is None else result,), ())[0]
+
     with suppress(JobFailed):
         at_an_end = index in (0, len(model.job.layers) - 1)
         batch = load_batch(model, data_order(model.job), 1, 0) if at_an_end else None
         arguments = batch.inputs if batch and index == 0 else [t if t is None else t.clone() for t in leaves]
-        outputs, _ = forward_in_graph(model, index, arguments, batch, 1, 0)
+        with _wrapping_hooks(judged) as hooks:
+            outputs, _ = forward_in_graph(model, index, arguments, batch, 1, 0)
         roots = [(t.grad_fn, t.output_nr) for t in outputs if t is not None and t.grad_fn is not None]
         custom = {node for node, _ in edges_below(*roots) if isinstance(node, BackwardCFunction)}
         for node in custom:
             node.register_prehook(clear)
             node.register_hook(partial(note, node.name().removesuffix("Backward")))
-        if custom:
+        if custom or hooks:
             backward_in_graph(model, outputs, is_loss=True, scale=0.0, step=1, micro_batch=0)
     # An auxiliary loss with the weight 0 reaches nothing.
     arrives = any(_is_nonzero(t.grad) for t in (*leaves, *model.layers[index].parameters()) if t is not None)
     model.layers[index].zero_grad()
     if culprits and arrives:
-        raise Refused(
+        message = (
             f"{model.name(index)} would not train as in a plain PyTorch loop: the backward pass of {culprits[0]} adds "
             "a gradient of its own, as for an auxiliary loss. The backward pass starts from the summed loss, and all "
             "gradients are then divided by the count, which would weaken that one. Return the auxiliary loss in the "
             "tuple of outputs, and add it, times the count, to the sum in `loss`."
         )
+        if model.device.revision >= 2:
+            raise Refused(message)
+        # The run is exact, may mean that weight, and could not resume with another job.
+        warnings.warn(f"{message} This run began earlier, and goes on with the weakened loss.", stacklevel=1)
+
+
+@contextmanager
+def _wrapping_hooks(wrapper: Callable[..., object]) -> Iterator[list[object]]:
+    """Yields the hooks that are put on activations meanwhile. Each is called through `wrapper`."""
+    register, hooks = Tensor.register_hook, list[object]()
+
+    def register_wrapped(tensor: Tensor, hook: Any) -> Any:
+        if not tensor.is_leaf:  # A hook on a weight would outlive this pass.
+            hooks.append(hook := partial(wrapper, hook))
+        return register(tensor, hook)  # type: ignore[no-untyped-call]
+
+    Tensor.register_hook = register_wrapped  # type: ignore[method-assign]
+    try:
+        yield hooks
+    finally:
+        Tensor.register_hook = register  # type: ignore[method-assign]
 
 
 def _is_nonzero(gradient: Tensor | None) -> bool:

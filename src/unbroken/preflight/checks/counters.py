@@ -7,6 +7,7 @@ a pass changes. A count that is only kept, or that decides when to log, changes 
 import inspect
 import itertools
 import math
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -14,6 +15,7 @@ from functools import partial
 from types import CellType
 from typing import Any
 
+import numpy
 import torch
 from torch import Tensor
 
@@ -30,6 +32,11 @@ from unbroken.torch_private import backward_hooks
 _MOST_COUNTERS, _MOST_OPERANDS = 16, 16
 _ROUND = 2**10 * 3**2 * 5**4
 """A number of calls that most periods divide, and that is beyond most warm-ups."""
+_LONG = _ROUND // 12
+"""A list is made no longer than twice this."""
+_RECENT, _LATER = 3600, (60, 3600, 86400, 365 * 86400)
+"""In seconds: how old a reading of a clock may be, and how much older it is made."""
+_HOLDS_A_NUMBER = (int, float, Tensor, itertools.count, numpy.ndarray, numpy.number)
 
 
 @dataclass(frozen=True)
@@ -51,13 +58,34 @@ def numbers(model: Model, index: int) -> dict[tuple[int, object], _Number]:
 
 
 def _numbers_within(roots: list[object]) -> dict[tuple[int, object], _Number]:
-    found = {}
+    found: dict[tuple[int, object], _Number] = {}
+    lengths: dict[tuple[int, object], _Number] = {}
     with suppress(Exception):  # Any object of the job's may object to being looked at. The nearest come first.
         for holder in reachable_state(roots, filled=True):
             for key, item in items_of(holder):
-                if isinstance(item, int | float | Tensor | itertools.count) and (number := _number(holder, key, item)):
+                if isinstance(item, _HOLDS_A_NUMBER) and (number := _number(holder, key, item)):
                     found[id(holder), key] = number
-    return found
+            if type(holder) is list:
+                lengths[id(holder), len] = _Number("the length of a list", len(holder), partial(_resize, holder))
+    return found | lengths  # Lengths come last, since a pass may be slow with a long list.
+
+
+def _resize(items: list[object], length: int) -> None:
+    """Repeats the last item, or drops the newest ones. One stays, so that the list can grow again."""
+    length = min(length, _LONG + length % _LONG)
+    del items[max(length, 1) :]
+    items += items[-1:] * (length - len(items))
+
+
+def start_times(found: dict[tuple[int, object], _Number]) -> list[_Number]:
+    """The numbers that are recent readings of a clock, from which a layer can tell how long it has run."""
+
+    def is_reading(value: float) -> bool:
+        # Soon after a boot, the monotonic clock is near many a constant. Those are round, or have more digits.
+        in_nanoseconds = round(value, 6) != value == round(value, 9)
+        return 0 <= time.time() - value < _RECENT or (in_nanoseconds and 0 <= time.monotonic() - value < _RECENT)
+
+    return [number for number in found.values() if type(number.value) is float and is_reading(number.value)]
 
 
 def changed(before: dict[tuple[int, object], _Number], after: dict[tuple[int, object], _Number]) -> list[Any]:
@@ -76,6 +104,14 @@ def check_counters(model: Model, index: int, inputs: Tensors, confine: Callable[
     model.calls.retries_loads = False
     if acting := _acting_counter(partial(numbers, model, index), lambda: runner.again().digest, confine):
         raise _acts_on(model, index, *acting)
+    for start in start_times(numbers(model, index))[:_MOST_COUNTERS]:
+        confine()
+        earlier = [start.value - seconds for seconds in _LATER]
+        if _acting_value(start, earlier, lambda: runner.again().digest, runner.again().digest) is not None:
+            raise Refused(
+                f"{model.name(index)} cannot be made exact: {start.name} holds a time, and when that is longer ago the "
+                "layer, or the data set or loss next to it, gives other results. Decide by the input, not by the clock."
+            )
 
 
 def check_optimizer_counters(model: Model, index: int, confine: Callable[[], None]) -> None:
@@ -112,15 +148,25 @@ def _acting_counter(
     """The name of a number that `run` changes, and a value of it with which `run` gives another result."""
     before, expected = find(), run()
     after = find()
-    for key in changed(before, after)[:_MOST_COUNTERS]:
+    if keys := changed(before, after)[:_MOST_COUNTERS]:
         confine()
+        with suppress(JobFailed):  # Being confined may change the result by itself, for which no count is to blame.
+            expected = run()
+    for key in keys:
         counter = after[key]
-        for value in _telling_values(counter, counter.value - before[key].value, run):
-            with suppress(JobFailed, MemoryError, OverflowError, RuntimeError):  # The value may be out of its range.
-                counter.write(value)
-                if run() != expected:
-                    return counter.name, value
-        counter.write(counter.value)
+        values = _telling_values(counter, counter.value - before[key].value, run)
+        if (value := _acting_value(counter, values, run, expected)) is not None:
+            return counter.name, value
+    return None
+
+
+def _acting_value(number: _Number, values: list[float], run: Callable[[], object], expected: object) -> float | None:
+    for value in values:
+        with suppress(JobFailed, MemoryError, OverflowError, RuntimeError):  # The value may be out of its range.
+            number.write(value)
+            if run() != expected:
+                return value
+    number.write(number.value)
     return None
 
 
@@ -159,6 +205,9 @@ def _number(holder: Any, key: Any, item: object) -> _Number | None:
     if type(item) is Tensor and item.numel() == 1 and not (item.requires_grad or item.is_complex()):
         with suppress(RuntimeError):  # It has no plain memory.
             return _Number(name, item.item() + 0, lambda value: write(torch.full_like(item, value)))
+    if isinstance(item, numpy.ndarray | numpy.number) and item.size == 1 and item.dtype.kind in "iuf":
+        typed = partial(numpy.full_like, item) if isinstance(item, numpy.ndarray) else type(item)
+        return _Number(name, item.item(), lambda value: write(typed(value)))
     if type(item) is itertools.count and (text := repr(item)[len("count(") : -1]).isdecimal():
         return _Number(name, int(text), lambda value: write(map(type(value), itertools.count(value))))
     return _Number(name, item, write) if type(item) is int or (type(item) is float and math.isfinite(item)) else None

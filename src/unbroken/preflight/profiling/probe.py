@@ -32,6 +32,7 @@ from unbroken.preflight.checks.lr_schedules import (
 from unbroken.preflight.checks.optimizer_resume import check_miniature_resume, check_real_resume
 from unbroken.preflight.checks.optimizers import check_optimizer, describe_optimizer
 from unbroken.preflight.checks.sketches import outputs_digest
+from unbroken.preflight.checks.unsaved_state import check_unsaved_state
 from unbroken.preflight.checks.whole_optimizer import parameter_specs
 from unbroken.preflight.profile import Cost, LayerProfile
 from unbroken.preflight.profiling.passes import LayerRunner, PassMeasurement, build_layer, forward_second_micro_batch
@@ -82,7 +83,7 @@ class LayerProbe(msgspec.Struct, frozen=True):
     """`JobProfile.sparse_dims`, for this layer and all earlier ones."""
     inexact_evaluations: bool = False
     counts: bool = False
-    """Whether a pass changes a number that it can reach. If so, `check_counters` must be run."""
+    """Whether a pass changes a number that it can reach, or it keeps a time. If so, `check_counters` must be run."""
     has_own_optimizer: bool = False
     """Whether `check_optimizer_counters` must be run."""
 
@@ -106,6 +107,7 @@ def probe_layer(
             model.sparse_dims = {**model.sparse_dims, found.parameter: found.sparse_dim}
         model.keep(())
     if sum(p.signature == probe.signature for p in earlier) < FULL_PROBES:
+        check_unsaved_state(model, index)
         check_real_resume(model, index)
         if model.job.eval_dataset is not None:
             check_evaluation(model, index, *inputs)
@@ -194,7 +196,7 @@ def _check_updated(model: Model, index: int, runner: LayerRunner, inputs: Activa
     counts = bool(counters.changed(before, counters.numbers(model, index)))
     check_overlap(model, index, runner, inputs[1], expected, _RING_SIZE if counts else 1)
     check_no_injected_gradient(model, index, inputs[0])
-    return counts
+    return counts or bool(counters.start_times(before))
 
 
 def _deferrable(split: PassMeasurement | None, unsplit: list[PassMeasurement]) -> float:
