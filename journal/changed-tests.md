@@ -785,3 +785,7 @@ the same assertions. The expected failure that uses it is renamed, and a new tes
 
 `_newest_listed`, the planted bug of `test_trusting_the_store_is_caught`, takes the new second argument of the function that it replaces.
 `test_a_server_that_answers_only_reads_is_called_full_and_not_silent` now requires `NoRoom`, a kind of `StoreError`.
+
+## An optimizer that counts for the spot checks
+
+`Forgetful` in `tests/jobs/late.py` counted by the length of a list, which the preflight now finds. It counts by the size of a set, so that only a spot check can. It acts at the same update, and the assertions are the same.

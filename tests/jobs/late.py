@@ -68,14 +68,14 @@ class Mixer(nn.Linear):
         return y
 
 
-UPDATES: dict[torch.optim.Optimizer, list[None]] = {}
+UPDATES: dict[torch.optim.Optimizer, set[int]] = {}
 
 
 class Forgetful(torch.optim.SGD):
-    """It counts its updates by the length of a global list, which no checkpoint has."""
+    """It counts its updates by the size of a global set, which no checkpoint has and no trial changes."""
 
     def step(self) -> None:
-        UPDATES.setdefault(self, []).append(None)
+        UPDATES.setdefault(self, set()).add(len(UPDATES[self]))
         for parameter in self.param_groups[0]["params"] if len(UPDATES[self]) > 120 else ():
             parameter.grad.mul_(0.5)
         super().step()
