@@ -789,3 +789,4 @@ the same assertions. The expected failure that uses it is renamed, and a new tes
 ## An optimizer that counts for the spot checks
 
 `Forgetful` in `tests/jobs/late.py` counted by the length of a list, which the preflight now finds. It counts by the size of a set, so that only a spot check can. It acts at the same update, and the assertions are the same.
+`tests/agent/test_data_check.py::test_a_dictionary_in_a_batch_may_note_which_process_loaded_it`, an expected failure, used two made-up numbers for process ids. `test_a_batch_may_note_which_process_loaded_it` replaces it with what `os.getpid` returns, and passes. The case of a value that cannot be recognised is still expected to fail, as `test_a_dictionary_in_a_batch_may_have_any_mark_of_its_process`.

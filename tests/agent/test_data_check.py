@@ -1,5 +1,7 @@
 """A starting host compares every rate, and every batch that it has time for, with the run's. It says what it skips."""
 
+import os
+import socket
 import threading
 import time
 from collections.abc import Callable
@@ -313,10 +315,33 @@ def test_an_object_in_a_batch_may_note_which_process_loaded_it(store: Store) -> 
         start(store, in_objects(X, partial(Graph, source=process)))
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/process-id-outside-an-object.md")
-def test_a_dictionary_in_a_batch_may_note_which_process_loaded_it(store: Store) -> None:
-    start(store, in_objects(X, lambda x: {"features": x, "process": 1001}))
-    start(store, in_objects(X, lambda x: {"features": x, "process": 1002}))
+SIGNED: dict[str, Callable[[Tensor], object]] = {
+    "dictionary": lambda x: {"features": x, "process": os.getpid()},
+    "tuple": lambda x: (x, len(x), os.getpid()),
+    "list": lambda x: {"features": x, "hosts": [socket.gethostname()] * len(x)},
+    "text": lambda x: (x, f"loaded by {socket.gethostname()}:{os.getpid()}"),
+    "tensor": lambda x: (x, torch.full((len(x),), os.getpid())),
+    "seconds": lambda x: (x, int(time.time())),
+}
+
+
+@pytest.mark.parametrize("kind", SIGNED)
+def test_a_batch_may_note_which_process_loaded_it(store: Store, monkeypatch: pytest.MonkeyPatch, kind: str) -> None:
+    for host in (1, 2):
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "getpid", partial(int, 1000 + host))
+            patch.setattr(socket, "gethostname", partial(str, f"host{host}"))
+            patch.setattr(time, "time", partial(float, 2e9 + 1000 * host))
+            (warning,) = start(store, in_objects(X, SIGNED[kind]))
+        assert "Not compared between hosts or at a resume: batch[0][" in warning
+    with pytest.raises(Refused, match="the batch of step 2 is not"):
+        start(store, in_objects(edited(30).tensors[1], SIGNED[kind]))
+
+
+def test_other_constants_in_a_dictionary_are_compared(store: Store) -> None:
+    assert start(store, in_objects(X, lambda x: {"features": x, "scale": 2.5})) == []
+    with pytest.raises(Refused, match="the batch of step 1 is not"):
+        start(store, in_objects(X, lambda x: {"features": x, "scale": 3.5}))
 
 
 NOTES: dict[str, Callable[[int], object]] = {
@@ -344,6 +369,8 @@ LABELS: dict[str, Callable[[int], object]] = {
     "periodic": lambda index: index % 2 + 2,
     "sorted": lambda index: index // 1000 + 2,
     "rare": lambda _: 0,
+    "weight": lambda _: 0.5,
+    "ignored": lambda _: -100,
 }
 
 
@@ -356,3 +383,26 @@ def test_a_label_is_not_taken_for_a_note(store: Store, kind: str) -> None:
     assert start(store, job(LABELS[kind])) == []
     with pytest.raises(Refused, match="the batch of step 2 is not"):
         start(store, job(lambda index: LABELS[kind](index) if index != 30 else LABELS[kind](index) * 2 or 1))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/rare-label-taken-for-a-note.md")
+@pytest.mark.parametrize("label", [lambda n: n, lambda n: (n, time.perf_counter_ns())], ids=["constant", "with a time"])
+def test_an_edit_of_a_label_that_looks_like_a_note_is_refused(store: Store, label: Callable[[int], object]) -> None:
+    def job(odd: int) -> Job:
+        dataset = Hooked(lambda index, x: Graph(x, label(2 + (index == odd))))
+        return replace(JOB, dataset=dataset, collate=lambda rows: tuple(zip(*rows, strict=True)), steps=2)
+
+    start(store, job(-1))
+    with pytest.raises(Refused):
+        start(store, job(30))
+
+
+def test_a_history_that_hashed_the_name_of_the_host_still_matches_on_that_host(store: Store) -> None:
+    train(store, job := in_objects(X, SIGNED["list"]), 3, Hashed.BATCH_WITHOUT_OBJECTS)
+    start(store, job, 3)
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/other-mark-of-a-process-in-a-batch.md")
+def test_a_dictionary_in_a_batch_may_have_any_mark_of_its_process(store: Store) -> None:
+    start(store, in_objects(X, lambda x: {"features": x, "session": "3f9a"}))
+    start(store, in_objects(X, lambda x: {"features": x, "session": "c07e"}))

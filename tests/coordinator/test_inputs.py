@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.simulation.test_findings import CoordinatorHarness, _state
+from tests.simulation.test_findings import CoordinatorHarness, _checkpoint, _state
 from tests.support.harness import JOBS, Command, sets, unbroken
 from unbroken import events
 from unbroken.comm import messages as m
@@ -170,3 +170,28 @@ def test_a_host_does_not_win_a_dispute_by_surviving_the_other(second_read: int, 
             harness.say(worker, Vote(stats, 1.0), _state(3, held[worker]))
     assert bool(harness.machine.log.decisions) == is_applied
     assert isinstance(harness.machine.ended, events.Failed) != is_applied
+
+
+def test_a_settled_dispute_does_not_stop_a_survivor_that_computes_the_step_again() -> None:
+    """Host b's first read is a bad one. After the step b dies, and a must go back to the checkpoint before it."""
+    harness, pipeline = CoordinatorHarness(), {"a-0-0": "0", "b-0-0": "1"}
+    for held, reads in ((pipeline, (1, 2)), (pipeline, (1, 1)), ({"a-0-0": "0", "a-1-0": "1"}, (1, 1))):
+        if harness.machine.log.decisions:
+            harness.machine.closed(["b-0-0"])
+            for worker in ("a-1-0", "a-0-0", "a-1-0"):  # The newcomer is called in, and answers again.
+                harness.arrive(worker, m.StateHashes())
+            harness.machine.found(_checkpoint(3))
+        else:
+            for worker in held:
+                harness.arrive(worker, _state(3, *"01"), last_workers=list(held))
+        assign = harness.machine.command
+        assert isinstance(assign, m.Assign) and assign.step == 3
+        stages = {worker: str(assign.layout.stage_of(worker)) for worker in held}
+        for worker, stage in stages.items():
+            harness.say(worker, m.Done(), _state(3, stage))
+        harness.machine.found(_checkpoint(3))  # A restore ends with another look at the store.
+        assert isinstance(harness.machine.command, m.Work)
+        for (worker, stage), read in zip(stages.items(), reads, strict=True):
+            stats = StepStats({}, {}, {stage: 1.0}, True, True, None, batches=((0, read),))
+            harness.say(worker, Vote(stats, 1.0), _state(3, stage))
+    assert harness.machine.ended is None

@@ -179,6 +179,7 @@ class CommitProtocol:
         assert votes.keys() == self.round.members
         if difference := self._input_difference():
             return self._inputs_differ(difference)
+        self._disputes.settle(self.state.step + 1)
         if not self._checksums_balance():
             return self._recompute(_CHANGED_ON_THE_WAY)
         if self.balancer.observe(votes):

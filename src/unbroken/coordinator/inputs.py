@@ -56,6 +56,11 @@ class Disputes:
             self._subjects[difference.subject] = difference
         return is_new
 
+    def settle(self, step: int) -> None:
+        """The workers agree on `step`. What they had before must not count if a restore brings it round again."""
+        if step == self._step:
+            self._subjects = {subject: found._replace(values=[]) for subject, found in self._subjects.items()}
+
     def unsettled(self, step: int, votes: Mapping[str, Vote]) -> Difference | None:
         """A difference that is gone only because one host is left, which still has what no other host had."""
         if step != self._step or len(hosts := {*map(host_of, votes)}) > 1:

@@ -13,6 +13,7 @@ from torch import Tensor, nn
 from unbroken.device.host import tensor_digest
 from unbroken.numerics.data_order import Hashed
 from unbroken.numerics.digests import combine, digest, keyed
+from unbroken.numerics.signatures import unsigned
 
 _MAX_OBJECT_BYTES = 256 << 20
 """Objects that hold more than this in one micro-batch refer to the whole data set, or the like, and are not hashed."""
@@ -30,7 +31,7 @@ class BatchHasher:
 
     def __init__(self, hashed: Hashed = Hashed.BATCH, notes: tuple[str, ...] = ()) -> None:
         self.hashed, self.notes = hashed, notes
-        """The `Attributes` that are left out, since they may tell of the process and not of the examples."""
+        """The `Attributes` and `signed_places` that are left out: they may tell of the process, not of the examples."""
         self.opaque: set[str] = set()
         """The types met so far whose contents could not be read."""
 
@@ -40,7 +41,7 @@ class BatchHasher:
             return 0
         hash_of = _Shallow() if self.hashed == Hashed.BATCH_WITHOUT_OBJECTS else _Deep(self.opaque, self.notes)
         try:
-            return keyed(*key, hash_of(examples if self.hashed == Hashed.EXAMPLES else collated))
+            return keyed(*key, hash_of(examples if self.hashed == Hashed.EXAMPLES else unsigned(collated, self.notes)))
         except _UNHASHABLE:
             return 0
 

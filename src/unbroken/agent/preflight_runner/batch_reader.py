@@ -1,6 +1,7 @@
 """Loads and hashes batches as the workers do, for data_check.py."""
 
 import math
+import re
 import signal
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -15,6 +16,7 @@ from unbroken.numerics.batches import Batch, data_order, held_out, load_batch, l
 from unbroken.numerics.data_order import Hashed
 from unbroken.numerics.digests import keyed
 from unbroken.numerics.model import empty_model
+from unbroken.numerics.signatures import signed_places
 from unbroken.numerics.step_result import data_hash
 
 _TRIAL_BATCHES, _TRIAL_SECONDS = 32, 0.25
@@ -23,8 +25,8 @@ _KINDS = Hashed.BATCH, Hashed.EXAMPLES, Hashed.BATCH_WITHOUT_OBJECTS
 """From the most to the least that can be hashed."""
 _NOTE_BATCHES, _NOTE_SECONDS = range(8, 256), 2.0
 """The least and the most micro-batches in which a note must have one value, and the time for those beyond the least."""
-_DEFAULTS = {"0", "-1", "0.0", "1.0", "''", "False", "True"}
-"""An attribute that has such a value in every sample is more likely data with rare exceptions than a note."""
+_DEFAULT = re.compile(r"0|-\d{1,3}|-?\d{1,3}\.\d{1,3}|''|False|True")
+"""No process id or time looks like this. A constant that does is more likely a label or weight with rare exceptions."""
 
 
 class Unreadable(Exception):
@@ -40,6 +42,8 @@ class _EveryHasher(BatchHasher):
 class _AttributeFinder(BatchHasher):
     def __call__(self, examples: object, collated: object, *key: int | str) -> int:
         self.attributes = attributes_of(examples) | attributes_of(collated)
+        with suppress(RuntimeError):  # A list that contains itself, say.
+            self.attributes |= {place: ["signed"] for place in signed_places(collated)}
         return 0
 
 
@@ -89,7 +93,7 @@ class BatchReader:
         """The attributes that do not depend on the example: they have one value for all, or a new one in each load."""
         if not (first := self._attributes(1, 0)):
             return ()
-        constant = {name for name, values in first.items() if len({*values}) == 1 and values[0] not in _DEFAULTS}
+        constant = {name for name in first if len({*first[name]}) == 1 and not _DEFAULT.fullmatch(first[name][0])}
         steps, end = -(-self._order.size // self._order.global_batch), self.now() + _NOTE_SECONDS
         for number in range(_NOTE_BATCHES.stop):
             if not constant or (number >= _NOTE_BATCHES.start and self.now() > end):
@@ -99,7 +103,8 @@ class BatchReader:
             if (found := self._attributes(step + 1, micro_batch)) is not None:
                 constant = {name for name in constant if {*found.get(name, ())} == {first[name][0]}}
         again = self._attributes(1, 0) or first  # Last, so that it shows a clock that has ticked meanwhile.
-        return tuple(sorted(constant | {name for name in first if again.get(name) != first[name]}))
+        changed = {name for name in first if again.get(name, first[name]) != first[name]}
+        return tuple(sorted(constant | changed))
 
     def stable_hashing(self) -> Hashed:
         """The most that can be hashed of this job's batches. Bytes that vary by themselves would look like an edit."""
@@ -114,11 +119,13 @@ class BatchReader:
 
     @contextmanager
     def hashing(self, hashed: Hashed) -> Iterator[None]:
-        usual, self.hasher.hashed = self.hasher.hashed, hashed
+        """Hashes as the run may have before it chose what to hash, and so leaves out no notes."""
+        usual = self.hasher.hashed, self.hasher.notes
+        self.hasher.hashed, self.hasher.notes = hashed, ()
         try:
             yield
         finally:
-            self.hasher.hashed = usual
+            self.hasher.hashed, self.hasher.notes = usual
 
     @contextmanager
     def within(self, timeout: float) -> Iterator[None]:

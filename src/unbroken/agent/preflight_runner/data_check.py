@@ -102,7 +102,7 @@ class InputCheck:
         if hashing.notes:
             self.warn(
                 f"Not compared between hosts or at a resume: {', '.join(hashing.notes)}. Like a process id or a time, "
-                "each was the same in all examples tried, or changed from load to load. If it is data, use a tensor."
+                "each did not depend on the examples that were tried. If it is data, use a tensor."
             )
         if hashing.hashed in _LESS_THAN_THE_BATCH:
             self.warn(
