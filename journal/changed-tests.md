@@ -790,3 +790,7 @@ the same assertions. The expected failure that uses it is renamed, and a new tes
 
 `Forgetful` in `tests/jobs/late.py` counted by the length of a list, which the preflight now finds. It counts by the size of a set, so that only a spot check can. It acts at the same update, and the assertions are the same.
 `tests/agent/test_data_check.py::test_a_dictionary_in_a_batch_may_note_which_process_loaded_it`, an expected failure, used two made-up numbers for process ids. `test_a_batch_may_note_which_process_loaded_it` replaces it with what `os.getpid` returns, and passes. The case of a value that cannot be recognised is still expected to fail, as `test_a_dictionary_in_a_batch_may_have_any_mark_of_its_process`.
+## Rates beyond the table
+
+`test_rates_beyond_the_table_may_not_change` was an expected failure. It recorded the table's hash, and resumed with a table made without regard to the checkpoint. It now records what a worker votes, and resumes with the table that a host
+makes for that checkpoint. It still requires the refusal, and also that the unchanged job resumes without a warning. A new case with a scheduler is expected to fail.

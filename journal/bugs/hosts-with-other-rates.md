@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
 
 **Test.** `tests/coordinator/test_inputs.py::test_stages_with_other_targets_or_other_rates_are_told_apart`, `tests/coordinator/test_inputs.py::test_a_host_with_another_schedule_is_refused_long_before_the_rates_part`
 
-**Cost.** The preflight computes every step's rates, for up to 2^20 steps or 10 s. Beyond that the run warns, and hosts compare only `learning_rate`. If two hosts that differ start at the same moment, the run stops at the step where they part.
+**Cost.** The preflight computes every step's rates, for up to 2^20 steps or 10 s past the newest checkpoint. [Beyond that](rates-beyond-the-table.md), hosts compare only `learning_rate`. If two hosts that differ start at the same moment, the run stops at the step where they part.

@@ -4,7 +4,7 @@ import os
 import socket
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from datetime import datetime
 from functools import partial
@@ -31,7 +31,9 @@ from unbroken.numerics.batch_hashes import BatchHasher
 from unbroken.numerics.data_order import Hashed
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.rate_hashes import RateHashes
+from unbroken.numerics.step import Step
 from unbroken.preflight.checks import all_rates
+from unbroken.preflight.profiling.probe import probe_layer
 
 X = torch.randn(2000, 2, generator=torch.Generator().manual_seed(0))
 JOB = Job(
@@ -302,12 +304,51 @@ def test_an_edit_of_data_that_is_too_slow_to_hash_is_refused(
         start(store, replace(job, **{field: edited(1234)}))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/rates-beyond-the-table.md")
-def test_rates_beyond_the_table_may_not_change(store: Store, monkeypatch: pytest.MonkeyPatch) -> None:
+def rates_at_resume(job: Job, saved_step: int) -> RateHashes:
+    model = empty_model(job)
+    model.saved_step = saved_step
+    probe, _ = probe_layer(model, 0, ((), ()), ())
+    schedules = [b"".join(all_rates.learning_rate_hashes(model))] if job.learning_rate else probe.schedules.values()
+    return all_rates.running_hashes(list(schedules), ())
+
+
+def voted_rates(job: Job, table: RateHashes, steps: Iterable[int]) -> list[int]:
+    model = empty_model(job)
+    model.rates = table
+    return [Step(model, [], step).stats().rates for step in steps]
+
+
+def test_a_worker_carries_the_hash_beyond_its_table_until_it_misses_a_step() -> None:
+    job = replace(JOB, learning_rate=lambda step: 0.01 / (step + 1))
+    whole, table = rates_of(job), rates_of(replace(job, steps=10))
+    steps = [*range(9, 20), *range(10, 30), 15, 30]
+    assert voted_rates(job, table, [*steps, 32, 33]) == [*map(whole.after, steps), 0, 0]
+
+
+@pytest.mark.parametrize(
+    "scheduler",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="journal/bugs/rates-beyond-the-table.md"))],
+)
+def test_rates_beyond_the_table_may_not_change(store: Store, monkeypatch: pytest.MonkeyPatch, scheduler: bool) -> None:
     monkeypatch.setattr(all_rates, "_MAX_STEPS", 1000)
-    record(store, stepped(1020, rates=rates_of(decays(1010, False)).after(1020)))
+    job = decays(1010, scheduler)
+    record(store, stepped(1020, rates=voted_rates(job, rates_of(job), range(1, 1021))[-1]))
     with pytest.raises(Refused):
-        InputCheck(store, 1020, print).check_rates(rates_of(decays(1011, False)), live=False)
+        InputCheck(store, 1020, print).check_rates(rates_at_resume(decays(1011, scheduler), 1020), live=False)
+    InputCheck(store, 1020, pytest.fail).check_rates(rates_at_resume(job, 1020), live=False)
+
+
+@pytest.mark.parametrize("scheduler", [False, True])
+def test_a_host_with_no_time_hashes_the_saved_steps_and_no_more(
+    store: Store, monkeypatch: pytest.MonkeyPatch, scheduler: bool
+) -> None:
+    record(store, stepped(1020, rates=rates_of(decays(1010, scheduler)).after(1020)))
+    monkeypatch.setattr(all_rates, "SECONDS", 0)
+    check, same = InputCheck(store, 1020, pytest.fail), rates_at_resume(decays(1010, scheduler, steps=10**9), 1020)
+    check.check_rates(same, live=False)
+    assert not same.after(2000)
+    with pytest.raises(Refused, match="the learning rates up to step 1020"):
+        check.check_rates(rates_at_resume(decays(1011, scheduler, steps=10**9), 1020), live=False)
 
 
 def test_an_object_in_a_batch_may_note_which_process_loaded_it(store: Store) -> None:

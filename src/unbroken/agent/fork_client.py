@@ -39,6 +39,7 @@ class PreflightRole(msgspec.Struct, frozen=True, tag="ub-preflight"):
     """Profiles and checks the job, and answers with an `Answer[PreflightResult]`."""
 
     settings: Settings
+    saved_step: int = 0  # The rates are hashed at least as far as this.
 
 
 class DataCheckRole(msgspec.Struct, frozen=True, tag="ub-data-check"):

@@ -99,9 +99,9 @@ def run_role(role: Role, agent: socket.socket, descriptors: list[int]) -> None:
         ignore_sigterm()
         let_forks_be_terminated()
     match role:
-        case fork_client.PreflightRole(settings):
+        case fork_client.PreflightRole(settings, saved_step):
             try:
-                result = Answer(preflight(settings.job, _call_timeout(settings), settings.memory))
+                result = Answer(preflight(settings.job, _call_timeout(settings), settings.memory, saved_step))
             except UnbrokenError as error:
                 result = Answer(error=(error.status, str(error)))
             with open(descriptors[0], "wb") as answer:

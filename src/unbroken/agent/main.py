@@ -47,7 +47,8 @@ from unbroken.comm.sockets import Keys, Network
 from unbroken.comm.system import set_urgent
 from unbroken.coordinator.election import Candidacy, Election
 from unbroken.coordinator.registration import Registered, Registration
-from unbroken.errors import Refused, WentBack
+from unbroken.errors import Damaged, Refused, WentBack
+from unbroken.numerics.job_file import JobFile
 from unbroken.plan.planner import Planner
 from unbroken.preflight.fingerprint import BitsIdentity, PreflightResult
 from unbroken.preflight.profile import JobProfile
@@ -78,9 +79,11 @@ def run_agent(
         feed = EventFeed(store, show)
         stack.callback(feed.close, partial(signals.has_waited, settings.stop_timeout))
         # Check the job, then the run directory.
+        saved = 0
         with suppress(StoreError):
             settings = replace(settings, job=with_run_revision(settings.job, store))
-        preflight = checks.preflight_job(fork_client, settings)
+            saved = _saved_step(store)
+        preflight = checks.preflight_job(fork_client, settings, saved)
         sources = read_sources(preflight)
         Planner(preflight.profile, settings.layout_config).check(settings.memory)
         retry = partial(checks.retry_until_available, deadline=settings.deadline, warn=feed.warn)
@@ -90,10 +93,14 @@ def run_agent(
             retry(lambda: checks.require_registered_run(store, registration, settings))
         if not local and retry(lambda: checks.is_unmounted(store, etcd, token, settings)):
             retry(lambda: checks.require_run(store, settings.directory))
-        if (file := retry(lambda: with_run_revision(settings.job, store))) != settings.job:  # The store came late.
+        file, lacks_rates = retry(lambda: with_run_revision(settings.job, store)), False
+        if not saved and (saved := retry(lambda: _saved_step(store))):
+            lacks_rates = not preflight.rates.after(min(saved, preflight.profile.steps))
+        if file != settings.job or lacks_rates:  # The store came late.
             settings = replace(settings, job=file)
-            preflight = checks.preflight_job(fork_client, settings)
-        settings, preflight = _as_the_run_began(settings, preflight, retry(lambda: read_bits(store)), fork_client)
+            preflight = checks.preflight_job(fork_client, settings, saved)
+        bits = retry(lambda: read_bits(store))
+        settings, preflight = _as_the_run_began(settings, preflight, bits, fork_client, saved)
         checker = CheckerRole(settings, preflight, sources)
         flag = settings.from_save
         if not retry(lambda: going_back.is_due(store, flag, settings.timeline)):
@@ -208,12 +215,19 @@ def _candidacy(
     )
 
 
+def _saved_step(store: Store) -> int:
+    with suppress(Damaged):  # The checks that follow the preflight report that.
+        return max(catalog.saved_steps(store), default=0)
+    return 0
+
+
 def _as_the_run_began(
-    settings: Settings, preflight: PreflightResult, bits: BitsIdentity | None, fork_client: ForkClient
+    settings: Settings, preflight: PreflightResult, bits: BitsIdentity | None, fork_client: ForkClient, saved: int
 ) -> tuple[Settings, PreflightResult]:
-    file, preflight = with_early_revision(
-        settings.job, preflight, bits, lambda file: checks.preflight_job(fork_client, replace(settings, job=file))
-    )
+    def again(file: JobFile) -> PreflightResult:
+        return checks.preflight_job(fork_client, replace(settings, job=file), saved)
+
+    file, preflight = with_early_revision(settings.job, preflight, bits, again)
     return replace(settings, job=file), preflight
 
 

@@ -44,9 +44,9 @@ def memory_share(workers: int) -> int:
     return int(0.85 * min([total / max(workers, 1), *(limit for limit in limits if limit > 0)]))
 
 
-def preflight_job(fork_client: ForkClient, settings: Settings) -> PreflightResult:
+def preflight_job(fork_client: ForkClient, settings: Settings, saved_step: int = 0) -> PreflightResult:
     """Runs the preflight in a child process, and raises the error that stopped it, if any."""
-    if not (data := fork_client.run(PreflightRole(settings))):
+    if not (data := fork_client.run(PreflightRole(settings, saved_step))):
         raise Refused(f"The job file {settings.job.path} ended its process while it was loaded.")
     return msgspec.msgpack.decode(data, type=Answer[PreflightResult]).result()
 

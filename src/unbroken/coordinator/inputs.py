@@ -93,8 +93,9 @@ def input_difference(step: int, votes: Mapping[str, Vote], order: DataOrder) -> 
 
 def describe_unhashed_rates(step: int) -> str:
     return (
-        f"The job's schedule is too long, or too slow, to be computed ahead as far as step {step}. From here on, a "
-        "resume compares only samples of the learning rates, and so do hosts if the job has an lr_scheduler."
+        f"The job's schedule is too long, or too slow, to be computed ahead as far as step {step}. Until a host "
+        "starts and computes more, a resume compares only samples of the learning rates, and so do hosts if the job "
+        "has an lr_scheduler."
     )
 
 

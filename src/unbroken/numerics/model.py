@@ -20,7 +20,7 @@ from unbroken.numerics.names import BUILDING, layer_name
 from unbroken.numerics.names import describe_state as describe_state
 from unbroken.numerics.optimizer_state import is_stock
 from unbroken.numerics.planned_optimizer import NO_PARAMETERS, plan_of
-from unbroken.numerics.rate_hashes import RateHashes
+from unbroken.numerics.rate_hashes import CarriedRates, RateHashes
 from unbroken.numerics.scheduler_state import SchedulerState
 from unbroken.numerics.state import State
 from unbroken.torch_private import is_persistent
@@ -53,6 +53,9 @@ class Model:
         """Whether new memory is zeroed while a batch is loaded, so that uninitialised padding is alike everywhere."""
         self.rates = RateHashes()
         """From the preflight, for the steps' records."""
+        self.carried_rates = CarriedRates()
+        self.saved_step = 0
+        """For the preflight: the run's newest checkpoint, up to which it must hash every rate."""
         self.sparse_dims: Mapping[str, int] = {}
         """`JobProfile.sparse_dims`. Set it before building a layer whose gradients will be summed."""
         self.evaluated_at: dict[int, int] = {}

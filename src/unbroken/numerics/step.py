@@ -180,7 +180,8 @@ class Step:
         fits = all(fixed_point.fits(view.scale, view.amax) for view in views)
         norms = {name: math.hypot(*(view.norm for view in self.views_of(name))) for name in self._model.layer_states}
         cause = self._first_non_finite(losses, finite)
-        inputs = tuple(self._batch_hashes), self._rate, self._model.rates.after(self.number)
+        rates = self._model.carried_rates.after(self._model.rates, self.number, self._rate)
+        inputs = tuple(self._batch_hashes), self._rate, rates
         return StepStats(losses, self.examples, norms, fits, finite, cause, self.beyond_range(), *inputs)
 
     def beyond_range(self) -> str:

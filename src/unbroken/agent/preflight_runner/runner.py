@@ -59,14 +59,15 @@ class _Probed(msgspec.Struct, frozen=True):
     code: frozenset[Block]  # Empty if an earlier layer was of the same kind.
 
 
-def preflight(file: JobFile, call_timeout: float, memory: int) -> PreflightResult:
+def preflight(file: JobFile, call_timeout: float, memory: int, saved_step: int = 0) -> PreflightResult:
     """Profiles and checks a job. `call_timeout` is in seconds, and `memory` is one worker's limit in bytes."""
-    return _preflight(open_job(file, threads=False), file, call_timeout, memory)
+    return _preflight(open_job(file, threads=False), file, call_timeout, memory, saved_step)
 
 
-def _preflight(job: Job, file: JobFile, call_timeout: float, memory: int) -> PreflightResult:
+def _preflight(job: Job, file: JobFile, call_timeout: float, memory: int, saved_step: int) -> PreflightResult:
     log, threads = CallLog(), file.arithmetic.threads
     model = empty_model(job, log.announce)
+    model.saved_step = saved_step
     check_no_modes()
     loaded = psutil.Process().memory_info()
     loop_check = PlainLoopCheck(empty_model(model.job), threads, call_timeout, 2 * memory + _RESERVED_BYTES)
@@ -92,7 +93,7 @@ def _preflight(job: Job, file: JobFile, call_timeout: float, memory: int) -> Pre
     whole_model = plan_of(job).whole_model or _check_whole_optimizer(job, probes, threads, call_timeout)
     if whole_model != plan_of(job).whole_model:  # The probes had other optimizers than the run will have.
         log.close()
-        return _preflight(with_plan(job, OptimizerPlan(whole_model)), file, call_timeout, memory)
+        return _preflight(with_plan(job, OptimizerPlan(whole_model)), file, call_timeout, memory, saved_step)
     (kernels,) = in_child(lambda: "PyTorch", lambda: [model.device.probe_kernels()], Any, threads, call_timeout, log)
     examples = _hash_examples(model, threads, log)
     plain = loop_check.compare(layer_groups(model.job, probes, room))
@@ -205,7 +206,9 @@ def _hash_rates(model: Model, probes: list[LayerProbe], threads: int) -> RateHas
     """A hang or crash in `learning_rate` ends the table, and is left for its step to report."""
     schedules = [schedule for probe in probes for schedule in probe.schedules.values()]
     if model.job.learning_rate is not None:
-        blocks, compute = list[bytes](), partial(all_rates.learning_rate_hashes, empty_model(model.job))
+        unlogged = empty_model(model.job)
+        unlogged.saved_step = model.saved_step
+        blocks, compute = list[bytes](), partial(all_rates.learning_rate_hashes, unlogged)
         with suppress(JobFailed):
             blocks.extend(in_child(lambda: "learning_rate", compute, bytes, threads, all_rates.SECONDS))
         schedules = [b"".join(blocks)]

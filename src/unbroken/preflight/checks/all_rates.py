@@ -19,7 +19,9 @@ from unbroken.preflight.checks.optimizers import miniature
 
 SECONDS = 10.0
 _MAX_STEPS = 1 << 20
-"""A table ends after this many steps, or after `SECONDS` of computing. A run warns when it passes the end."""
+"""A table has the steps that are saved. It then ends after this many more, or after `SECONDS` of computing."""
+_LONGEST = 1 << 23
+"""A longer table would not fit into its file in the store."""
 _BLOCK = 256
 """Steps per call into the job's code. Seeding each step by itself would take longer than the rates do."""
 _HASH = numpy.dtype("<u4")
@@ -80,10 +82,16 @@ def _settings(group: Mapping[str, Any]) -> list[object]:
 
 
 def _blocks(model: Model) -> Iterator[range]:
-    steps, end = min(model.job.steps, _MAX_STEPS), time.monotonic() + SECONDS
+    def now() -> float:  # It stands while this thread waits for a core.
+        return time.monotonic() - model.device.preempted_seconds()
+
+    steps, end = min(model.job.steps, model.saved_step + _MAX_STEPS, _LONGEST), now() + SECONDS
     for start in range(0, steps, _BLOCK):
-        if time.monotonic() < end:
-            yield range(start, min(start + _BLOCK, steps))
+        if start >= model.saved_step and now() >= end:
+            return
+        yield range(start, min(start + _BLOCK, steps))
+        if start < model.saved_step:
+            end = now() + SECONDS
 
 
 def _hashes(rates: Sequence[float]) -> bytes:
