@@ -181,6 +181,6 @@ def test_an_early_run_is_refused_if_its_extra_state_changes(monkeypatch: Any) ->
         planned(load("extras", forms="dict"))
 
 
-@pytest.mark.xfail(reason="It is a known issue: journal/bugs/optimizer-counts-out-of-reach.md.")
+@pytest.mark.xfail(reason="It is a known issue: journal/bugs/optimizer-counts-out-of-reach.md.", strict=True)
 def test_a_count_by_the_size_of_a_global_set_is_refused_at_the_start() -> None:
     assert outcomes(JOBS / "late.py", {"": {"trap": "optimizer"}})[""][0] == 2

@@ -17,7 +17,8 @@ REASONS = {
     "an injected loss": r"layer [15] \(Layer\) .* Injects adds a gradient of its own.*tuple of outputs",
     "a hook": r"layer 1 \(Layer\) .* a hook on an activation adds a gradient of its own",
     "a value kept": r"layer 1 \(Layer\) .* if the next micro-batch's forward pass comes first.*local variable",
-    "a count": r"layer \d \(Layer\) .* changes (calls|CALLS|number|ticks|kept|the length of .*), and when that is",
+    "a count": r"layer \d \(Layer\) .* each call changes (calls|CALLS|number|ticks|kept|the length of a list), "
+    "and when that is",
     "a start time": r"layer 0 \(Timed\) .* began holds a time",
     "an evaluation with running": r"layer 1 \(Layer\) .* depends on earlier training passes",
     "an evaluation that carries": r"layer 1 \(Layer\) .* depends on earlier micro-batches",

@@ -21,6 +21,7 @@ from unbroken.numerics.samples import PassSample, Sampler, chosen_micro_batch
 from unbroken.numerics.step import Step
 from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
 from unbroken.preflight.spot_checks.recompute import Recomputer
+from unbroken.torch_private import TooManyVariants, forbid_eager_fallback
 
 
 def built(job: Job) -> Model:
@@ -115,3 +116,22 @@ def test_a_checker_compiles_past_the_limit_that_would_stop_a_worker() -> None:
 def test_a_job_stops_instead_of_falling_back_to_eager_mode(tmp_path: Path, command: tuple[object, ...]) -> None:
     ended = unbroken(command[0], JOBS / "many_variants.py", "--dir", tmp_path, *command[1:], *sets(limit=3), status=1)
     assert "at step 4" in ended.errors and "its recompile_limit of 3 variants" in ended.errors
+
+
+@pytest.mark.xfail(strict=True, raises=TooManyVariants, reason="journal/bugs/rebuilt-layers-use-up-variants.md")
+def test_a_compiled_layer_may_come_to_a_worker_any_number_of_times() -> None:
+    class Block(torch.nn.Sequential):
+        def forward(self, input: torch.Tensor) -> torch.Tensor:
+            return self[0](input)
+
+    def build() -> torch.nn.Module:
+        (block := Block(torch.nn.utils.parametrizations.weight_norm(torch.nn.Linear(2, 2)))).compile(backend="eager")
+        return block
+
+    model = empty_model(replace(JOB, layers=[build]))
+    with torch._dynamo.config.patch(recompile_limit=3), patch("torch._dynamo.convert_frame.exceeds_recompile_limit"):
+        forbid_eager_fallback(stop=True)
+        for _ in range(5):
+            model.build(0, at_start=False)
+            model.layers[0](torch.ones(2))
+            model.keep(())

@@ -97,6 +97,13 @@ def test_a_count_in_a_global_dictionary_is_refused_if_it_would_act_late() -> Non
     assert idle == (0, "")
 
 
+def test_a_count_by_the_length_of_a_global_list_is_refused_if_it_would_act_late() -> None:
+    cases = {name: {"optimizer": name} for name in ("a count by a list", "an idle count by a list")}
+    (status, message), idle = outcomes(path("recipes"), cases).values()
+    assert status == 2 and "each update changes the length of a list" in message, message
+    assert idle == (0, "")
+
+
 def test_an_optimizer_that_chooses_by_its_layer_may_also_count_the_layer_s_parameters() -> None:
     job = load("recipes", optimizer="blockwise, by layer")
     assert plain_loop.disagreements(train(job)[0], plain_loop.train(job, each_layer=True)) == []

@@ -131,6 +131,21 @@ class CountsByKey(optim.SGD):
         super().step()
 
 
+NORMS: list[float] = []
+
+
+class CountsByList(optim.SGD):
+    def __init__(self, named: Named, acts: bool) -> None:
+        super().__init__(named, lr=0.01)
+        self.acts = acts
+
+    def step(self) -> None:
+        NORMS.append(self.param_groups[0]["params"][0].detach().norm().item())
+        for p in self.param_groups[0]["params"] if self.acts and len(NORMS) > 100_000 else ():
+            p.data.mul_(0.9)
+        super().step()
+
+
 class ByPosition(optim.SGD):
     """Keeps its momenta in a list, in the order of its parameters."""
 
@@ -335,6 +350,8 @@ OPTIMIZERS: dict[str, Callable[[Named], optim.Optimizer]] = {
     "an idle count in a global": partial(CountsInGlobal, acts=False),
     "a count by parameter": partial(CountsByKey, acts=True),
     "an idle count by parameter": partial(CountsByKey, acts=False),
+    "a count by a list": partial(CountsByList, acts=True),
+    "an idle count by a list": partial(CountsByList, acts=False),
     "layer-wise decay with a list": partial(decayed, kind=ByPosition),
     "blockwise, by layer": lambda named: Blockwise(named, lr=0.01 / (1 + depth(named[0][0]))),
     "only the head": lambda named: optim.SGD(unnamed(named, lambda name: depth(name) == 3), lr=0.05),
