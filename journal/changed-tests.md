@@ -794,3 +794,18 @@ the same assertions. The expected failure that uses it is renamed, and a new tes
 
 `test_rates_beyond_the_table_may_not_change` was an expected failure. It recorded the table's hash, and resumed with a table made without regard to the checkpoint. It now records what a worker votes, and resumes with the table that a host
 makes for that checkpoint. It still requires the refusal, and also that the unchanged job resumes without a warning. A new case with a scheduler is expected to fail.
+
+## An independent audit of the remaining changes
+
+| change | judgement |
+|---|---|
+| The pattern for a count's refusal takes two more names | **Looser:** it had also lost "each call", and took the length of anything. Both are required again. |
+| `test_trying_a_counter_changes_no_file_and_prints_nothing` without seccomp, and the older run's warning | Stricter. Each keeps its case and assertions, and adds one. |
+| `Forgetful` in `late.py`: a dictionary, then a list, then a set | As strict: it still acts from update 121. **But no test required the list's refusal,** and the expected failure was not `strict`. A new test refuses a list that acts and accepts an idle one, and the mark is now `strict`. |
+| The recipe "a late timer" | Stricter: one more attribute differs between replicas. |
+| Long times are no longer refused | As strict. Both removed cases are now smaller than, or equal to, values with which a real run must exit 0. |
+| A hand-made history's generations | As strict. They still follow the reference's, in the same order. |
+| `two_stages`, the hooks on `evaluate`, and `run_passes` without `timed` | As strict. Only arguments and wrappers changed. |
+| `test_a_batch_may_note_which_process_loaded_it` | As strict. It adds five forms, a warning and the refusal of an edit. An arbitrary mark, as the made-up ids were, is still a strict expected failure. |
+| `test_rates_beyond_the_table_may_not_change` passes for `learning_rate` | Stricter. It has the same limit and edit, records what a worker would vote, and also requires that the unedited job resumes. A scheduler's case is a strict expected failure. |
+| `ending` in `test_ties.py` takes more arguments, and the older run with inexact evaluations has a second case | As strict. The defaults give the old scenario, and the older run must now also pass `verify`. |
