@@ -809,3 +809,4 @@ makes for that checkpoint. It still requires the refusal, and also that the unch
 | `test_a_batch_may_note_which_process_loaded_it` | As strict. It adds five forms, a warning and the refusal of an edit. An arbitrary mark, as the made-up ids were, is still a strict expected failure. |
 | `test_rates_beyond_the_table_may_not_change` passes for `learning_rate` | Stricter. It has the same limit and edit, records what a worker would vote, and also requires that the unedited job resumes. A scheduler's case is a strict expected failure. |
 | `ending` in `test_ties.py` takes more arguments, and the older run with inexact evaluations has a second case | As strict. The defaults give the old scenario, and the older run must now also pass `verify`. |
+An independent audit checked both. The first is as strict: the planted function returns what it did, and the same check must catch it. The second is stricter, and matches the same words.

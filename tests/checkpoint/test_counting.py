@@ -4,17 +4,22 @@ import errno
 import json
 from contextlib import suppress
 from pathlib import Path
+from queue import SimpleQueue
 
 import pytest
 from msgspec.structs import replace
 
-from tests.checkpoint.test_capacity import NEW, OLD, written
+from tests.checkpoint.test_capacity import NEW, OLD, folders, written
 from tests.simulation.store import Files
+from tests.simulation.test_findings import CoordinatorHarness
+from tests.support.harness import PATIENCE
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.manifest import Manifest, decode_manifest, folder, manifest_path
 from unbroken.checkpoint.records.logs import history_log
-from unbroken.checkpoint.store import StoreError, open_store, temp_files
+from unbroken.checkpoint.store import NoRoom, StoreError, open_store, temp_files
 from unbroken.comm.settings import KEPT
+from unbroken.coordinator.effects import CleanUp, CommitCheckpoint
+from unbroken.coordinator.storage_thread import StorageThread
 from unbroken.errors import Damaged
 from unbroken.events import Event, Saved, Started
 
@@ -177,3 +182,29 @@ def test_a_disk_that_filled_up_before_a_receipt_is_pruned_but_keeps_the_last_rep
     monkeypatch.setattr(temp_files, "write", write_if_there_is_room)
     attempts.clean_up(store, KEPT, NEW)
     assert catalog.saved_steps(store) == [100, 260, 270] and len(store.list("receipts")) == 3
+
+
+@pytest.mark.parametrize("no_room_for", ["receipts/step-000000270", _HINT])
+def test_a_coordinator_makes_room_for_the_end_of_its_commit(no_room_for: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    class Full(Files):
+        def put(self, path: str, data: bytes) -> None:
+            if path == no_room_for and len(folders(self)) > KEPT:
+                raise NoRoom(f"No space is left for {path}.")
+            super().put(path, data)
+
+        def list(self, prefix: str) -> list[str]:
+            return sorted(path for path in self.data.copy() if path.startswith(f"{prefix}/"))  # Two threads write.
+
+    save(files := Full(), 100, 200, 260)
+    machine, committed, cleaned = CoordinatorHarness().machine, SimpleQueue[int](), SimpleQueue[object]()
+    monkeypatch.setattr(machine, "checkpoint_committed", lambda _, step: committed.put(step))
+    monkeypatch.setattr(machine, "cleaned_up", lambda _, error: cleaned.put(error))
+    storage = StorageThread(files, machine, lambda call: call(), KEPT)
+    storage.clean_up(CleanUp(OLD, 270))
+    cleaned.get(timeout=PATIENCE)
+    storage.submit(CommitCheckpoint(written(files, 270, OLD), OLD))
+    try:
+        assert committed.get(timeout=PATIENCE) == newest(files) == 270
+    finally:
+        storage.close(PATIENCE)
+    assert files.get(_HINT) == b"270\n" and len(catalog.saved_steps(files)) == KEPT

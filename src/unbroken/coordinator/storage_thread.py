@@ -13,7 +13,7 @@ from unbroken.checkpoint.records.open_checks import read_open_checks, write_open
 from unbroken.checkpoint.records.results import unbound
 from unbroken.checkpoint.records.run import Status
 from unbroken.checkpoint.records.status_writer import StatusWriter
-from unbroken.checkpoint.store import Store, StoreError
+from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.store.timeouts import StoreWatchdog
 from unbroken.comm.messages import OpenChecks, SequenceNumber, timeline_of
 from unbroken.coordinator.coordinator import Coordinator
@@ -97,6 +97,8 @@ class StorageThread:
                 if closing:
                     return self._clean_up_if_due()
             except StoreError as error:
+                if isinstance(error, NoRoom) and any(isinstance(request, CommitCheckpoint) for request in requests):
+                    self._clean_up_due.set()  # The coordinator asks for none while it waits for a commit.
                 self._post(partial(self._coordinator.store_failed, error))
                 time.sleep(_RETRY_SECONDS)
             except WentBack:
