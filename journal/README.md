@@ -4,7 +4,7 @@ The journal records why Unbroken is built as it is. Each entry covers one decisi
 The rest of an entry has every option that was tried with its measurements, what failed, and our wrong guesses.
 Entries describe the code at the time. [The docs](../docs/architecture.md) say what is true now.
 
-To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit.md](commit.md) and [repair.md](repair.md).
+To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit.md](commit.md) and [repair.md](repair.md). [bugs/](bugs/README.md) has one file for each bug, with its cause, its fix and its test.
 
 - local-12, cluster-64, short-64, cluster-512 and large-model are [benchmark settings](../benchmarks/README.md#settings).
 - **The ideal** is the summed speed of one plain PyTorch loop on each core. **The peers** are the other trainers that we compare with.

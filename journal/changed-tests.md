@@ -665,6 +665,7 @@ An independent audit found those four **as strict**: only their calls changed. I
 
 `test_fuzz.py` and `test_connections.py` build headers by hand, and now give them the receiver's name. Nothing else in them changed. The simulation's `run_passes` lost its
 argument `timed`, since every step is now timed.
+
 ## Hosts compare their data and rates at the start
 
 | change | why |
@@ -737,6 +738,7 @@ uninterrupted run, and `test_forgetting_a_finding_is_caught` shows that they fai
 | `flaky.py` spares the start-up check | As strict. The steps meet the same errors as before. |
 | `test_edited_resume.py` deletes `fingerprints/` | As strict. Both cases reach the same check with the same assertions, and `test_data_check.py` covers the earlier refusal. |
 | The audit's own: `two_stages` in `test_inputs.py` wraps its statistics in votes, the simulation's evaluation has an empty `witness`, and two hooks on `evaluate` take its new argument | Only the interfaces changed. No assertion did. |
+
 ## The preflight's comparison with a plain loop, audited
 
 An independent audit read the changes under "The fuzzer's plain loop seeds NumPy as revision 2 does". They are as strict as before: the fuzzer must repeat a run's seeds,
@@ -751,6 +753,7 @@ A second audit checked both. The clock's test is stricter: it is still a strict 
 the assertions are unchanged, and the errors still reach the evaluation. It only leaves the new check's own retries untested.
 That audit tightened two tests itself. `test_trying_a_counter_changes_no_file_and_prints_nothing` also runs without seccomp, and requires a refusal there. The older run with
 an injected loss must now warn. The pattern for a count's refusal takes two more names.
+
 ## An audit of the tests of messages, `export` and the balancer
 
 | what | judgement |
@@ -759,10 +762,12 @@ an injected loss must now warn. The pattern for a count's refusal takes two more
 | The check of the receiver, the copy at a cut, and the calibration's shorter step | A test fails without each. |
 | `export`'s refusal and its syncs, the check of types and shapes, the missing arithmetic.json, and the comparison with a copy | `test_verify.py` fails without each. |
 | The allowance for usual waits for a core, their removal from the layers' times, and ignoring a step with a pause | **No test failed without them.** Two new ones in `test_layer_drift.py` do. |
+
 ## A hand-made history used a reserved name
 
 `test_history_hides_nothing_and_shows_a_rival_s_events_where_they_happened` wrote three logs with the generations from 10^18. No coordinator can have the first of them: its log is
 the record that begins timeline 1, and `history` now reads that record and rightly calls it damaged. The logs have the generations from 10^17 instead. Their events and both assertions are unchanged.
+
 ## An independent audit of the tests of findings
 
 | question | judgement |
@@ -771,6 +776,7 @@ the record that begins timeline 1, and `history` now reads that record and right
 | What did they miss? | A tie whose witness dies while the store is away. That was [a bug](bugs/rejected-state-adopted-after-failover.md), and `tests/simulation/test_ties.py` has it now. |
 | `CleanUp(seq)` became "a `CleanUp` with that `seq`" | As strict. It only triggers the test's answer. |
 | Do the new tests fail without their fixes? | 21 parts of the fixes were taken out, one at a time, and the tests meant for them missed four: the wait for the checkers at a stop, the check of an evaluation before the last, that of the last one, and a worker's passing on of a finding. Each has a test that fails now. |
+
 ## Long times are no longer refused
 
 `test_a_value_that_no_message_can_carry_is_refused` lost the cases `--deadline 1000h` and a `--stop-timeout` of 20 digits, since such times now count as the longest possible. The test that ran
@@ -785,11 +791,13 @@ the same assertions. The expected failure that uses it is renamed, and a new tes
 
 `_newest_listed`, the planted bug of `test_trusting_the_store_is_caught`, takes the new second argument of the function that it replaces.
 `test_a_server_that_answers_only_reads_is_called_full_and_not_silent` now requires `NoRoom`, a kind of `StoreError`.
+An independent audit checked both. The first is as strict: the planted function returns what it did, and the same check must catch it. The second is stricter, and matches the same words.
 
 ## An optimizer that counts for the spot checks
 
 `Forgetful` in `tests/jobs/late.py` counted by the length of a list, which the preflight now finds. It counts by the size of a set, so that only a spot check can. It acts at the same update, and the assertions are the same.
 `tests/agent/test_data_check.py::test_a_dictionary_in_a_batch_may_note_which_process_loaded_it`, an expected failure, used two made-up numbers for process ids. `test_a_batch_may_note_which_process_loaded_it` replaces it with what `os.getpid` returns, and passes. The case of a value that cannot be recognised is still expected to fail, as `test_a_dictionary_in_a_batch_may_have_any_mark_of_its_process`.
+
 ## Rates beyond the table
 
 `test_rates_beyond_the_table_may_not_change` was an expected failure. It recorded the table's hash, and resumed with a table made without regard to the checkpoint. It now records what a worker votes, and resumes with the table that a host
@@ -809,4 +817,8 @@ makes for that checkpoint. It still requires the refusal, and also that the unch
 | `test_a_batch_may_note_which_process_loaded_it` | As strict. It adds five forms, a warning and the refusal of an edit. An arbitrary mark, as the made-up ids were, is still a strict expected failure. |
 | `test_rates_beyond_the_table_may_not_change` passes for `learning_rate` | Stricter. It has the same limit and edit, records what a worker would vote, and also requires that the unedited job resumes. A scheduler's case is a strict expected failure. |
 | `ending` in `test_ties.py` takes more arguments, and the older run with inexact evaluations has a second case | As strict. The defaults give the old scenario, and the older run must now also pass `verify`. |
-An independent audit checked both. The first is as strict: the planted function returns what it did, and the same check must catch it. The second is stricter, and matches the same words.
+
+## The README's length
+
+`test_the_readme_is_short` allowed 1,000 words for the whole page. The page now ends with one line for each open bug, which the count leaves out.
+The limit for the rest is the same, no section may follow the list, and a new test compares the list with `journal/bugs/`.

@@ -1,3 +1,181 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed and which test shows it.
+One file for each bug: how it showed, what caused it, how it was fixed and which test shows it. Most were found by
+independent reviews of commit `fae5830`, and the others by independent attempts to break the fixes.
+
+Open crashes, hangs and late evictions have no file here until work on them begins. Each has a script in
+[tests/open_bugs/](../../tests/open_bugs/) that describes it. The README lists [all open bugs](../../README.md#known-issues).
+
+## Lost work
+
+| bug | status |
+|---|---|
+| [A spot check that fails on a host that was long silent may find no checkpoint to go back to](finding-of-a-long-silent-host.md) | **open** |
+| [A stop saves nothing if one forward or backward pass outlasts --stop-timeout](stop-in-a-long-pass-saves-nothing.md) | **open** |
+| [A stop saves nothing if the coordinator is gone and etcd is away](stop-with-no-coordinator-saves-nothing.md) | **open** |
+| [--from-save was obeyed again at each restart, also after the run had finished](from-save-obeyed-again.md) | fixed |
+| [A `qint8` or `complex32` buffer crashed every worker at the first checkpoint](quantised-buffer-crashes-the-first-checkpoint.md) | fixed |
+| [A checkpoint with an MX data type was reported as saved, and could not be loaded](mx-dtype-cannot-be-loaded.md) | fixed |
+| [A cluster that was stopped while etcd was away saved nothing](stop-without-etcd-saves-nothing.md) | fixed |
+| [A frozen coordinator could commit or prune checkpoints after --from-save](old-coordinator-commits-after-from-save.md) | fixed |
+| [A job whose `collate` padded in `torch.empty` could never be resumed](uninitialised-padding-blocks-a-resume.md) | fixed |
+| [A manifest that arrived after its checkpoint was pruned took the place of the old checkpoint](late-manifest-displaces-the-safe-save.md) | fixed |
+| [A new coordinator finished the run on a manifest that was never synced](unsynced-manifest-is-trusted.md) | fixed |
+| [A paused run that held every layer was stopped without a checkpoint](stop-in-a-pause-saves-nothing.md) | fixed |
+| [A resume believed a listing that lacked the newest checkpoint](short-listing-restores-an-older-save.md) | fixed |
+| [A run from before commit eed2d49 was refused by later versions](runs-of-early-commits.md) | fixed |
+| [A spot check that failed late left no checkpoint to go back to, or named one that was in doubt](late-finding-has-no-checkpoint.md) | fixed |
+| [A stop saved nothing if the step under way outlasted --stop-timeout](stop-in-a-long-step-saves-nothing.md) | fixed |
+| [A write to S3 that arrived late took steps out of the history](late-s3-write-shortens-the-history.md) | fixed |
+| [After `add_param_group`, no checkpoint could be loaded](added-group-cannot-be-resumed.md) | fixed |
+| [After a loss of power, a host whose mount was late began a second run on its own disk](late-mount-begins-a-second-run.md) | fixed |
+| [After going back to the oldest checkpoint, a failed spot check left none to go back to](finding-after-going-back-costs-every-checkpoint.md) | fixed |
+| [After going back, a woken process could replace a manifest with the abandoned one](stale-manifest-replaces-a-later-timelines.md) | fixed |
+| [No checkpoint could be resumed if the optimizer's state held a named tuple](named-tuple-cannot-be-resumed.md) | fixed |
+| [SIGHUP ended a host with no checkpoint](hang-up-saves-nothing.md) | fixed |
+| [The other side of a split trained on after a failed spot check, and deleted the checkpoint to go back to](split-deletes-the-safe-checkpoint.md) | fixed |
+| [With a clock that was a minute ahead, `run` trained in a live cluster's directory](clock-ahead-starts-a-second-run.md) | fixed |
+| [`export` deleted the earlier export and reported success before anything was on the disk](export-is-not-durable.md) | fixed |
+| [`export` deleted the files of another model in OUT](export-deletes-another-model.md) | fixed |
+| [`reference` reported `saved` for a checkpoint that had lost a shard](damaged-save-reported-as-saved.md) | fixed |
+| [`reference`, given a run's directory, deleted that run's checkpoints](reference-prunes-a-run.md) | fixed |
+| [`run` deleted any of the user's folders in TMPDIR whose name began with `unbroken-etcd-`](run-deletes-folders-named-like-its-own.md) | fixed |
+
+## Wrong answer
+
+| bug | status |
+|---|---|
+| [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | **cannot be fixed** |
+| [A layer that acts on the clock or on a changing file, rarely or only later, is not exact and may go unnoticed](layer-reads-the-clock.md) | **cannot be fixed** |
+| [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **cannot be fixed** |
+| [A label in an object that is nearly always the same is not compared between hosts](rare-label-taken-for-a-note.md) | **open** |
+| [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | **open** |
+| [A run of revision 1 goes on with a weakened auxiliary loss, or with held-out losses that depend on the layout](older-run-goes-on-with-a-warning.md) | **open** |
+| [A wrong update is kept if everyone who saw the replicas' hashes differ dies before the store has that](tie-dies-with-all-who-knew.md) | **open** |
+| [An edit of a large data set goes unnoticed on a host that trains alone](large-data-set-on-a-host-alone.md) | **open** |
+| [An optimizer's count that the preflight cannot set is left to spot checks](optimizer-counts-out-of-reach.md) | **open** |
+| [Beyond the table of rates, a resume compares only samples of an `lr_scheduler`'s rates](rates-beyond-the-table.md) | **open** |
+| [Extra state that a checkpoint cannot hold was assumed constant, even if the optimizer changed it](extra-state-that-cannot-be-saved.md) | **open** |
+| [A batch lost its `requires_grad`, so layers with reentrant checkpointing were never trained](batch-loses-requires-grad.md) | fixed |
+| [A checkpoint's own `lm_head` was replaced by the embedding if its configuration tied the two](huggingface-head-discarded.md) | fixed |
+| [A cluster that was restarted within 30 s did not check its data](quick-restart-skips-the-data-check.md) | fixed |
+| [A failed spot check that was marked after --from-save was ignored, even if the run still built on its steps](finding-after-going-back-is-ignored.md) | fixed |
+| [A failed spot check was thrown away if its worker had died](finding-dies-with-the-worker.md) | fixed |
+| [A host that slept while `steps` was raised reported the longer run as finished](old-host-reports-a-false-finish.md) | fixed |
+| [A host that was frozen or cut off brought its steps in doubt back after --from-save](old-host-undoes-from-save.md) | fixed |
+| [A host whose copy of the data differed in one example changed the bits in silence](stale-copy-of-the-data.md) | fixed |
+| [A host with another copy of the held-out set changed the evaluations in silence](stale-held-out-set.md) | fixed |
+| [A layer that acted on every 256th call trained on, with other bits after a resume](layer-acts-on-a-count.md) | fixed |
+| [A layer that kept a value in an attribute for its backward pass got wrong steps in a pipeline](value-kept-for-the-backward-pass.md) | fixed |
+| [A layer that refills the buffer it returns got wrong held-out losses, or ended the run on Gloo](reused-output-buffer.md) | fixed |
+| [A model with `is_causal: false` was trained with causal attention](huggingface-is-causal-ignored.md) | fixed |
+| [A resume lost what an optimizer kept in plain attributes](optimizer-attributes-lost.md) | fixed |
+| [A resume on other data was accepted if the data was within objects](data-within-objects-not-compared.md) | fixed |
+| [A resume was accepted although it changed the rates of steps that were already trained](resume-with-other-rates.md) | fixed |
+| [A run exited after a failed spot check without marking the store, so a plain resume was accepted](finding-never-reaches-the-store.md) | fixed |
+| [A run whose directory was moved away saved into a new run at that path, which then loaded its weights](old-run-writes-into-a-new-run.md) | fixed |
+| [A sparse gradient that came from no `nn.Embedding` reached the optimizer dense, or as whole rows](sparse-gradient-made-dense.md) | fixed |
+| [A state that the replicas' hashes had rejected was adopted by the next coordinator](rejected-state-adopted-after-failover.md) | fixed |
+| [A stop saved and exited without waiting for the spot checks](stop-skips-spot-checks.md) | fixed |
+| [A tied weight reached `optimizer` under another name than in the plain loop](tied-weight-has-another-name.md) | fixed |
+| [An auxiliary loss that an autograd function injects was divided by the batch's count](injected-auxiliary-loss.md) | fixed |
+| [An evaluation depended on which micro-batches a worker had seen](evaluation-depends-on-the-layout.md) | fixed |
+| [Gradients of float64 parameters near 1e-316 became 0](tiny-float64-gradients-become-0.md) | fixed |
+| [Layer-wise decay gave every layer the full rate](layer-wise-decay-flat.md) | fixed |
+| [NumPy and PyTorch drew the same random numbers in every call](numpy-and-torch-draw-the-same-numbers.md) | fixed |
+| [Optimizers that look across parameters were accepted, and then worked on each layer by itself](coupled-optimizers-accepted.md) | fixed |
+| [Sixteen refused resumes, or one damaged history file, turned off the check of recomputed steps](recorded-results-stop-binding.md) | fixed |
+| [Spot checks compared neither the loss's count nor any evaluation](spot-checks-ignore-count-and-evaluations.md) | fixed |
+| [TensorBoard and the dashboard showed the losses of retracted steps for good](reports-keep-retracted-steps.md) | fixed |
+| [The first and the last stage loaded different batches, and the run trained on the mixture](last-stage-on-other-targets.md) | fixed |
+| [The last evaluation used a cached copy of the weights of the step before](last-evaluation-used-stale-weights.md) | fixed |
+| [The preflight missed a fault in the fourth of like layers, and a gradient between two ranges of layers](preflight-skips-layers-and-ranges.md) | fixed |
+| [Two hosts with different schedules trained one model together](hosts-with-other-rates.md) | fixed |
+| [Whole layers were never trained if one share of their parameters was empty](layers-never-trained.md) | fixed |
+| [With many compiled layers, a run's bits depended on its layout](compiler-limit-changes-the-bits.md) | fixed |
+| [`learning_rate` did not reach optimizers that another one held](learning-rate-misses-held-optimizers.md) | fixed |
+| [`reference` and `replay` exited 0 in mid-run if the job's code ended its process with status 0](reference-exits-0-unfinished.md) | fixed |
+| [`replay` on a live run called a checkpoint damaged that the run had merely cleaned up](replay-calls-a-cleaned-up-checkpoint-damaged.md) | fixed |
+| [`run` and `export` accepted a manifest that listed no state](manifest-without-state-is-accepted.md) | fixed |
+| [`torch.linalg.lstsq` gave other bits from call to call](lstsq-not-repeatable.md) | fixed |
+| [`verify DIR --against DIR` called a run exact](verify-against-itself.md) | fixed |
+| [`verify` and `export` passed a checkpoint whose weights had another shape or type](verify-passes-a-changed-shape-or-type.md) | fixed |
+| [`verify` passed a run whose arithmetic.json was damaged or missing, which no host can resume](verify-passes-a-run-that-cannot-resume.md) | fixed |
+| [`verify` passed a run whose older checkpoint had been deleted with its folder](verify-misses-a-deleted-older-checkpoint.md) | fixed |
+| [verify failed a mended run for good, if a spot check had failed after the run's end](retracted-finish-fails-verify.md) | fixed |
+
+## Security
+
+| bug | status |
+|---|---|
+| [A host with a wrong token is not refused while the run has no coordinator](wrong-token-between-two-coordinators.md) | **open** |
+| [Two copies of one run's directory have the same keys](copies-of-a-run-share-their-keys.md) | **open** |
+| [A forged checkpoint could put a function, a library's object or a path into an optimizer](checkpoint-could-plant-a-function.md) | fixed |
+| [Another user who could write to the run's folders got code run by the owner's `replay`](store-writer-gets-code-run-by-replay.md) | fixed |
+| [One forged answer from etcd crashed every host, or left them without a coordinator for good](junk-from-etcd-ends-every-host.md) | fixed |
+| [Two swapped TCP connections changed the trained weights, with no token and no warning](message-reaches-the-wrong-worker.md) | fixed |
+
+## Crash or hang
+
+| bug | status |
+|---|---|
+| [A host of another version is not refused](host-of-another-version-waits-in-silence.md) | **open** |
+| [A run never ends if only workers that were left out as slow can write its last checkpoint](slow-worker-is-not-called-in-to-write.md) | **open** |
+| [Checkpoints stop while etcd is away and the coordinator's host lacks the store](no-checkpoints-without-etcd-and-the-coordinators-store.md) | **open** |
+| [One bad host fails the job if another has two transient errors in the same step](bad-host-and-two-transient-errors.md) | **open** |
+| [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
+| [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
+| [A deposed coordinator overwrote the status, even after the run had finished](deposed-coordinator-overwrites-the-status.md) | fixed |
+| [A host that woke after --from-save made the run fail with "the checkpoint is damaged"](old-host-fails-the-run-after-from-save.md) | fixed |
+| [A job that mapped one of its functions over spawned processes hung every command](spawned-pool-hangs.md) | fixed |
+| [A job that terminated a process of its own hung the start, or dismissed its worker](job-cannot-terminate-its-processes.md) | fixed |
+| [A parameter with a `grad_dtype` of its own crashed the preflight](grad-dtype-crashes.md) | fixed |
+| [A restarted host could not rejoin once the checkpoint of its --from-save had been pruned](from-save-locks-a-restarted-host-out.md) | fixed |
+| [A stop took twice --stop-timeout, or never ended if nobody read the output](stop-overruns-its-timeout.md) | fixed |
+| [A temporary folder that was missing, cleaned or read-only crashed the host](temporary-folder-crashes-the-host.md) | fixed |
+| [An input's gradient that was sparse, or zeros without memory, crashed the preflight](sparse-or-zero-input-gradient.md) | fixed |
+| [An optimizer that copied a tied weight saw another initial value on a later stage](tied-weight-wrong-start.md) | fixed |
+| [If a spot check's `failed` event was lost, the mended run had to repeat the wrong results](steps-in-doubt-bind-the-mended-run.md) | fixed |
+| [One preemption in the preflight made every worker of a host crash](preemption-in-the-preflight.md) | fixed |
+| [Replicas were evicted as corrupt if the optimizer's groups were made from sets](groups-from-sets-look-corrupt.md) | fixed |
+| [Some bad input gave a traceback and status 1, or a run that only paused](bad-input-gives-a-traceback.md) | fixed |
+
+## Broken promise
+
+| bug | status |
+|---|---|
+| [An export lacks sparse buffers, and extra state that is not one tensor](export-needs-strict-false.md) | **cannot be fixed** |
+| [A --from-save that is still on the restart line is obeyed again if a later finding advises the same step](restart-line-lifts-a-finding.md) | **open** |
+| [A compiled layer that keeps coming to a worker uses up the compiler's variants, and stops a sound run](rebuilt-layers-use-up-variants.md) | **open** |
+| [A dead worker is reported twice if the coordinator dies just after the first report](dead-worker-reported-twice.md) | **open** |
+| [A finding that is marked after the new timeline's coordinator has read the history can stop the run once](late-finding-stops-the-recomputation-once.md) | **open** |
+| [A new coordinator evicts an awaited worker at once in a large run, or before a restore](awaited-worker-evicted-at-once.md) | **open** |
+| [A rank, a folder or a random id that collate puts into a batch's own dictionary is taken for other data](other-mark-of-a-process-in-a-batch.md) | **open** |
+| [A sound run of one host gives way to a host that has another run's checkpoints at the same path](lone-run-gives-way-to-a-leftover.md) | **open** |
+| [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
+| [A worker's death is not reported after two unfinished layouts without it](worker-left-out-by-two-unfinished-layouts.md) | **open** |
+| [Errors and crashes in the job's code can go uncounted](failures-of-the-job-go-uncounted.md) | **open** |
+| [If etcd is away in a failover, evictions are late or false](evictions-need-etcd-in-a-failover.md) | **open** |
+| [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | **open** |
+| [If only slow workers hold a layer whose time is too long, the layout can change for ever](slow-workers-hide-a-wrong-layer-time.md) | **open** |
+| [In a large run, a failover can evict healthy workers or start a deadline late](failover-in-a-large-run.md) | **open** |
+| [One worker's hiccups make the run wait for any frozen worker until its eviction](hiccups-switch-off-suspicion.md) | **open** |
+| [`status` says `dead` of a run that trains while no host reaches the store](status-calls-a-training-run-dead.md) | **open** |
+| [A data set that kept a file open was refused](open-file-refused.md) | fixed |
+| [A deleted timeline record was reported as too many elections](deleted-timeline-record-is-misnamed.md) | fixed |
+| [A host that joined a live run with --from-save reported a going back that never happened](joining-host-reports-a-false-going-back.md) | fixed |
+| [A layer whose spot checks always raised got no warning if another stage on its host passed](layer-that-always-raises-in-checks.md) | fixed |
+| [A process id or a host's name in a batch's own dictionaries or tensors was taken for other data](process-id-outside-an-object.md) | fixed |
+| [A run whose `steps` was lowered to its saved step finished without evaluating it](lowering-steps-skips-the-last-evaluation.md) | fixed |
+| [A wrong layer time was never corrected, so healthy workers were left out as slow, or the layout never settled](wrong-layer-time-is-blamed-on-workers.md) | fixed |
+| [A wrong update that the run had discarded could still stop it, if its worker was away at the time](discarded-update-stops-a-sound-run.md) | fixed |
+| [After --from-save, the metrics named a checkpoint that was set aside, and ignored the new ones](metrics-name-a-checkpoint-that-was-set-aside.md) | fixed |
+| [After a clean stop, status could say that the run was killed](clean-stop-reported-as-killed.md) | fixed |
+| [An object in a batch that notes its process was taken for other data](process-id-in-a-batch.md) | fixed |
+| [In a partition, `restored` named a step older than one that the other side had reported as saved](restore-older-than-a-reported-save.md) | fixed |
+| [Most of a gradient was lost in the integer sum, and the run gave no warning](dropped-gradients-without-warning.md) | fixed |
+| [Processes that a job started outlived the run](job-processes-outlive-the-run.md) | fixed |
+| [The coordinator sometimes stepped down just as the store came back for everyone](needless-failover-when-an-outage-ends.md) | fixed |
+| [The documented alert never fired for a run that had never saved](no-alert-before-the-first-save.md) | fixed |
+| [The export of a model with `checkpoint_wrapper` did not load into that model](export-of-wrapped-layers.md) | fixed |
+| [With --exchange torch, a worker's port stayed open for a moment after its link was in use](port-sealed-after-its-link-was-in-use.md) | fixed |
