@@ -821,4 +821,11 @@ makes for that checkpoint. It still requires the refusal, and also that the unch
 ## The README's length
 
 `test_the_readme_is_short` allowed 1,000 words for the whole page. The page now ends with one line for each open bug, which the count leaves out.
-The limit for the rest is the same, no section may follow the list, and a new test compares the list with `journal/bugs/`.
+The limit for the rest is the same, and a new test compares the list with `journal/bugs/`. An independent reader found that the list could then hold any amount
+of prose, so it may have only lines of up to 40 words, as that reader proposed.
+
+## The scripts of the stops that were fixed
+
+An independent reader compared the 13 scripts that eed7056 removed with the tests that replaced them. Eight are covered. The two for `--stop-timeout` allowed
+30% and 40% more, and `test_the_whole_stop_has_one_stop_timeout` allowed 100%. It now allows 30%. **Still weaker:** a stop in a long step and the status after a
+clean stop are tested only on the coordinator's rules, the stalled reader without a whole host, and no stop is tested with a write that hangs.

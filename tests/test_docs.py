@@ -113,7 +113,9 @@ def test_no_command_hides_in_an_unmarked_block(page: Path) -> None:
 def test_the_readme_is_short() -> None:
     """Apart from its last section, which must list every open bug."""
     text, _, known_issues = README.read_text().partition("\n## Known issues\n")
-    assert len(text.split()) <= 1000 and "\n#" not in known_issues
+    lines = [line for line in known_issues.splitlines() if line]
+    assert len(text.split()) <= 1000 and max(len(line.split()) for line in lines) <= 40
+    assert sum(not line.startswith("- ") for line in lines) <= 4  # An introduction and three labels.
 
 
 def test_the_readme_lists_exactly_the_open_bugs_of_the_journal() -> None:

@@ -223,7 +223,7 @@ def test_the_whole_stop_has_one_stop_timeout(tmp_path: Path) -> None:
         began = time.monotonic()
         host.process.terminate()
         host.process.wait(PATIENCE)
-        assert timeout - 1 <= time.monotonic() - began < 2 * timeout
+        assert timeout - 1 <= time.monotonic() - began < timeout + 3
         host.wait(TERMINATED)
     assert "longer than --stop-timeout" in warnings(host) and "knows of no checkpoint" in warnings(host)
 
