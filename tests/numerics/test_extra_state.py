@@ -67,7 +67,7 @@ def test_a_forward_pass_may_not_change_it() -> None:
 UNSEEN = pytest.mark.xfail(reason="See journal/bugs/extra-state-that-cannot-be-saved.md.", strict=True)
 
 
-@pytest.mark.parametrize("form", ["boxed", pytest.param("locked", marks=UNSEEN)])
+@pytest.mark.parametrize("form", ["boxed", "locked", pytest.param("late", marks=UNSEEN)])
 def test_an_update_may_not_change_what_a_checkpoint_cannot_hold(form: str) -> None:
     with pytest.raises(Refused, match=r"layer 1 .* an update changes the extra state 1\._extra_state"):
         probe(load("extras", forms=f"tensor {form}"))

@@ -26,6 +26,8 @@ class Gained(nn.Linear):
             return SimpleNamespace(value=gain if self.form == "boxed" else self.weight.detach().norm())
         if self.form == "locked":  # A function cannot be pickled.
             return SimpleNamespace(value=gain, how=lambda: None)
+        if self.form == "late":  # The first updates do not change it.
+            return SimpleNamespace(value=self.weight.gain > 0.5)
         return {"tensor": gain, "dict": {"gain": gain}, "count": self.calls, "object": object()}[self.form]
 
     def set_extra_state(self, state: Any) -> None:

@@ -1,14 +1,9 @@
 """Refuses a layer whose extra state an update changes, if a checkpoint would not bring it back."""
 
-import hashlib
-import io
-import pickle
 from contextlib import suppress
 
-from torch import Tensor, nn
-
-from unbroken.device.host import tensor_digest
 from unbroken.errors import JobFailed, Refused
+from unbroken.numerics.batch_hashes import BatchHasher
 from unbroken.numerics.model import Model
 from unbroken.preflight.checks.optimizers import trial_update
 
@@ -33,21 +28,7 @@ def check_unsaved_state(model: Model, index: int) -> None:
             )
 
 
-def _contents(model: Model, index: int) -> dict[str, bytes]:
-    """A hash for each extra state that can be pickled, but that a checkpoint leaves out."""
-    found, extra = {}, model.layer_states[str(index)].extra_state
-    for name, value in extra.unsaved().items() if extra else ():
-        with suppress(Exception):  # Any object of the job's may object to being pickled.
-            pickler = _ByContents(file := io.BytesIO())
-            pickler.fast = True  # Otherwise the bytes tell which equal objects are the same one.
-            pickler.dump(value)
-            found[name] = hashlib.sha256(file.getbuffer()).digest()
-    return found
-
-
-class _ByContents(pickle.Pickler):
-    def persistent_id(self, found: object) -> str | None:
-        """A tensor's own pickle has its address."""
-        if isinstance(found, nn.Module):
-            return "module"
-        return tensor_digest(found) if isinstance(found, Tensor) else None
+def _contents(model: Model, index: int) -> dict[str, int]:
+    """A hash for each extra state that a checkpoint leaves out. It is 0 if the contents cannot be read."""
+    extra = model.layer_states[str(index)].extra_state
+    return {name: BatchHasher()((), value) for name, value in extra.unsaved().items()} if extra else {}
