@@ -105,6 +105,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [chaos.md](chaos.md) | A thousand faults against real processes. |
 | [job-fuzzer.md](job-fuzzer.md) | Generated jobs, compared across layouts, across a resume and with a plain loop. |
 | [planted-bugs.md](planted-bugs.md) | The bugs that we plant to show that each check can fail. |
+| [audit-after-the-fixes.md](audit-after-the-fixes.md) | The promises, checked before and after the fixes for lost work and wrong answers. |
 | [changed-tests.md](changed-tests.md) | Whether each fault test that was changed is as strict as before. |
 
 ## Independent audits and reviews
