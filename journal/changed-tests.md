@@ -829,3 +829,8 @@ of prose, so it may have only lines of up to 40 words, as that reader proposed.
 An independent reader compared the 13 scripts that eed7056 removed with the tests that replaced them. Eight are covered. The two for `--stop-timeout` allowed
 30% and 40% more, and `test_the_whole_stop_has_one_stop_timeout` allowed 100%. It now allows 30%. **Still weaker:** a stop in a long step and the status after a
 clean stop are tested only on the coordinator's rules, the stalled reader without a whole host, and no stop is tested with a write that hangs.
+
+## Two-way pipelines
+
+`test_a_plan_covers_the_model_and_fits_as_workers_come_and_go` has lost its exemption for two-way pipelines. `test_a_repair_is_declined_if_it_leaves_fewer_workers_than_stages` required a repair
+at `--stages 3` that left one worker in a group, and so sent some micro-batches through only two workers. Its replacement, `test_a_repair_never_leaves_a_micro_batch_fewer_workers_than_stages`, requires that such a repair is declined, and that one with two survivors in each group is made.

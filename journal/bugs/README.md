@@ -167,15 +167,18 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [A layer whose spot checks always raised got no warning if another stage on its host passed](layer-that-always-raises-in-checks.md) | fixed |
 | [A process id or a host's name in a batch's own dictionaries or tensors was taken for other data](process-id-outside-an-object.md) | fixed |
 | [A run whose `steps` was lowered to its saved step finished without evaluating it](lowering-steps-skips-the-last-evaluation.md) | fixed |
+| [A worker that was slow for a few seconds stayed out for twelve deadlines](briefly-slow-worker-stays-out.md) | fixed |
 | [A wrong layer time was never corrected, so healthy workers were left out as slow, or the layout never settled](wrong-layer-time-is-blamed-on-workers.md) | fixed |
 | [A wrong update that the run had discarded could still stop it, if its worker was away at the time](discarded-update-stops-a-sound-run.md) | fixed |
 | [After --from-save, the metrics named a checkpoint that was set aside, and ignored the new ones](metrics-name-a-checkpoint-that-was-set-aside.md) | fixed |
 | [After a clean stop, status could say that the run was killed](clean-stop-reported-as-killed.md) | fixed |
 | [An object in a batch that notes its process was taken for other data](process-id-in-a-batch.md) | fixed |
 | [In a partition, `restored` named a step older than one that the other side had reported as saved](restore-older-than-a-reported-save.md) | fixed |
+| [In a two-way pipeline, a micro-batch could pass through fewer workers than `--stages`](two-way-skips-stages.md) | fixed |
 | [Most of a gradient was lost in the integer sum, and the run gave no warning](dropped-gradients-without-warning.md) | fixed |
 | [Processes that a job started outlived the run](job-processes-outlive-the-run.md) | fixed |
 | [The coordinator sometimes stepped down just as the store came back for everyone](needless-failover-when-an-outage-ends.md) | fixed |
 | [The documented alert never fired for a run that had never saved](no-alert-before-the-first-save.md) | fixed |
 | [The export of a model with `checkpoint_wrapper` did not load into that model](export-of-wrapped-layers.md) | fixed |
+| [While the only worker of another machine was left out, the same layout was made again at every step](idle-worker-halts-every-step.md) | fixed |
 | [With --exchange torch, a worker's port stayed open for a moment after its link was in use](port-sealed-after-its-link-was-in-use.md) | fixed |

@@ -3,6 +3,7 @@
 import math
 import random
 from collections.abc import Callable
+from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
@@ -28,10 +29,12 @@ def train(
     factor: Factor,
     seconds: float = 0.05,
     wait: Callable[[str], float] = lambda _: 0,
+    step_seconds: float = 0,
 ) -> tuple[Balancer, list[int]]:
     """Runs 100 steps of equal layers on equal workers. Also returns the steps after which the layout changed.
 
     `wait` gives the seconds for which a worker waits for a core in one step. They fall into its first layer.
+    The coordinator's clock advances by `step_seconds` in each step. The deadline is 5 s.
     """
     profile = Shape(layers, False, 8).profile(100)
     profile = replace(profile, layers=(replace(profile.layers[0], forward=seconds / 2, backward=seconds / 2),) * layers)
@@ -55,7 +58,7 @@ def train(
         return m.Vote(StepStats({}, {}, {}, True, True, None), busy, layer_seconds=times, queued=queued)
 
     for step in range(1, 101):
-        layout = balancer.layout
+        layout, membership.now = balancer.layout, step * step_seconds
         balancer.observe({worker: vote(layout, step, worker) for worker in layout.workers})
         balancer.rebalance_quotas()
         held = dict.fromkeys(names, frozenset[str]())
@@ -128,6 +131,30 @@ def test_a_pause_in_each_of_two_samples_is_no_slowness() -> None:
 
     balancer, changes = train(4, 2, 2, factor, 0.003)
     assert blames_nobody(balancer, 4) and not changes
+
+
+def steps_with_work(slow: Callable[[int], bool]) -> list[int]:
+    """The steps, of two seconds each, in which one of four replicas has work. It is very slow in some."""
+    worked = set()
+
+    def factor(step: int, worker: str, _: int) -> float:
+        worked.update([step] if worker == "w1" else [])
+        return 15 if worker == "w1" and slow(step) else 1
+
+    train(4, 1, 2, factor, step_seconds=2)
+    return sorted(worked)
+
+
+def test_a_worker_that_was_briefly_slow_has_work_again_within_four_deadlines_each_time() -> None:
+    spells = (10, 40, 70)
+    worked = steps_with_work(lambda step: any(first <= step < first + 4 for first in spells))
+    for first in spells:
+        assert first + 3 not in worked and set(range(first + 4 + 10, first + 30)) <= set(worked)
+
+
+def test_a_worker_that_stays_slow_is_tried_ever_less_often_up_to_twelve_deadlines() -> None:
+    pauses = [2 * (b - a) for a, b in pairwise(steps_with_work(lambda step: step >= 3)) if b > a + 1]
+    assert [pause // 5 for pause in pauses] == [2, 4, 8, 12]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/slow-workers-hide-a-wrong-layer-time.md")

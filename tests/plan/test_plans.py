@@ -6,6 +6,7 @@ from collections import Counter
 from typing import get_args
 
 import msgspec
+import pytest
 from hypothesis import assume, example, given, settings
 from hypothesis import strategies as st
 
@@ -170,9 +171,7 @@ def test_a_plan_covers_the_model_and_fits_as_workers_come_and_go(seed: int, sche
         assert [index for chunk in layout.chunks for index in chunk.layers] == list(range(len(profile.layers)))
         assert all(chunk.layers for chunk in layout.chunks)
         assert least <= layout.stages <= (layout_config.max_stages or len(profile.layers))
-        # In a two-way pipeline, a worker with over half of the micro-batches gets some of them in both directions.
-        if not TRAITS[schedule].bidirectional or 2 * max(map(max, layout.quotas)) <= profile.order.micro_batches:
-            assert {len(set(path)) for path in zip(*layout.routes(), strict=True)} == {layout.stages}
+        assert workers_met(layout.routes()) == {layout.stages}
         assert set(Counter(layout.workers).values()) == {1} and set(layout.workers) <= memories.keys()
         for stage, dp_group in enumerate(layout.dp_groups):
             assert sum(layout.quotas[stage]) == profile.order.micro_batches
@@ -232,25 +231,59 @@ def test_a_repair_is_declined_if_its_quotas_do_not_fit_the_memory() -> None:
     assert repaired(1 << 40) and not repaired(Costs(profile).stage_memory(layout, 0) + 1)
 
 
-def test_a_repair_is_declined_if_it_leaves_fewer_workers_than_stages() -> None:
+def workers_met(routes: Routes) -> set[int]:
+    return {len(set(path)) for path in zip(*routes, strict=True)}
+
+
+@pytest.mark.parametrize("speed", [1, 0.5])
+@pytest.mark.parametrize("micro_batches", [1, 5, 6])
+def test_in_a_two_way_pipeline_every_micro_batch_meets_a_worker_for_each_stage(
+    micro_batches: int, speed: float
+) -> None:
+    profile = any_profile(random.Random(0), 8, micro_batches)
+    workers = [WorkerSpec(name, 1 << 40, speed=speed if name == "a" else 1) for name in "abcd"]
+    layout = Planner(profile, LayoutConfig(4, None, "two-way")).plan(workers).layout
+    assert workers_met(layout.routes()) == {4} and layout.bidirectional == (micro_batches == 6)
+
+
+def test_new_quotas_give_nobody_in_a_two_way_pipeline_over_half() -> None:
+    profile, chunks = any_profile(random.Random(0), 2, 8), (Chunk(0, 1, 0, 8), Chunk(1, 2, 0, 8))
+    config = CoordinatorConfig(profile, LayoutConfig(2, None, "two-way"), Cadence(1), 5, 1 << 40, 0, Process("", 0))
+    balancer = Coordinator(config).balancer
+    balancer.layout, balancer.fits = Layout(chunks, (("a", "b", "c"),), ((3, 3, 2),), "two-way"), lambda _: True
+    balancer.speeds.predict, balancer._displaces_repairs = {"a": 1, "b": 0.2, "c": 0.2}.get, lambda *_: False
+    assert balancer.rebalance_quotas() == ((4, 2, 2),) and workers_met(balancer.layout.routes()) == {2}
+
+
+@pytest.mark.parametrize("stages", [3, 4])
+@pytest.mark.parametrize(("survivors", "repairable"), [("abde", True), ("abcd", False), ("abd", False)])
+def test_a_repair_never_leaves_a_micro_batch_fewer_workers_than_stages(
+    survivors: str, repairable: bool, stages: int
+) -> None:
     """A two-way pipeline of four stages has two groups, so one survivor in each could finish the step."""
     profile, chunks = any_profile(random.Random(0), 4, 8), tuple(Chunk(i, i + 1, min(i, 3 - i), 8) for i in range(4))
-    layout = Layout(chunks, (("a", "b"), ("c", "d")), ((4, 4), (4, 4)), "two-way")
+    layout = Layout(chunks, (("a", "b", "c"), ("d", "e", "f")), ((3, 3, 2), (3, 3, 2)), "two-way")
     state = StateHashes(1, {layer_state: Digests("", "") for layer_state in profile.layer_states(range(4))})
+    layout_config = LayoutConfig(stages, None, "two-way")
+    coordinator = Coordinator(CoordinatorConfig(profile, layout_config, Cadence(1), 5, 1 << 40, 0, Process("", 0)))
+    membership, balancer = coordinator.membership, coordinator.balancer
+    for name in (*survivors, "spare"):
+        done = (Pass(0, 0, PassKind.FORWARD),) if name == "a" else ()
+        answer = Inventory(None, None, RecentHistory(), layout, Progress(2, 1, layout.cuts, done))
+        peer = Peer(name, "", 0, "", 1 << 40)
+        membership.hear(Report(peer, 1, SequenceNumber(2, 0), answer, state, None, None, (), (), "", False), False)
+    balancer.layout, balancer.busiest = layout, lambda _: math.inf  # Starting afresh is never quicker.
+    balancer.speeds.of = lambda worker: 0.2 if worker in "be" else 1
+    layout, repair = coordinator.recovery.lay_out(list(membership.live), membership.live, state)
+    assert (repair is not None) == repairable
+    assert not repair or workers_met(repair.routes(layout)) == workers_met(layout.routes()) == {4}
 
-    def repaired(stages: int) -> bool:
-        layout_config = LayoutConfig(stages, None, "two-way")
-        coordinator = Coordinator(CoordinatorConfig(profile, layout_config, Cadence(1), 5, 1 << 40, 0, Process("", 0)))
-        membership, balancer = coordinator.membership, coordinator.balancer
-        for name in ("a", "b", "c", "spare"):
-            done = (Pass(0, 0, PassKind.FORWARD),) if name == "a" else ()
-            answer = Inventory(None, None, RecentHistory(), layout, Progress(2, 1, layout.cuts, done))
-            peer = Peer(name, "", 0, "", 1 << 40)
-            membership.hear(Report(peer, 1, SequenceNumber(2, 0), answer, state, None, None, (), (), "", False), False)
-        balancer.layout, balancer.busiest = layout, lambda _: math.inf  # Starting afresh is never quicker.
-        return coordinator.recovery.lay_out(list(membership.live), membership.live, state)[1] is not None
 
-    assert repaired(stages=3) and not repaired(stages=4)
+def test_an_idle_worker_on_another_machine_does_not_change_the_price_of_a_layout() -> None:
+    planner = Planner(any_profile(random.Random(0), 4, 8), LayoutConfig(max_stages=1))
+    workers = [*(WorkerSpec(name, 1 << 40, host="here") for name in "abc"), WorkerSpec("d", 1 << 40, speed=0.01)]
+    layout, seconds = planner.plan(workers)
+    assert "d" not in layout.workers and planner.predict(layout, workers) == seconds
 
 
 def test_no_gain_in_speed_makes_a_last_holder_free_its_layer_state() -> None:

@@ -7,14 +7,14 @@ micro-batches is computed again by exactly one survivor, and the order of the ad
 
 import heapq
 from collections import Counter
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Container, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
 
 from unbroken.comm.messages import Progress, Repair
 from unbroken.plan.cuts import smallest_dp_group
-from unbroken.plan.layout import Layout, balance_quotas
+from unbroken.plan.layout import Layout, balance_quotas, can_run_both_ways
 from unbroken.preflight.profile import JobProfile
 
 _RESTART_OVERHEAD = 1.1
@@ -44,6 +44,9 @@ def plan_repair(
     # No repair if a stage is down to one worker: a new layout gives it a replica, since losing it would cost a restore.
     if not resuming or min(map(len, dp_groups)) < smallest_dp_group(len(survivors), len(dp_groups)):
         return None
+    batches, both_ways = profile.order.micro_batches, layout.bidirectional
+    if both_ways and not can_run_both_ways(batches, min(map(len, dp_groups))):
+        return None
     routes, done, seconds_left = [], [], dict.fromkeys(survivors, 0.0)
     for index, (chunk, route) in enumerate(zip(layout.chunks, layout.routes(), strict=True)):
         owners, passes = list(route), bytearray(len(route))  # For each micro-batch: its worker, and its passes done.
@@ -61,15 +64,15 @@ def plan_repair(
                 seconds_left[worker] += remaining[count] / speeds[worker]
         routes.append(owners)
         done.append(bytes(passes))
-    for chunk, owners in zip(layout.chunks, routes, strict=True):
+    for chunk, owners, opposite in zip(layout.chunks, routes, reversed(routes), strict=True):
         seconds = sum(profile.layers[i].seconds for i in chunk.layers)
-        _reassign_lost(owners, dp_groups[chunk.stage], seconds, seconds_left, speeds)
-    batches, total_speed = profile.order.micro_batches, sum(speeds[worker] for worker in survivors)
+        _reassign_lost(owners, opposite if both_ways else None, dp_groups[chunk.stage], seconds, seconds_left, speeds)
+    total_speed = sum(speeds[worker] for worker in survivors)
     longest = max(seconds_left.values()) / _RESTART_OVERHEAD
     if longest > batches * sum(layer.seconds for layer in profile.layers) / total_speed and longest > restart_seconds():
         return None
     ranks = {worker: rank for dp_group in dp_groups for rank, worker in enumerate(dp_group)}
-    quotas = tuple(balance_quotas(batches, [speeds[worker] for worker in dp_group]) for dp_group in dp_groups)
+    quotas = tuple(balance_quotas(batches, [speeds[w] for w in dp_group], both_ways) for dp_group in dp_groups)
     repair = Repair(tuple(resuming), tuple(tuple(ranks[w] for w in owners) for owners in routes), tuple(done))
     return RepairPlan(msgspec.structs.replace(layout, dp_groups=dp_groups, quotas=quotas), repair)
 
@@ -95,11 +98,21 @@ def _resuming_workers(layout: Layout, step: int, survivors: Mapping[str, Progres
 
 
 def _reassign_lost(
-    owners: list[str], dp_group: tuple[str, ...], seconds: float, left: dict[str, float], speeds: Mapping[str, float]
+    owners: list[str],
+    opposite: Sequence[str] | None,
+    dp_group: tuple[str, ...],
+    seconds: float,
+    left: dict[str, float],
+    speeds: Mapping[str, float],
 ) -> None:
-    """Gives each lost micro-batch to the worker that would finish it first. Updates `owners` and the seconds `left`."""
+    """Gives each lost micro-batch to the worker that would finish it first. Updates `owners` and the seconds `left`.
+
+    In a bidirectional pipeline, that is never the worker that runs the micro-batch in the `opposite` direction.
+    """
     finishes = sorted((left[worker] + seconds / speeds[worker], worker) for worker in dp_group)
     for micro_batch in (index for index, worker in enumerate(owners) if worker not in left):
-        finish, worker = finishes[0]
+        finish, worker = heapq.heappop(finishes)
+        if opposite and opposite[micro_batch] == worker:
+            finish, worker = heapq.heapreplace(finishes, (finish, worker))
         owners[micro_batch], left[worker] = worker, finish
-        heapq.heapreplace(finishes, (finish + seconds / speeds[worker], worker))
+        heapq.heappush(finishes, (finish + seconds / speeds[worker], worker))

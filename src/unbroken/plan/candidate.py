@@ -1,6 +1,7 @@
 """A candidate layout: the cuts and data-parallel groups that the planner is considering, without in-flight limits."""
 
 from collections.abc import Iterator, Sequence
+from functools import cached_property
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -23,14 +24,19 @@ class WorkerSpec(NamedTuple):
 class CandidateGroup:
     """A proposed data-parallel group, with the quotas that balance it."""
 
-    def __init__(self, workers: Sequence[WorkerSpec], micro_batches: int) -> None:
+    def __init__(self, workers: Sequence[WorkerSpec], micro_batches: int, bidirectional: bool = False) -> None:
         speeds = [worker.speed for worker in workers]
         self.workers, self.size = tuple(workers), len(workers)
         self.total_speed, self.slowest_speed = sum(speeds), min(speeds)
         self.memory = min(worker.memory for worker in workers)
-        self.quotas = balance_quotas(micro_batches, speeds)
+        self.quotas = balance_quotas(micro_batches, speeds, bidirectional)
         self.makespan = max(quota / speed for quota, speed in zip(self.quotas, speeds, strict=True))
         """How long the group takes for a step, in units of one micro-batch on a typical worker."""
+
+    @cached_property
+    def both_ways(self) -> "CandidateGroup":
+        """The same group, with the quotas of a bidirectional pipeline."""
+        return CandidateGroup(self.workers, sum(self.quotas), bidirectional=True)
 
 
 class CandidateLayout:

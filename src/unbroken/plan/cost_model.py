@@ -9,9 +9,9 @@ from functools import lru_cache
 from itertools import pairwise
 
 from unbroken.plan import butterfly
-from unbroken.plan.candidate import CandidateLayout
+from unbroken.plan.candidate import CandidateGroup, CandidateLayout
 from unbroken.plan.costs import Costs
-from unbroken.plan.layout import Chunk, Layout, LayoutConfig
+from unbroken.plan.layout import Chunk, Layout, LayoutConfig, can_run_both_ways
 from unbroken.plan.schedule import TRAITS, schedule_of
 from unbroken.preflight.profile import JobProfile
 
@@ -98,7 +98,7 @@ class CostModel:
 
     def loads(self, candidate: CandidateLayout) -> tuple[list[float], list[float]]:
         """The seconds that each stage is busy in a step, and the seconds that each chunk takes for one micro-batch."""
-        dp_groups, bidirectional = candidate.dp_groups, self.is_bidirectional(candidate)
+        dp_groups, bidirectional = self._dp_groups(candidate), self.is_bidirectional(candidate)
         per_micro_batch, per_step, chunk_seconds = [0.0] * len(dp_groups), [0.0] * len(dp_groups), []
         for chunk, (stage, (start, stop)) in enumerate(candidate.chunks()):
             chunk_seconds.append(self._seconds[start][stop] + 2 * _PASS_OVERHEAD_SECONDS)
@@ -117,13 +117,9 @@ class CostModel:
         """Whether a V runs as two opposite pipelines: on request, or because only then does it have --stages stages."""
         if candidate.chunks_per_stage != 2:
             return False
-        if self._traits.bidirectional:
-            return all(dp_group.size > 1 for dp_group in candidate.dp_groups)
-        # A worker with more than half of the micro-batches would get some of them in both directions.
-        return len(candidate.dp_groups) < self._config.stages and all(
-            dp_group.size >= _MIN_BIDIRECTIONAL_REPLICAS and 2 * max(dp_group.quotas) <= self._micro_batches
-            for dp_group in candidate.dp_groups
-        )
+        replicas = min(dp_group.size for dp_group in candidate.dp_groups)
+        needed = len(candidate.dp_groups) < self._config.stages and replicas >= _MIN_BIDIRECTIONAL_REPLICAS
+        return (self._traits.bidirectional or needed) and can_run_both_ways(self._micro_batches, replicas)
 
     def to_layout(self, candidate: CandidateLayout) -> Layout:
         """Completes a candidate whose step time is finite."""
@@ -140,7 +136,11 @@ class CostModel:
         )
         chunks = tuple(Chunk(*ends, stage, limits[i], splits[i]) for i, (stage, ends) in enumerate(candidate.chunks()))
         dp_groups = tuple(tuple(worker.id for worker in dp_group.workers) for dp_group in candidate.dp_groups)
-        return Layout(chunks, dp_groups, tuple(dp_group.quotas for dp_group in candidate.dp_groups), schedule)
+        return Layout(chunks, dp_groups, tuple(dp_group.quotas for dp_group in self._dp_groups(candidate)), schedule)
+
+    def _dp_groups(self, candidate: CandidateLayout) -> Sequence[CandidateGroup]:
+        """The candidate's groups, with the quotas that its schedule allows."""
+        return [g.both_ways for g in candidate.dp_groups] if self.is_bidirectional(candidate) else candidate.dp_groups
 
     def _straggler_seconds(self, workers: int, loads: Sequence[float]) -> float:
         """The wait for the slowest worker and the slowest group. The worst of n is about √(2 ln n) deviations out."""
@@ -153,7 +153,7 @@ class CostModel:
     def _splits(self, candidate: CandidateLayout) -> list[int]:
         """For each chunk, how many of a worker's last backward passes defer their weight gradients."""
         cover = _DRAIN_COVER if self._local else 2 * _DRAIN_COVER  # Separate hosts also leave gaps in mid-step.
-        splits = []
+        splits, dp_groups = [], self._dp_groups(candidate)
         for chunk, (stage, (start, stop)) in enumerate(candidate.chunks()):
             deferrable, depth = self._deferrable[start][stop], min(chunk, len(candidate.dp_groups) - 1)
             if deferrable:
@@ -161,7 +161,7 @@ class CostModel:
                 wanted = cover * drain / deferrable / candidate.chunks_per_stage
             else:  # The profile is noisy, so the user's choice of schedule overrides it.
                 wanted = depth * self._traits.splits_backward
-            splits.append(min(math.ceil(wanted), max(candidate.dp_groups[stage].quotas)))
+            splits.append(min(math.ceil(wanted), max(dp_groups[stage].quotas)))
         return splits
 
     def _in_flight_limits(self, candidate: CandidateLayout) -> tuple[list[int], float] | None:

@@ -124,16 +124,25 @@ class Layout(msgspec.Struct, frozen=True):
         return loads
 
 
-def balance_quotas(micro_batches: int, speeds: Sequence[float]) -> tuple[int, ...]:
-    """Divides a step's micro-batches among workers with these relative speeds so that the last finishes soonest."""
-    total_speed = sum(speeds)
-    quotas = [int(micro_batches * speed / total_speed) for speed in speeds]
-    finishes = [((quota + 1) / speeds[rank], rank) for rank, quota in enumerate(quotas)]
+def can_run_both_ways(micro_batches: int, workers: int) -> bool:
+    """Whether a group of so many `workers` can give each micro-batch to one worker on its way down, and another up."""
+    return workers * (micro_batches // 2) >= micro_batches
+
+
+def balance_quotas(micro_batches: int, speeds: Sequence[float], bidirectional: bool = False) -> tuple[int, ...]:
+    """Divides a step's micro-batches among workers with these relative speeds so that the last finishes soonest.
+
+    In a bidirectional pipeline nobody gets more than half, since that worker would meet some micro-batches twice.
+    """
+    total_speed, most = sum(speeds), micro_batches // 2 if bidirectional else micro_batches
+    quotas = [min(int(micro_batches * speed / total_speed), most) for speed in speeds]
+    finishes = [((quota + 1) / speeds[rank], rank) for rank, quota in enumerate(quotas) if quota < most]
     heapq.heapify(finishes)
     for _ in range(micro_batches - sum(quotas)):
         _, rank = heapq.heappop(finishes)
         quotas[rank] += 1
-        heapq.heappush(finishes, ((quotas[rank] + 1) / speeds[rank], rank))
+        if quotas[rank] < most:
+            heapq.heappush(finishes, ((quotas[rank] + 1) / speeds[rank], rank))
     return tuple(quotas)
 
 

@@ -95,7 +95,8 @@ class Planner:
         """The step time of an existing layout in seconds, if its quotas were balanced for the workers' speeds."""
         by_id = {worker.id: worker for worker in workers}
         dp_groups = [CandidateGroup([by_id[w] for w in dp_group], self._micro_batches) for dp_group in layout.dp_groups]
-        return self._cost_model(workers).step_seconds(CandidateLayout(layout.cuts, dp_groups))
+        placed = [by_id[worker] for worker in layout.workers]  # An idle worker's machine adds no network to the step.
+        return self._cost_model(placed).step_seconds(CandidateLayout(layout.cuts, dp_groups))
 
     def _best(self, workers: Sequence[WorkerSpec], previous: Layout | None, keep_shape: bool) -> Plan:
         """The best layout that uses all these workers."""

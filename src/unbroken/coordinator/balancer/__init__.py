@@ -155,7 +155,7 @@ class Balancer:
         quotas = []
         for dp_group, old in zip(self.layout.dp_groups, self.layout.quotas, strict=True):
             speeds = [self.speeds.predict(worker) for worker in dp_group]
-            new = balance_quotas(sum(old), speeds)
+            new = balance_quotas(sum(old), speeds, self.layout.bidirectional)
             before, after = (max(n / speed for n, speed in zip(q, speeds, strict=True)) for q in (old, new))
             quotas.append(new if after < (1 - _MIN_QUOTA_GAIN) * before else old)
         layout = msgspec.structs.replace(self.layout, quotas=tuple(quotas))

@@ -30,8 +30,9 @@ _MANY_WORKERS, _MARGIN = 16, 6
 _DECAY = 0.8
 """Per sample, of the evidence on how errors persist."""
 _SLOW = 0.75
-_FORGET = 12
-"""Deadlines without a sample, after which a worker's estimate is dropped, so that it gets another chance."""
+_FIRST_WAIT, _LONGEST_WAIT = 2, 12
+"""Deadlines without a sample, after which a worker's estimate is dropped, so that it gets another chance. The wait
+doubles with each chance, until the worker has proved to be no longer slow."""
 
 
 @dataclass
@@ -80,6 +81,8 @@ class Speeds:
         """`prior` gives the speed of a worker that has not been timed."""
         self._prior, self._seconds, self._deadline = prior, [layer.seconds for layer in profile.layers], deadline
         self._records: dict[str, _SpeedHistory] = {}
+        self._waits: dict[str, int] = {}
+        """Of the slow workers that have had another chance, the deadlines until their next."""
         self._work: dict[str, float] = {}
         self._running: dict[str, float] = {}
         self._queued: dict[str, float] = {}
@@ -114,10 +117,21 @@ class Speeds:
         )
         self._records |= {w: _SpeedHistory(now, math.log(self.of(w))) for w in speeds if w not in self._records}
         changes = [self._records[worker].add(speed, now) for worker, speed in speeds.items()]
-        for worker in self._records.keys() - speeds.keys():
-            if now - self._records[worker].sampled_at > _FORGET * self._deadline:
-                changes.append(abs(self._records.pop(worker).estimate))
+        changes += [self._forget_if_due(worker, now) for worker in list(self._records) if worker not in speeds]
+        for worker in self._waits.keys() & speeds.keys():
+            if len(self._records[worker].samples) == _SAMPLES[-1] and self.of(worker) >= _SLOW:
+                del self._waits[worker]
         return max(*changes, _revise_together(self._records.values()), self._rescale())
+
+    def _forget_if_due(self, worker: str, now: float) -> float:
+        """Only work can show that an idle worker has recovered. Returns by how much its estimate changed."""
+        slow = min(self.of(worker), self.predict(worker)) < _SLOW  # One slow sample can leave it a quota of 0.
+        wait = self._waits.get(worker, _FIRST_WAIT) if slow else _LONGEST_WAIT
+        if now - self._records[worker].sampled_at <= wait * self._deadline:
+            return 0.0
+        if slow:
+            self._waits[worker] = min(2 * wait, _LONGEST_WAIT)
+        return abs(self._records.pop(worker).estimate)
 
     def _rescale(self) -> float:
         """If half of the workers recover at once, the others seem to have slowed down. But not all can be slow."""
