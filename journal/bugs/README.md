@@ -157,7 +157,6 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [Errors and crashes in the job's code can go uncounted](failures-of-the-job-go-uncounted.md) | **open** |
 | [If etcd is away in a failover, evictions are late or false](evictions-need-etcd-in-a-failover.md) | **open** |
 | [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | **open** |
-| [If only slow workers hold a layer whose time is too long, the layout can change for ever](slow-workers-hide-a-wrong-layer-time.md) | **open** |
 | [In a large run, a failover can evict healthy workers or start a deadline late](failover-in-a-large-run.md) | **open** |
 | [One worker's hiccups make the run wait for any frozen worker until its eviction](hiccups-switch-off-suspicion.md) | **open** |
 | [`status` says `dead` of a run that trains while no host reaches the store](status-calls-a-training-run-dead.md) | **open** |
@@ -173,6 +172,7 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [After --from-save, the metrics named a checkpoint that was set aside, and ignored the new ones](metrics-name-a-checkpoint-that-was-set-aside.md) | fixed |
 | [After a clean stop, status could say that the run was killed](clean-stop-reported-as-killed.md) | fixed |
 | [An object in a batch that notes its process was taken for other data](process-id-in-a-batch.md) | fixed |
+| [If only slow workers held a layer whose time was too long, the layout could change for ever](slow-workers-hide-a-wrong-layer-time.md) | fixed |
 | [In a partition, `restored` named a step older than one that the other side had reported as saved](restore-older-than-a-reported-save.md) | fixed |
 | [In a two-way pipeline, a micro-batch could pass through fewer workers than `--stages`](two-way-skips-stages.md) | fixed |
 | [Most of a gradient was lost in the integer sum, and the run gave no warning](dropped-gradients-without-warning.md) | fixed |

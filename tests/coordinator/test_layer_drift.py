@@ -157,7 +157,6 @@ def test_a_worker_that_stays_slow_is_tried_ever_less_often_up_to_twelve_deadline
     assert [pause // 5 for pause in pauses] == [2, 4, 8, 12]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/slow-workers-hide-a-wrong-layer-time.md")
 def test_the_layout_settles_although_only_slow_workers_hold_a_layer_whose_time_is_too_long() -> None:
     draw = random.Random(4)
 

@@ -18,6 +18,43 @@ _MIN_SHARE = 0.1
 """A layer is corrected only if that changes its worker's time by this fraction. The times of tiny layers are noise."""
 
 
+class _Moves:
+    """Finds layers in which workers are faster, from their first samples on, than they were just before they moved.
+
+    That shows a time which is too long even if only slow workers run the layer, and so seem to be of the usual speed.
+    A worker that recovers does not look like this, unless it does so at the moment of its move.
+    """
+
+    def __init__(self) -> None:
+        self._latest: dict[str, dict[int, deque[float]]] = {}
+        """By worker and present layer, the samples since the worker took the layer."""
+        self._before: dict[tuple[str, int], float] = {}
+        """By worker and new layer, the worker's error before the move. Kept until the layer has its samples."""
+        self._gains: dict[int, deque[tuple[str, float]]] = defaultdict(lambda: deque(maxlen=_WITNESSES))
+
+    def observe(self, errors: Mapping[tuple[str, int], float]) -> None:
+        earlier, waiting = self._latest, self._before
+        self._latest, self._before = defaultdict(dict), {}
+        old = {w: [_common(s) for s in own.values() if len(s) == _SAMPLES] for w, own in earlier.items()}
+        for (worker, index), error in errors.items():
+            self._latest[worker][index] = samples = earlier.get(worker, {}).get(index, deque(maxlen=_SAMPLES))
+            before = _common(old[worker]) if old.get(worker) and not samples else waiting.get((worker, index))
+            samples.append(error)
+            if before is not None and len(samples) < _SAMPLES:
+                self._before[worker, index] = before
+            elif before is not None:
+                self._gains[index].append((worker, max(samples) - before))
+
+    def error_of(self, index: int) -> float:
+        gains = dict(self._gains[index])
+        return min(_common(gains.values()), 0.0) if len(gains) == _WITNESSES else 0.0
+
+    def correct(self, index: int, error: float) -> None:
+        self._gains[index].clear()
+        for own in self._latest.values():
+            _shift(own.get(index, deque()), error)
+
+
 class LayerDrift:
     """Errors are logarithms of measured over profiled times, minus the median error of their sample."""
 
@@ -27,6 +64,7 @@ class LayerDrift:
         self._seconds = 0.0
         self._errors: dict[int, dict[str, deque[float]]] = defaultdict(dict)
         """By layer and worker, the latest samples. The workers that ran the layer last come last."""
+        self._moves = _Moves()
 
     def observe(
         self, profile: JobProfile, times: Mapping[str, Mapping[int, float]], seconds: float
@@ -46,12 +84,13 @@ class LayerDrift:
             # No fault makes a layer faster, so its present workers are enough to show that its time is too long.
             error = min(self._error_of(index, len(workers), slowness), 0.0)
             error = error or self._error_of(index, max(len(workers), _WITNESSES), slowness)
+            error = error if abs(error) > JUMP else self._moves.error_of(index)
             change = abs(math.expm1(error)) * profile.layers[index].seconds
             if abs(error) > JUMP and change > _MIN_SHARE * loads.get(workers[-1], 0):
                 factors[index] = math.exp(error)
+                self._moves.correct(index, error)
                 for samples in self._errors[index].values():
-                    for _ in range(len(samples)):
-                        samples.append(samples.popleft() - error)
+                    _shift(samples, error)
         return factors
 
     def _take_sample(self, profile: JobProfile) -> dict[int, list[str]]:
@@ -62,6 +101,7 @@ class LayerDrift:
         }
         self._times, self._seconds = defaultdict(list), 0.0
         usual, holders = statistics.median_low(errors.values()), defaultdict(list)
+        self._moves.observe({key: error - usual for key, error in errors.items()})
         for (worker, index), error in errors.items():
             self._errors[index][worker] = samples = self._errors[index].pop(worker, deque(maxlen=_SAMPLES))
             samples.append(error - usual)
@@ -85,6 +125,11 @@ class LayerDrift:
                 if len(samples) == _SAMPLES:
                     errors[worker].append(_common(samples))
         return {worker: _common(own) for worker, own in errors.items() if len(own) > 1}
+
+
+def _shift(samples: deque[float], error: float) -> None:
+    for _ in range(len(samples)):
+        samples.append(samples.popleft() - error)
 
 
 def _common(errors: Collection[float]) -> float:
