@@ -5,6 +5,7 @@ Each script must pass, and must fail again when its fix is taken out.
 
 from collections.abc import Callable
 from typing import Any
+from unittest import mock
 
 import pytest
 
@@ -16,14 +17,14 @@ from unbroken import events
 from unbroken.checkpoint.manifest import folder
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
-from unbroken.coordinator import checkpointing, retries
+from unbroken.coordinator import checkpointing, repair, retries
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import CommitCheckpoint, Send
 from unbroken.coordinator.lease import Lease
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.recovery import Recovery
 from unbroken.coordinator.rendezvous import Rendezvous
-from unbroken.plan.layout import LayoutConfig
+from unbroken.plan.layout import LayoutConfig, balance_quotas
 
 _SHAPE, _ONE_STAGE, _TWO_STAGES = Shape(4, False, 6), LayoutConfig(1, 1), LayoutConfig(2, 2)
 
@@ -203,11 +204,14 @@ def _wait_for_another_host_s_write(real: Any, others: dict[str, m.Report], check
 
 
 def _repair_with_too_few(real: Any, recovery: Recovery, *arguments: Any) -> Any:
-    recovery._balancer.usable = lambda _: True
-    try:
+    assign = repair._reassign_lost
+    with mock.patch.multiple(
+        repair,
+        can_run_both_ways=lambda *_: True,
+        balance_quotas=lambda micro_batches, speeds, _: balance_quotas(micro_batches, speeds),
+        _reassign_lost=lambda owners, _, *rest: assign(owners, None, *rest),
+    ):
         return real(recovery, *arguments)
-    finally:
-        del recovery._balancer.usable
 
 
 _WITHOUT_THE_FIX = {

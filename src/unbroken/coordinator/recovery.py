@@ -208,5 +208,4 @@ class Recovery:
                     survivors[worker] = inventory.progress
         speeds = {worker: balancer.speeds.of(worker) for worker in survivors}
         plan = plan_repair(balancer.profile, layout, step, survivors, speeds, lambda: balancer.busiest(new_plan()))
-        # A two-way pipeline has half as many groups as stages, so each group can keep a worker and too few remain.
-        return plan if plan and balancer.fits(plan.layout) and balancer.usable(plan.layout.workers) else None
+        return plan if plan and balancer.fits(plan.layout) else None
