@@ -2,13 +2,10 @@
 
 from unittest.mock import Mock
 
-import pytest
-
 from unbroken.agent.supervisor import Supervisor
 from unbroken.comm.messages import Incident
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is sent once, and nothing acknowledges it.")
 def test_a_crash_is_reported_again_if_its_heartbeat_was_lost_with_a_relay() -> None:
     client, crash = Mock(), Incident("host-0", "a layer", 1, 0)
     candidacy, workers = Mock(settings=Mock(deadline=5.0)), Mock(children=[])

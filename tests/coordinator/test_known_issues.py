@@ -11,8 +11,6 @@ from unbroken.agent.election_backoff import backoff
 from unbroken.comm import messages as m
 from unbroken.comm.sockets import encode
 from unbroken.coordinator.dispatcher import Dispatcher
-from unbroken.coordinator.membership import Membership
-from unbroken.coordinator.retries import Retries
 from unbroken.plan.layout import Chunk, Layout
 
 known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is a known issue.")
@@ -22,21 +20,6 @@ _DEADLINE = 5
 def report(worker: str, serial: int = 1, live_peers: tuple[str, ...] = ()) -> m.Report:
     peer, seq = m.Peer(worker, m.host_of(worker), 1, worker, 1 << 30), m.SequenceNumber(0, 0)
     return m.Report(peer, serial, seq, None, m.StateHashes(), None, None, (), (), "", False, live_peers=live_peers)
-
-
-@pytest.mark.parametrize("call", ["a layer", pytest.param("the builder", marks=known_issue)])
-def test_a_bad_host_does_not_fail_the_job_although_the_other_has_two_transient_errors(call: str) -> None:
-    retries, workers = Retries(_DEADLINE), {worker: report(worker) for worker in ("bad-0-0", "good-0-0")}
-    transient = [call, call]
-    for generation in range(1, 10):
-        worker = min(workers.keys() - retries.avoided(workers, usable=bool))
-        if worker == "good-0-0" and not transient:
-            return
-        raised = "a layer" if worker == "bad-0-0" else transient.pop()
-        problem = m.Problem(kind="raised", message="", generation=generation, call=raised)
-        retries.record(workers[worker].peer, problem, step=1, now=0)
-        assert not retries.exhausted(raised, step=1), f"the job failed in attempt {generation}"
-    pytest.fail("The good host got no third attempt.")
 
 
 def successor(replicas: int, awaited: tuple[str, ...], absent: int = 0, has_state: bool = True) -> CoordinatorHarness:
@@ -77,19 +60,6 @@ def test_a_large_run_evicts_no_worker_that_its_peers_hear_while_its_first_packet
 def test_a_large_run_elects_within_the_deadline_although_all_its_first_candidates_are_gone() -> None:
     delays = sorted(backoff(1000, host / 1000, True, _DEADLINE).candidacy_delay for host in range(1000))
     assert delays[10] < _DEADLINE
-
-
-@pytest.mark.parametrize("hiccups", [2, pytest.param(12, marks=known_issue)])
-def test_a_frozen_worker_is_suspected_before_its_eviction_although_another_has_had_hiccups(hiccups: int) -> None:
-    membership = Membership(_DEADLINE)
-    membership.hear(report("shaky-0-0"), needed=False)
-    for serial in range(2, 2 + hiccups):
-        membership.now += 3
-        membership.suspect("shaky-0-0")
-        membership.hear(report("shaky-0-0", serial), needed=False)
-    membership.hear(report("frozen-0-0"), needed=False)
-    membership.now += 0.75 * _DEADLINE
-    assert membership.unresponsive(["frozen-0-0"])
 
 
 @pytest.mark.parametrize("name", ["HostHeartbeat", pytest.param("Watch", marks=known_issue)])

@@ -5,13 +5,10 @@ import signal
 from pathlib import Path
 from typing import Any
 
-import msgspec
 import pytest
 
 from tests.support.fault_trial import Trial, boss, evictions, pids, reference, settled
 from tests.support.harness import JOBS, sets, unbroken
-from unbroken.comm import messages as m
-from unbroken.coordinator.retries import Retries
 
 FLAKY = JOBS / "flaky.py"
 
@@ -78,36 +75,3 @@ def test_examples_that_fail_twice_in_the_preflight_a_step_and_an_evaluation(tmp_
     assert len(list(marks.iterdir())) == 2 * 4
     assert done.bits() == reference(FLAKY)
     assert [event["step"] for event in done.all("evaluated")] == [0, 2, 4]
-
-
-def _reports(*names: str) -> dict[str, m.Report]:
-    report = m.Report(
-        m.Peer("", "", 0, "", 0), 1, m.SequenceNumber(0, 0), None, m.StateHashes(), None, None, (), (), "", False
-    )
-    return {name: msgspec.structs.replace(report, peer=m.Peer(name, name[0], 0, "", 0)) for name in names}
-
-
-def _raise(retries: Retries, report: m.Report, step: int, generation: int, call: str = "a layer") -> bool:
-    retries.record(report.peer, m.Problem("raised", "", generation, call=call), step, now=0)
-    return retries.exhausted(call, step)
-
-
-def test_a_retry_avoids_the_whole_host_if_it_can_and_else_the_worker() -> None:
-    retries, workers = Retries(5), _reports("a-0-0", "a-1-0", "b-0-0")
-    _raise(retries, workers["a-0-0"], 1, 1)
-    avoided = [retries.avoided(workers, lambda rest, need=need: len(rest) >= need) for need in (1, 2, 3)]
-    assert avoided == [{"a-0-0", "a-1-0"}, {"a-0-0"}, set()]
-
-
-def test_unrelated_errors_fail_a_step_only_when_there_is_no_end_to_them() -> None:
-    retries, (worker,) = Retries(5), _reports("a-0-0").values()
-    assert [_raise(retries, worker, 1, n, f"example {n}") for n in range(10)] == [False] * 9 + [True]
-
-
-@pytest.mark.parametrize(("gap", "backoffs"), [(60, []), (5, [30, 60, 120, 240, 240])])
-def test_only_errors_that_come_often_evict_and_the_backoff_grows(gap: int, backoffs: list[float]) -> None:
-    retries, workers, seen = Retries(5), _reports("a-0-0", "b-0-0"), []
-    for step in range(gap, 8 * gap, gap):
-        assert not _raise(retries, workers["a-0-0"], step, step)
-        seen += [eviction.backoff for eviction in retries.completed(step, workers, {"b-0-0"}).values()]
-    assert seen == backoffs

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 from tests.simulation.coordinator import Leader
 from tests.simulation.faults import FaultInjector
-from tests.simulation.scenario import CORRUPTING, GRACEFUL, HARMLESS
+from tests.simulation.scenario import CORRUPTING, ENDLESS, GRACEFUL, HARMLESS
 from tests.simulation.world import DEADLINE
 from unbroken.coordinator.effects import Effect, Send
 
@@ -33,6 +33,8 @@ class FaultSchedule:
         """How many more effects, or messages, the coordinators produce before the next fault."""
         if self._left:
             self._arm()
+        if run.scenario.defect:
+            self._world.after(0, None, self._spoil_host)
 
     def spared_workers(self) -> bool:
         """Whether none of the faults so far is a reason to evict or suspect a worker."""
@@ -70,7 +72,7 @@ class FaultSchedule:
             return
         self._left -= 1
         kind = self._world.random.choice(self._run.scenario.kinds)
-        # With more than two of these, the coordinator would rightly blame the job.
+        # These hit any worker, so more than two would rightly blame the job. A bad host's faults have no limit.
         like = next((kinds for kinds in (("hang",), ("raise_once",), CORRUPTING) if kind in kinds), ())
         if sum(self.injected[other] for other in like) < 2:
             self._inject(kind)
@@ -85,6 +87,15 @@ class FaultSchedule:
         self.injected[kind] += 1
         self._world.note("FAULT", f"fault: {kind}")
         getattr(self.injector, kind)()
+
+    def _spoil_host(self) -> None:
+        """Waits for step 1, since no run could start without the store."""
+        run, world = self._run, self._world
+        if not world.paths["step"]:
+            return world.after(0.1, None, self._spoil_host)
+        if run.scenario.steps == ENDLESS:
+            world.after(world.about(8 * DEADLINE), None, run.bad_host.mend)
+        return run.bad_host.spoil(run.hosts[0].name, run.scenario.defect)
 
     def _stop(self) -> None:
         self._world.say("FAULT", "all faults are healed")

@@ -117,6 +117,8 @@ class Host(Process):
     def _tend(self, slot: _Slot) -> None:
         worker = slot.worker
         if worker is None or not worker.alive:
+            if worker and worker.crashed and (line := self._line) and self.run.network.reaches(self, line):
+                line.post(line.machine.incident, m.Incident(slot.name, "a layer", worker.transport.generation, 0))
             if self.stopping_since is None and self.world.chance(0.7):
                 self._start(slot)
         elif worker.hung_since is not None:

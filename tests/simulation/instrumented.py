@@ -377,6 +377,7 @@ class _Step(arithmetic.Step):
         worker = self._worker
         seconds = profiled_seconds * worker.run.scenario.time_scale / (worker.speed * worker.speed_factor)
         self._model.device.spend(seconds * (1 + _JITTER * worker.world.random.random()))
+        worker.run.bad_host.in_pass(worker)
         if worker.hang:
             worker.call()
         worker.run.errors.call(worker, "a layer", self.number, micro_batch)

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from tests.simulation.arithmetic import HELD_OUT_SIZE
+from tests.simulation.bad_host import BadHost
 from tests.simulation.checks.correctness import Checks
 from tests.simulation.checks.settling import SettlingCheck
 from tests.simulation.coordinator import Leader
@@ -58,7 +59,7 @@ class Run:
         if seed >= EVALUATING:
             self.profile = replace(self.profile, held_out=HeldOut(HELD_OUT_SIZE, 1, every=1 + seed % 3))
         self.failpoints: list[Failpoint] = []
-        self.errors = UserErrors(self)
+        self.errors, self.bad_host = UserErrors(self), BadHost(self)
         self.network = Network(world)
         self.storage, self.etcd = Storage(world, self.network), Etcd(world, self.network)
         self.user = User(self)

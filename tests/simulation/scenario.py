@@ -33,6 +33,7 @@ CORRUPTING = (
     "flip_among_three",
     "corrupt_in_offload",
     "poison_in_offload",
+    "spoil_host",
 )
 GRACEFUL = ("leave", "stop_all", "join")
 _REPAIRS = (
@@ -113,6 +114,12 @@ FAILED_CHECKS = (
     *("fail_check_of_the_dead", "fail_check_of_the_frozen"),
 )
 TIES = ("tie_in_failover", "tie_with_store_away", "tie_across_split", "tie_and_lose_witness")
+BAD_HOSTS = range(43 * 10**9, 44 * 10**9)
+"""Runs in which one host has a lasting defect, and the others are enough to do without it: see bad_host.py."""
+DEFECTS = (
+    *("raises", "hangs", "crashes", "flips bits", "miscomputes", "missums"),
+    *("is cut off from its peers", "loses the store", "hangs on the store"),
+)
 EVALUATING = 9 * 10**9
 """From this seed on, the job has a held-out set."""
 VARYING_SPEEDS = range(3005, min(TARGETED), 6)
@@ -146,6 +153,8 @@ class Scenario:
     """Whether a worker stays frozen or cut off, or the coordinator's host cut off, when the other faults stop."""
     varying_speeds: bool = False
     fan_in: int = FAN_IN
+    defect: str = ""
+    """What goes wrong on the first host. In a run with no last step, that host is mended, and must get back in."""
 
 
 def workers_for(seed: int) -> int:
@@ -154,6 +163,8 @@ def workers_for(seed: int) -> int:
         return 1000 if seed % 1000 >= 998 else draw.randint(130, 400) if seed % 100 >= 98 else draw.randint(7, 16)
     if seed in FINDINGS:
         return 2 if seed % 3 == 0 else draw.choice((2, 3, 4))
+    if seed in BAD_HOSTS:
+        return draw.choice((5, 5, 6, 7))
     if seed in DEEP_TWO_WAY:
         return _deep_stages(seed) + draw.choice((0, 0, 1, 1, 2, 4))
     if seed % 10_000 == 9_999:
@@ -168,6 +179,8 @@ def scenario_for(seed: int, draw: random.Random) -> Scenario:
     scenario = _steady(seed, draw)
     if seed in FINDINGS:
         return _with_findings(seed, scenario, draw)
+    if seed in BAD_HOSTS:
+        return _with_a_bad_host(DEFECTS[seed % len(DEFECTS)], scenario, draw)
     if seed in TWO_WAY:
         scenario = _with_varying_speeds(scenario, draw) if seed % 2 and sum(scenario.hosts) < 100 else scenario
         return replace(
@@ -206,6 +219,23 @@ def _with_findings(seed: int, steady: Scenario, draw: random.Random) -> Scenario
         return replace(scenario, kinds=(*draw.sample(FAILED_CHECKS, 2), *draw.sample(others, 2)))
     long = replace(scenario, steps=500, cadence=Cadence(20), time_scale=scenario.time_scale / 3, shortest_sleep=0.1)
     return replace(long, kinds=("fail_check_much_later",), faults=1)
+
+
+def _with_a_bad_host(defect: str, steady: Scenario, draw: random.Random) -> Scenario:
+    """Only a replica reveals a wrong result. So then no other worker is lost, and a tie's partners can be spared."""
+    size, stages, unseen = draw.choice((1, 1, 2)), draw.choice((1, 2, 2, 3)), defect in ("miscomputes", "missums")
+    others = stages + (size if unseen else 0) + draw.choice((0, 0, 1, 2))
+    besides = ("kill_coordinator", "slow_worker", *(() if unseen else ("raise_once", "kill_worker", "hiccup")))
+    return replace(
+        steady,
+        hosts=(size, *(1,) * others),
+        layout_config=LayoutConfig(stages, draw.choice((stages, None)), steady.layout_config.schedule),
+        steps=ENDLESS if steady.steps == ENDLESS else 30,
+        kinds=besides,
+        faults=draw.randint(1, 5),
+        permanent=False,
+        defect=defect,
+    )
 
 
 def _deep_stages(seed: int) -> int:

@@ -103,21 +103,6 @@ def test_a_worker_that_two_unfinished_layouts_left_out_is_reported_when_it_dies(
     expect(left_out.name in script.evicted(), "it was never evicted")
 
 
-# Errors in the job.
-
-
-def test_a_job_that_always_raises_fails_although_the_coordinator_keeps_changing(seed: int) -> None:
-    script = training(seed, (0, 1))
-    script.declare("plant_bug", "kill_coordinator")
-    script.run.errors.bug = "a layer", 8
-    for attempts in range(2, 14, 2):
-        script.until(lambda n=attempts: script.run.is_over() or len(script.events(events.Warned)) >= n)
-        if script.run.is_over():
-            break
-        script.leader.kill()
-    expect(isinstance(script.run.checks.ending, events.Failed), "the step is still retried after twelve attempts")
-
-
 # Checkpoints.
 
 
@@ -129,18 +114,6 @@ def test_checkpoints_go_on_while_etcd_is_away_and_only_the_coordinator_s_host_la
     script.wait(DEADLINE)
     saved = script.run.checks.saved
     expect(happens(script, lambda: script.run.checks.saved > saved, 10 * DEADLINE), "no save in ten deadlines")
-
-
-def test_a_worker_that_was_left_out_as_slow_writes_the_last_checkpoint_if_nobody_else_can(seed: int) -> None:
-    script = training(seed, (0, 1, 1), step_seconds=0.03, steps=30)
-    script.declare("slow_worker", "lose_store")
-    script.run.workers["h2-0-0"].speed = 0.05
-    script.until(lambda: len(script.events(events.LaidOut)[-1].workers) == 1)
-    script.cut(["h1"], ["store"])
-    script.until_event(events.Stepped, step=30)
-    layouts = len(script.events(events.LaidOut))
-    finished = happens(script, script.run.is_over, within=20 * DEADLINE)
-    expect(finished, f"no end after {len(script.events(events.LaidOut)) - layouts} more layouts")
 
 
 def checkpoints_in_the_store(script: Script) -> int:

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from typing import Any
 from unittest import mock
 
+import msgspec
 import pytest
 
 from tests.simulation.arithmetic import Shape
@@ -17,9 +18,10 @@ from unbroken import events
 from unbroken.checkpoint.manifest import folder
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
-from unbroken.coordinator import checkpointing, repair, retries
+from unbroken.coordinator import blame, checkpointing, repair
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import CommitCheckpoint, Send
+from unbroken.coordinator.failure_counter import FailureCounter
 from unbroken.coordinator.lease import Lease
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.recovery import Recovery
@@ -186,12 +188,12 @@ def _forget_the_left_out(real: Any, membership: Membership, left_out: object = N
     return real(membership)
 
 
-def _hold_against_the_step_itself(real: Any, self: Any, peer: m.Peer, problem: Any, step: int, now: float) -> Any:
-    return real(self, peer, problem, step - 1, now)
+def _hold_against_the_step_itself(real: Any, record: blame.Blame, fault: m.Fault) -> Any:
+    return real(record, msgspec.structs.replace(fault, step=fault.step - 1))
 
 
-def _blame_the_job_sooner(real: Any, self: retries.Retries, call: str, step: int) -> bool:
-    return len({error.generation for error in self._open if error.call == call}) >= retries._SAME_CALL
+def _blame_the_job_sooner(real: Any, counter: FailureCounter, error: m.Fault) -> bool:
+    return blame.attempts(f for f in counter._blame.faults if (f.call, f.status) == (error.call, m.OPEN)) >= 3
 
 
 def _always_replaceable(real: Any, lease: Lease) -> int:
@@ -215,7 +217,7 @@ def _repair_with_too_few(real: Any, recovery: Recovery, *arguments: Any) -> Any:
 
 
 _WITHOUT_THE_FIX = {
-    transient_error_between_two_of_a_bad_host: Bug(retries.Retries, "exhausted", _blame_the_job_sooner, "failed: "),
+    transient_error_between_two_of_a_bad_host: Bug(FailureCounter, "exhausted", _blame_the_job_sooner, "failed: "),
     coordinator_loses_the_store_while_etcd_is_away: Bug(Lease, "rival", _always_replaceable, "stepped down"),
     only_the_coordinator_s_host_wrote_and_it_loses_the_store: Bug(
         checkpointing, "_may_fare_better", _wait_for_another_host_s_write, "waited 300 s in vain"
@@ -223,7 +225,7 @@ _WITHOUT_THE_FIX = {
     last_report_of_a_frozen_worker_comes_late: Bug(Membership, "_age", lambda *_: 0.0, "waited 5 s in vain"),
     repair_would_leave_a_two_way_pipeline_too_few_workers: Bug(Recovery, "_repair", _repair_with_too_few, "too few"),
     worker_moves_to_a_rival_while_etcd_is_away: Bug(Coordinator, "disconnect", lambda *_: None, "healthy: "),
-    update_always_raises: Bug(retries.Retries, "record", _hold_against_the_step_itself, "healthy: |in vain"),
+    update_always_raises: Bug(blame.Blame, "note", _hold_against_the_step_itself, "healthy: |in vain"),
     worker_and_coordinator_die_while_a_layout_drops_that_worker: Bug(
         Membership, "suspects", _forget_the_left_out, "unreported: "
     ),

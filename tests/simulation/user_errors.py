@@ -18,7 +18,8 @@ class UserErrors:
         self.once: list[str] = []
         """Each of these calls raises the next time that any worker makes it."""
         self.bad_host = ""
-        """Every pass raises on this host."""
+        """Every pass raises on this host, until it `is_mended`."""
+        self.is_mended = False
         self.bug: tuple[str, int] | None = None
         """This call raises at this step, on every worker."""
         self._run = run
@@ -26,7 +27,7 @@ class UserErrors:
     def call(self, worker: "Worker", name: str, step: int, micro_batch: int = 0) -> None:
         if (name, step) == self.bug:
             cause = "a bug of the job's"
-        elif worker.host == self.bad_host and name == "a layer":
+        elif worker.host == self.bad_host and name == "a layer" and not self.is_mended:
             cause = "a missing mount"
         elif name in self.once:
             self.once.remove(name)

@@ -33,7 +33,7 @@ class Worker(Process):
         self.line: Leader | None = None
         self.transport = Transport(self)
         self.clock = Stopwatch(DEADLINE)
-        self.misses_commands = False
+        self.misses_commands = self.crashed = False
         self.speed = self.speed_factor = 1.0
         """Faults set `speed`, and a scenario with varying speeds sets `speed_factor`."""
         self.partner = ""
@@ -112,6 +112,12 @@ class Worker(Process):
         self.world.note(self.name, "call hung", f"for {seconds:.1f} s")
         self.world.sleep(seconds)
         self.hung_since = None
+
+    def crash(self) -> None:
+        """Dies in the user's code."""
+        self.crashed = True
+        self.kill()
+        self.world.sleep(0)
 
     def reach(self, point: str, partner: str = "") -> None:
         """Called at each point of the work at which a fault can wait. Injects one such fault, with probability 0.4."""

@@ -29,6 +29,7 @@ from unbroken.errors import JobFailed, UnbrokenError, WentBack, error_for
 _ECHO_SECONDS = 0.5  # A second SIGINT this soon is ignored, as a wrapper may forward the one that the terminal sent.
 _HEARTBEATS, _TICKS = 10, 100  # Per deadline.
 _IDLE_TICK_FACTOR = 2.5  # Ticks are this much longer when nothing is urgent. On one core, each interrupts training.
+_REPEAT_DEADLINES = 3  # How long an incident is repeated. A heartbeat can be lost with a relay or a coordinator.
 _VERDICT_DEADLINES = 2  # How long a host that has marked a failed spot check waits for the `failed` event.
 _MARK_SECONDS = 1.0  # The store gets this long to take a mark even if the hand-over has used up --stop-timeout.
 _WIND_UP, _MAX_WIND_UP_SECONDS = 0.1, 1.0
@@ -91,6 +92,8 @@ class Supervisor:
         self._clock = Stopwatch(self._deadline)
         self._ended: events.Finished | events.Failed | None = None
         self._heartbeat_at = 0.0
+        self._incidents: dict[Incident, float] = {}
+        """The recent ones, with their times."""
         self._step = 0
         self._saved = self.candidacy.started.from_step if self.candidacy.started else 0
         self._paused = False
@@ -270,8 +273,10 @@ class Supervisor:
 
     def _send_heartbeat(self, now: float, incidents: list[Incident]) -> None:
         self._heartbeat_at = now + self._deadline / _HEARTBEATS
+        recent = {one: time for one, time in self._incidents.items() if now - time < _REPEAT_DEADLINES * self._deadline}
+        self._incidents = recent | dict.fromkeys(incidents, now)
         job, steps, workers = self.candidacy.job, self.candidacy.profile.steps, len(self.workers.children)
-        heartbeat = HostHeartbeat(self.workers.name, job, steps, workers, self.client.seen, tuple(incidents))
+        heartbeat = HostHeartbeat(self.workers.name, job, steps, workers, self.client.seen, tuple(self._incidents))
         self.client.connections.send(replace(heartbeat, checks=self._checks), now)
 
 

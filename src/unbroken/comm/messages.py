@@ -62,6 +62,11 @@ def host_of(worker: str) -> str:
     return worker.rsplit("-", 2)[0]
 
 
+def slot_of(worker: str) -> str:
+    """Identifies a worker together with its restarts."""
+    return worker.rsplit("-", 1)[0]
+
+
 def next_in_slot(worker: str) -> str | None:
     """The id that the worker gets if it is restarted."""
     slot, _, starts = worker.rpartition("-")
@@ -153,6 +158,62 @@ class Adoption(msgspec.Struct, frozen=True, array_like=True):
     """A rejection in a generation from `since` to before `until` was of that state, and not of a later one."""
 
 
+Scope = tuple[int, str]
+"""Workers that may share a fault: those of a machine, those of one `run` or `join` on it, or one and its restarts."""
+MACHINE, HOST, SLOT = range(3)
+FaultKind = Literal["raised", "hung", "crashed", "corrupt", "wrong", "unread", "unwritten", "cut"]
+OPEN, CLOSED, CLEARED = range(3)
+"""A fault is closed once the run has got past it, and cleared if its worker turns out to have been right."""
+
+
+class DisputedResult(msgspec.Struct, frozen=True, array_like=True):
+    """A worker's side of a dispute: the hash or the gradient's norm that it got for one layer state in one step."""
+
+    step: int
+    name: str
+    value: str
+
+
+class Fault(msgspec.Struct, frozen=True, array_like=True):
+    """An entry in the record of blame. The kinds:
+
+    raised, hung, crashed   in `call`
+    corrupt                 its state changed between two updates; with no `worker`, some result was inconsistent
+    wrong                   its update or its sum differed from a peer replica's
+    unread, unwritten       it held up a restore or a checkpoint, for lack of the store
+    cut                     it and the worker named in `call` could not reach each other
+    """
+
+    worker: str
+    kind: FaultKind
+    step: int
+    """The step whose votes will show that a retry worked."""
+    generation: int
+    call: str = ""
+    summary: str = ""
+    claim: DisputedResult | None = None
+    time: float = 0.0
+    status: int = OPEN
+
+
+class Bar(msgspec.Struct, frozen=True, array_like=True):
+    """At `step`, the workers of `scope` were left out for `seconds`, because such faults kept recurring on them."""
+
+    scope: Scope
+    kind: FaultKind
+    step: int
+    since: float
+    seconds: float
+
+
+class BlameRecord(msgspec.Struct, frozen=True):
+    """See coordinator/blame.py. Its times are in seconds since `epoch`, which is a Unix time."""
+
+    faults: tuple[Fault, ...] = ()
+    bars: tuple[Bar, ...] = ()
+    epoch: float = 0.0
+
+
 class Quiesce(_Message, frozen=True):
     """Starts a generation. Workers apply the current step if it is among `decisions`, stop, and send an `Inventory`."""
 
@@ -169,6 +230,7 @@ class Quiesce(_Message, frozen=True):
     """Ends the run. Each worker passes it to its host, and to any later coordinator."""
     writers: dict[str, tuple[str, ...]] = {}
     """Starts a checkpoint for a stop that has too few workers for a layout. By layer state, who shares its writing."""
+    blame: BlameRecord = BlameRecord()
 
 
 class Transfer(msgspec.Struct, frozen=True, array_like=True):
@@ -233,6 +295,7 @@ class Assign(_Message, frozen=True):
     suspects: Suspects = Suspects()
     open_checks: tuple[OpenChecks, ...] = ()
     adoptions: tuple[Adoption, ...] = ()
+    blame: BlameRecord = BlameRecord()
 
 
 class Learner(msgspec.Struct, frozen=True):
@@ -272,6 +335,8 @@ class Work(_Message, frozen=True):
     """Evaluate the state on the held-out set. Without `compute`, the vote has only that result."""
     suspects: Suspects = Suspects()
     disputed: Disputed | None = None
+    blame: BlameRecord | None = None
+    """Set if it has changed."""
 
 
 class Learn(_Message, frozen=True):
@@ -370,6 +435,7 @@ class Inventory(_Message, frozen=True):
     stateless_in: int = 0
     """The last generation in which the worker held no state."""
     adoptions: tuple[Adoption, ...] = ()
+    blame: tuple[BlameRecord, ...] = ()
 
 
 class Vote(_Message, frozen=True):
@@ -401,13 +467,14 @@ class Problem(msgspec.Struct, frozen=True):
     """Something that went wrong on a worker. The kinds:
 
     corrupt     its state no longer had its hash, and was dropped
-    broken      a message was lost or malformed, or a read from the store failed
+    broken      a message was lost or malformed
+    store       a read from the store failed
     group       torch.distributed failed
     raised      the user's code raised an exception, and the work is to be retried
     failed      the job cannot go on
     """
 
-    kind: Literal["corrupt", "broken", "group", "raised", "failed"]
+    kind: Literal["corrupt", "broken", "store", "group", "raised", "failed"]
     message: str
     generation: int
     status: int = 1

@@ -6,7 +6,8 @@
     membership.py     which workers are alive (the states are in liveness.py); rendezvous.py waits for them at a start
     admission.py      when newcomers join; catch_up.py brings their state up to date
     balancer/         worker speeds, micro-batch quotas and better layouts
-    recovery.py       how the run continues after a fault, with repair.py, restore.py and retries.py
+    recovery.py       how the run continues after a fault, with repair.py and restore.py
+    blame.py          which hosts are left out for their faults; failure_counter.py decides when the job is to blame
     checkpointing.py  when a checkpoint is written and committed
 
 server.py runs them in a process. It adds sockets (dispatcher.py), the store (storage_thread.py) and etcd (lease.py).

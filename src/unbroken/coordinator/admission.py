@@ -4,7 +4,7 @@ Joining needs a quiesce, which stops every worker, and in a large run one more w
 catch up in the background as learners where they can, and join in batches.
 """
 
-from collections.abc import Set
+from collections.abc import Callable, Set
 
 from unbroken.comm import messages as m
 from unbroken.coordinator.balancer import Balancer
@@ -29,10 +29,12 @@ class Admission:
         balancer: Balancer,
         catch_up: CatchUpTracker,
         out: EffectQueue,
+        avoided: Callable[[Set[str]], Set[str]],
     ) -> None:
+        """`avoided` picks the workers that are left out for their faults."""
         self.learners_joining = False
         """Whether training is held so that the learners can apply their last updates and join."""
-        self._profile, self._out = profile, out
+        self._profile, self._out, self._avoided = profile, out, avoided
         self._membership, self._balancer, self._catch_up = membership, balancer, catch_up
         self._direct: set[str] = set()
         """Newcomers that cannot catch up as learners, or need not. The next quiesce takes them in directly."""
@@ -43,7 +45,7 @@ class Admission:
     def plan_ahead(self, members: Set[str], step: int, generation: int) -> None:
         """If anything has changed, has the balancer plan for all available workers, and starts the newcomers in it."""
         live, catch_up = self._membership.live, self._catch_up
-        workers = members | (self._membership.outsiders(members) - self._membership.leaving)
+        workers = members | (self._outsiders(members) - self._membership.leaving)
         if self._balancer.has_planned_for(workers):
             return
         catch_up.forget_all_but(live.keys() - members)
@@ -65,7 +67,7 @@ class Admission:
         balancer, catch_up = self._balancer, self._catch_up
         # Learning takes two more steps, and any fault ends it. Where steps are long, waiting for a snapshot costs less.
         self._direct |= catch_up.quick_snapshots(_SNAPSHOT_WAIT * balancer.step_seconds)
-        outsiders = self._membership.outsiders(members)
+        outsiders = self._outsiders(members)
         coming = ((outsiders & catch_up.building()) | (outsiders - balancer.planned_for)) - self._direct
         proposed = balancer.proposal.workers if balancer.proposal else ()
         ready = (outsiders - coming) & {*self._direct, *catch_up.learners, *proposed}
@@ -86,7 +88,11 @@ class Admission:
         """A quiesce begins, which ends all learning. Returns the newcomers that take part in it."""
         admitted = self._catch_up.end_generation(step) | self._direct
         self._direct, self.learners_joining = set(), False
-        return admitted & self._membership.outsiders(members)
+        return admitted & self._outsiders(members)
+
+    def _outsiders(self, members: Set[str]) -> set[str]:
+        outsiders = self._membership.outsiders(members)
+        return outsiders and outsiders - self._avoided(outsiders | members)
 
     def _batch_is_due(self, ready: Set[str], coming: Set[str], members: int) -> bool:
         """`ready` newcomers wait for those still `coming`, until that has cost as much as a quiesce of their own."""

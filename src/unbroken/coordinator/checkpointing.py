@@ -26,6 +26,8 @@ _LATE_UPLOADS = 12
 _CLEAN_UP_PATIENCE = 2
 """A store that accepts writes, but cannot be cleaned up for this long, gets its checkpoints all the same."""
 _SLOW = 6
+_WRITER_PATIENCE = 2
+"""Before a stage that has no writer is given to other workers. It doubles until a checkpoint is committed."""
 _OUTAGE_START, _OUTAGE_END = 0.1, 0.4
 """A write this close to the start or the end of a silence proves nothing, since the whole store may have been down."""
 
@@ -44,7 +46,9 @@ class Checkpoint:
     heard_at: float
     """When a writer last became ready, or finished."""
     progress_at: float
-    """The same, or when the attempt was opened or more writers were sought. A stalled attempt may be abandoned."""
+    """The same, or when the attempt was opened. A stalled attempt may be abandoned."""
+    seek_at: float = 0.0
+    """When more writers may be sought again."""
     asked_at: dict[str, float] = field(default_factory=dict)
     """When each writer first asked for a permit, which it does once it can write."""
     cleaning: bool = False
@@ -91,6 +95,8 @@ class Checkpointing:
         self._lost_upload_since = math.inf
         """Since when a writer that is now lost may have been uploading. The next attempt waits for that to arrive."""
         self._refused_since = math.inf
+        self._replacements = 0
+        """How often writers have been left out since the last commit. The store may only be slow, for all of them."""
         self._late_uploads_until = _LATE_UPLOADS * config.deadline
 
     # The life of an attempt.
@@ -207,7 +213,7 @@ class Checkpointing:
             self.abandon()
 
     def committed(self) -> None:
-        self.checkpoint, self._wrote_at = None, {}
+        self.checkpoint, self._wrote_at, self._replacements = None, {}, 0
 
     # Lost writers.
 
@@ -236,6 +242,21 @@ class Checkpointing:
 
     # Trouble with the store.
 
+    @property
+    def unable(self) -> set[str]:
+        return _unable(self._membership.live)
+
+    def blocking(self) -> set[str]:
+        """The last writers of an attempt that has long been open, if all of them have trouble with the store."""
+        attempt, patience = self.checkpoint, _WRITER_PATIENCE * 2**self._replacements * self._deadline
+        if attempt is None or attempt.opened_at is None or self._membership.now - attempt.progress_at < patience:
+            return set()
+        return set(attempt.writers) if attempt.writers <= self.unable else set()
+
+    def replace_writers(self) -> None:
+        self._replacements += 1
+        self.abandon()
+
     def cannot_write(self, layout: Layout | None) -> set[str]:
         """The workers that cannot write, and have a peer replica that can write their shards."""
         return self._replaceable(layout.dp_groups if layout else ())
@@ -262,8 +283,8 @@ class Checkpointing:
             message = f"{names} cannot write to the store. Peer replicas write those shards until that is fixed."
             self._out.warn("spared", message)
             self.abandon()
-        elif idle and attempt.writers <= (unable := _unable(live)):
-            attempt.progress_at = now
+        elif idle and now >= attempt.seek_at and attempt.writers <= (unable := _unable(live)):
+            attempt.seek_at = now + self._deadline
             return unable
         return set()
 

@@ -19,7 +19,7 @@ state is held, whoever decided it, and two rival coordinators can waste time but
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from itertools import chain
 
@@ -40,7 +40,7 @@ from unbroken.coordinator.inputs import Difference, Disputes, describe_unhashed_
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.open_checks import OpenCheckTracker
-from unbroken.coordinator.recovery import Recovery, agree
+from unbroken.coordinator.recovery import Recovery, agree, disputed
 from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
@@ -161,6 +161,7 @@ class CommitProtocol:
             evaluate=final_evaluation or (compute and held_out is not None and held_out.is_due(step, steps)),
             suspects=self.membership.suspects(),
             disputed=self._disputes.of(step + 1),
+            blame=self.recovery.blame.news(self.out.wall),
         )
         self.round.start(command)
 
@@ -188,7 +189,9 @@ class CommitProtocol:
         if (result := combine_step_stats(step, all_stats, self.config.profile.clip_norm)) is None:
             return self._rescale(command, step)
         if len({norm for stats in all_stats for norm in stats.norms.items()}) != len(self.state.digests):
-            return self._recompute("replicas got different sums of the gradient")
+            norms = {w: {name: repr(norm) for name, norm in vote.stats.norms.items()} for w, vote in votes.items()}
+            return self._recompute("replicas got different sums of the gradient", disputed(step, norms))
+        self.recovery.blame.clear(step, lambda name: next(repr(s.norms[name]) for s in all_stats if name in s.norms))
         if not self._warned_of_range and (warning := max(stats.beyond_range for stats in all_stats)):
             self._warned_of_range = True
             self.out.warn("range", warning)
@@ -227,8 +230,7 @@ class CommitProtocol:
         """Commits the step, in memory only. The decision travels in the next command, which saves a round trip."""
         step, members = result.step, self.round.members
         self.log.earlier.check_result(result)
-        # Only now that the step has completed without them is it known that errors were the workers', not the job's.
-        self.evict(self.recovery.retries.completed(step, self.membership.live, members), announce_all=True)
+        self.recovery.completed(step, members)
         keep = self.catch_up.updates_to_keep(self.membership.may_rejoin({*members, *self.catch_up.learners}), step)
         seconds, self.step_started_at = self.membership.now - self.step_started_at, self.membership.now
         evaluated = self._evaluation() if command.evaluate else None
@@ -258,6 +260,7 @@ class CommitProtocol:
             return
         self.state = state
         self.checkpointing.agreed(state)
+        self.recovery.blame.clear(state.step, lambda name: state.digests[name].state)
         for event in self.log.publish(state, self.out.wall):
             if event.evaluated:
                 self.out.emit(event.evaluated)
@@ -326,7 +329,7 @@ class CommitProtocol:
         discard, departed = sorted(self.recovery.corrupt), sorted(self.membership.departed | self.membership.leaving)
         command = m.Quiesce(seq, self.log.history(full=True), decisions, tuple(discard), tuple(departed))
         command = replace(command, condemned=self.recovery.condemned, finding=self.finding, writers=writers or {})
-        self.round.start(command)
+        self.round.start(replace(command, blame=self.recovery.blame.record(self.out.wall)))
 
     def _after_quiesce(self, command: m.Quiesce) -> None:
         membership, rendezvous = self.membership, self.rendezvous
@@ -347,6 +350,9 @@ class CommitProtocol:
         membership.give_up(membership.awaited if state is None or membership.is_large_run else rendezvous.overdue())
         if agreement.dissenters:
             return self._discard_state(agreement.dissenters)
+        is_new = state and state.step > max(self.state.step, self.log.saved)
+        if state and is_new and (unchecked := self.recovery.unchecked(self.round.state_hashes(), state.step)):
+            return self._discard_state(unchecked)
         if state and self.recovery.awaits_history(self.round.reports(), state):
             return None
         if state:
@@ -356,12 +362,13 @@ class CommitProtocol:
         if failure := self.recovery.failure:
             return self.end(events.Failed(self.out.wall, failure.message, failure.status))
         self.checkpointing.abandon_if_unagreed()
-        return self._assign(state) if membership.now >= self.recovery.retries.not_before else None
+        return self._assign(state) if membership.now >= self.recovery.not_before else None
 
     def _call_in_outsiders(self, state_is_held: bool) -> bool:
         """Adds outsiders to the quiesce if the members cannot continue alone, or are fewer. True if any is added."""
         members, outsiders = self.round.members, self.membership.outsiders(self.round.members)
         staying = members - self.membership.leaving - self.recovery.avoided(members | outsiders)
+        staying -= self.recovery.blame.doubted(staying)
         if state_is_held and len(outsiders) <= len(members) and self.balancer.usable(staying):
             return False
         outsiders = outsiders if state_is_held else self.membership.live.keys() - members
@@ -381,12 +388,16 @@ class CommitProtocol:
             self.owes_evaluation = True
         self.quiesce(writers)
 
-    def _pause(self, state_is_held: bool) -> None:
+    def _pause(self, state: m.StateHashes | None) -> None:
         """There are too few workers for one pipeline."""
+        stopping = self.closing or self.membership.leaving
+        if stopping and state and state.step > self.log.saved and not self.checkpointing.checkpoint:
+            self._save_without_layout(state)
+            return
         if self.membership.leaving and not self.checkpointing.checkpoint:
             self.dismiss(self.membership.leaving)
             self.quiesce()  # Tells the others who has left, in case this coordinator leaves too.
-        self.rendezvous.paused(state_is_held)
+        self.rendezvous.paused(state_is_held=state is not None)
         have = len(self.round.members - self.membership.leaving)
         need = max(self.balancer.min_workers(), have + 1)
         if self.paused is None or (self.paused.have, self.paused.need) != (have, need):
@@ -401,14 +412,14 @@ class CommitProtocol:
         workers = self.balancer.usable(members - self.membership.leaving - avoided)
         if not workers and state and state.step > self.log.saved:
             workers = self.balancer.usable(members)  # Workers that are leaving stay for one more checkpoint.
-            if not workers and (self.closing or self.membership.leaving) and not self.checkpointing.checkpoint:
-                return self._save_without_layout(state)
+        held, previous = state, self.balancer.layout
         if not workers:
-            return self._pause(state_is_held=state is not None)
-        if (state := state or self.recovery.restore.state()) is None:
+            return self._pause(held)
+        if (state := held or self.recovery.restore.state()) is None:
             return None
-        previous = self.balancer.layout
-        layout, repair = self.recovery.lay_out(workers, {w: r for w, r in reports.items() if w not in avoided}, state)
+        if not (plan := self.recovery.lay_out(workers, {w: r for w, r in reports.items() if w not in avoided}, state)):
+            return self._pause(held)
+        layout, repair = plan
         transfers, results = self.catch_up.transfers(layout, state, reports, self.recovery.restore.readers)
         self.round.members = {*layout.workers, *(transfer.sender for transfer in transfers)}
         left_out = set(previous.workers if previous else ()) - set(layout.workers)
@@ -427,6 +438,7 @@ class CommitProtocol:
             suspects=self.membership.suspects(left_out),
             open_checks=self.open_checks.current(),
             adoptions=self.recovery.open_adoptions(),
+            blame=self.recovery.blame.record(self.out.wall),
         )
         return self.round.start(command)
 
@@ -461,11 +473,11 @@ class CommitProtocol:
 
     # Faults.
 
-    def evict(self, evictions: dict[str, Eviction], announce_all: bool = False) -> None:
-        """Evicts workers, and abandons the round if it loses a member. A leaving non-member usually gets no event."""
+    def evict(self, evictions: dict[str, Eviction]) -> None:
+        """Evicts workers, and abandons the round if it loses a member. A leaving non-member gets no event."""
         disturbed = not self.round.members.isdisjoint(evictions)
         for worker, eviction in evictions.items():
-            if announce_all or worker in self.round.members or worker not in self.membership.leaving:
+            if worker in self.round.members or worker not in self.membership.leaving:
                 self.membership.evictions.announce(worker, eviction)
                 self.balancer.follow_eviction()
             self.membership.evict(worker, eviction)
@@ -494,23 +506,32 @@ class CommitProtocol:
         self.catch_up.drop(worker)
         self.round.remove(worker)
 
-    def note_corruption(self, workers: Iterable[str], what: str, generation: int) -> None:
-        for worker in workers:
-            self.membership.evictions.announce(worker, Eviction(Reason.CORRUPT, what))
+    def found_corrupt(self, worker: str, problem: m.Problem) -> None:
+        """The worker has found its own state changed, and has dropped it."""
+        self.membership.evictions.announce(worker, Eviction(Reason.CORRUPT, problem.message))
+        self._note_corruption(problem.message, problem.generation, {worker: None})
+
+    def _note_corruption(self, what: str, generation: int, culprits: Mapping[str, m.DisputedResult | None]) -> None:
         self.checkpointing.abandon_if_unagreed()
-        if message := self.recovery.corruption(what, generation):
+        if message := self.recovery.corruption(what, generation, culprits):
             self.fail(JobFailed(message))
 
-    def _recompute(self, what: str, corrupt: Iterable[str] = ()) -> None:
+    def _recompute(self, what: str, culprits: Mapping[str, m.DisputedResult | None] | None = None) -> None:
         """Something was miscomputed, so the step is computed again from its start."""
-        self.note_corruption(corrupt, what, self.round.command.seq.generation)
+        self._note_corruption(what, self.round.command.seq.generation, culprits or {})
         self.quiesce()
 
     def _discard_state(self, dissenters: tuple[str, ...]) -> None:
         """Tells the workers whose hashes are wrong to drop their state."""
-        self.recovery.discard_state(dissenters, self.round.state_hashes(), self.state)
+        reported, claims = self.round.state_hashes(), dict[str, m.DisputedResult]()
+        self.recovery.discard_state(dissenters, reported, self.state)
         self.recovery.condemn(dict.fromkeys(sorted(self.recovery.corrupt), self.round.command.seq.generation))
-        self._recompute(events.HASHES_DIFFER, dissenters)
+        for step in sorted({reported[worker].step for worker in dissenters}):
+            held = {worker: hashes.digests for worker, hashes in reported.items() if hashes.step == step}
+            claims |= disputed(step, {w: {name: one.state for name, one in own.items()} for w, own in held.items()})
+        for worker in dissenters:
+            self.membership.evictions.announce(worker, Eviction(Reason.CORRUPT, events.HASHES_DIFFER))
+        self._recompute(events.HASHES_DIFFER, {worker: claims.get(worker) for worker in dissenters})
 
     # The end of the run.
 

@@ -56,8 +56,9 @@ class Coordinator:
         self.rendezvous = Rendezvous(config, self.membership)
         self.catch_up = CatchUpTracker(config.profile)
         self.balancer = Balancer(config, self.membership)
-        self.admission = Admission(config.profile, self.membership, self.balancer, self.catch_up, out)
         self.recovery = Recovery(config, self.membership, self.balancer, self.log, out)
+        avoided = self.recovery.avoided
+        self.admission = Admission(config.profile, self.membership, self.balancer, self.catch_up, out, avoided)
         self.checkpointing = Checkpointing(config, self.membership, out)
         self.open_checks = OpenCheckTracker(config.deadline, self.membership, out)
         parts = self.membership, self.rendezvous, self.admission, self.catch_up, self.balancer, self.recovery
@@ -126,12 +127,21 @@ class Coordinator:
             self._plan_ahead()
         if self.commit.paused:
             self.recovery.restore.poll(now, _PAUSED_POLL_INTERVAL * deadline)
-        unable = self.checkpointing.check_progress(self.balancer.layout, self._idle)
-        if unable and (newcomers := membership.outsiders(self.round.members) - unable):
+        self._find_writers()
+        self.commit.advance()
+
+    def _find_writers(self) -> None:
+        """Changes the layout if a checkpoint waits for a stage in which no worker can write."""
+        checkpointing, command = self.checkpointing, self.command
+        unable = checkpointing.check_progress(self.balancer.layout, self._idle)
+        blocking = checkpointing.blocking() if isinstance(command, m.Work) else set()
+        if blocking and self.recovery.lay_out_without(blocking, checkpointing.unable, command.seq.generation):
+            checkpointing.replace_writers()
+            self.commit.quiesce()
+        elif unable and (newcomers := self.membership.outsiders(self.round.members) - unable):
             # The last checkpoint lacks a writer, and no step will come at which these newcomers could join.
             self.round.members |= newcomers
             self.commit.quiesce()
-        self.commit.advance()
 
     def _detect_failures(self, frozen: float) -> None:
         membership, learners = self.membership, self.catch_up.learners
@@ -140,7 +150,14 @@ class Coordinator:
             layout = self.command.layout if isinstance(self.command, m.Assign) else self.balancer.layout
             groups = layout.dp_groups if layout else ()
             placed = [worker for worker in (*self.round.members, *learners) if self.round.has_reached(worker, 1)]
-            cut_off = membership.cut_off(placed, lambda w: next((len(g) for g in groups if w in g), len(placed)))
+
+            def rank(worker: str) -> list[int]:
+                """Either end of a cut may be at fault. It is likelier the one that has had cuts with others before."""
+                replicas = next((len(group) for group in groups if worker in group), len(placed))
+                return [*self.recovery.blame.cuts(worker, membership.cuts), replicas]
+
+            if cut_off := membership.cut_off(placed, rank):
+                self.recovery.note_cuts(membership.cuts, self.command.seq.generation)
             self.commit.evict(cut_off)
         if overdue := self.rendezvous.overdue():
             membership.give_up(overdue)
@@ -252,7 +269,7 @@ class Coordinator:
         repeated = self.round.is_quiesce and worker not in self.round.unanswered
         if (problem := report.problem) and self.round.has_reached(worker, 0) and not repeated:
             if problem.kind == "corrupt":
-                self.commit.note_corruption([worker], problem.message, problem.generation)
+                self.commit.found_corrupt(worker, problem)
             else:
                 self.recovery.problem(report.peer, problem, self.commit.state.step, self.round)
             if not self.round.is_quiesce:
@@ -270,6 +287,8 @@ class Coordinator:
         self.recovery.condemn(inventory.condemned)
         self.recovery.adoptions.update(inventory.adoptions)
         self.open_checks.add(inventory.open_checks)
+        for record in inventory.blame if not self.commit.laid_out else ():
+            self.recovery.blame.inherit(record, self.out.wall)
         # A worker that was away knows only an old layout, and may well be the first to report.
         newer = not self.commit.laid_out and self._inherited_from < inventory.as_of < m.SequenceNumber(generation, 0)
         if (layout := inventory.layout) and (newer or self.balancer.layout is None):
@@ -316,6 +335,7 @@ class Coordinator:
     def checkpoint_committed(self, manifest: Manifest, newest: int) -> None:
         """`newest` is the step of the store's newest checkpoint, which a rival may have written."""
         self.checkpointing.committed()
+        self.recovery.blame.saved(self.checkpointing.unable)
         if newest == manifest.step >= self.log.saved:
             self.out.emit(events.Saved(self.out.wall, newest, manifest_path(newest)))
             self.out.resolved("store fails", "store silent", "store slow")

@@ -18,6 +18,7 @@ Topic = Literal[
     "clean-up",
     "spared",
     "no writer",
+    "left out",
     "shards",
     "groups",
     "step",

@@ -1,36 +1,60 @@
-"""Counts crashes, hangs and corruptions, to tell a fault of one machine from a fault of the job.
+"""Tells a fault of the job from a fault of one host, by the record in blame.py.
 
-A faulty job must fail the run, or it would take down one worker after another.
+A faulty job must fail the run, or it would take down one worker after another. But while the others can hold a
+pipeline, no number of faults on one host blames the job. It takes faults in several attempts on other hosts.
 """
 
-from collections.abc import Set
+from collections.abc import Callable, Sequence, Set
 
-from unbroken.comm.messages import Incident
+from unbroken.comm import messages as m
+from unbroken.coordinator.blame import Blame, attempts, by_scope, scopes_of
 
 _LIMIT = 3
+"""The job fails once one call has failed in this many attempts. Two would not do: the first and the last stage both
+load each example, and one short outage can hit them in turn."""
+_ANY_CALL = 10
+"""The job also fails after this many attempts at one step have raised, even if in a different call each time."""
+_ANY_HOST = 30
+"""After this many attempts, the others evidently cannot take over from the one host that keeps failing."""
 
 
 class FailureCounter:
-    def __init__(self, deadline: float) -> None:
-        self._deadline = deadline
-        self._incidents: list[tuple[Incident, int]] = []
-        self._corruptions: list[tuple[int, int]] = []
+    """`replaceable` says whether the workers outside a scope could hold a pipeline."""
+
+    def __init__(self, deadline: float, blame: Blame, replaceable: Callable[[m.Scope], bool]) -> None:
+        self._deadline, self._blame, self._replaceable = deadline, blame, replaceable
+        self._gone: dict[str, m.Fault] = {}
+        """By slot, the crash or hang from which its worker will not come back."""
         self._group_failures: dict[tuple[int, frozenset[str]], set[int]] = {}
         self.groups_given_up = False
 
-    def incident(self, incident: Incident, step: int, alone: bool) -> str | None:
-        """Counts a crash or a hang, and returns the error message if the job has failed.
+    def exhausted(self, error: m.Fault) -> bool:
+        """Whether the job has failed, now that this call has raised."""
+        errors = [fault for fault in self._blame.faults if fault.kind == "raised" and fault.status == m.OPEN]
+        same_call = [fault for fault in errors if fault.call == error.call]
+        # Even a host that is needed may have a lasting fault of its own, so if several raised, one does not count.
+        hosts = (own for scope, own in by_scope(same_call).items() if scope[0] == m.HOST and own != same_call)
+        repeats = min((attempts(f for f in same_call if f not in own) for own in hosts), default=_LIMIT)
+        same_step = [fault for fault in errors if fault.step == error.step]
+        return (repeats >= _LIMIT and self._blames_job(same_call, _LIMIT)) or self._blames_job(same_step, _ANY_CALL)
 
-        `step` is the furthest step reached. `alone` says that no other workers could take over.
+    def incident(self, incident: m.Incident, step: int) -> str | None:
+        """Counts a crash or a hang, and returns the error message if the job has failed. Hosts repeat incidents.
+
+        `step` is the furthest step reached.
         """
-        self._incidents = [*((past, at) for past, at in self._incidents if step - at < _LIMIT), (incident, step)]
-        crashed = incident.deadlines == 0
-        alike = [(i, at) for i, at in self._incidents if (i.call, i.deadlines == 0) == (incident.call, crashed)]
-        # One bad machine fails at most once in a step, since the others then finish the step without it.
-        across_steps = not crashed and (alone or len({i.slot for i, _ in alike}) > 1)
-        same = [i for i, at in alike if across_steps or at == step]
-        gone = {i.slot for i in same if i.deadlines >= _LIMIT or i.final}
-        if len({i.generation for i in same}) < _LIMIT and not (alone and len(gone) > 1):
+        crashed, slot = incident.deadlines == 0, incident.slot
+        fault = m.Fault(f"{slot}-", "crashed" if crashed else "hung", step + 1, incident.generation, incident.call)
+        is_new = self._blame.note(fault)
+        if (incident.final or incident.deadlines >= _LIMIT) and slot not in self._gone:
+            self._gone[slot], is_new = fault, True
+
+        def is_alike(other: m.Fault) -> bool:
+            # A call that is merely too long does end, so the run creeps on from one timeout to the next.
+            return (other.kind, other.call) == (fault.kind, fault.call) and other.step > step - (not crashed) * 2
+
+        none_left = sum(map(is_alike, self._gone.values())) > 1 and not self._replaceable((m.SLOT, slot))
+        if not (is_new and (none_left or self._blames_job(list(filter(is_alike, self._blame.faults)), _LIMIT))):
             return None
         if crashed:
             return f"The job failed at step {step + 1}: {incident.call} crashed one worker after another."
@@ -49,12 +73,24 @@ class FailureCounter:
         self.groups_given_up = True
         return True
 
-    def corruption(self, what: str, step: int, generation: int) -> str | None:
-        """Counts a corruption, and returns the error message if one step has had too many."""
-        self._corruptions = [*(c for c in self._corruptions if c[0] == step), (step, generation)]
-        if len(set(self._corruptions)) <= _LIMIT:
+    def corruption(self, latest: m.Fault, step: int) -> str | None:
+        """Returns the error message if there have been too many corruptions since `step`, the furthest reached."""
+        alike = [f for f in self._blame.faults if f.kind in ("corrupt", "wrong") and f.step >= latest.step]
+        if not self._blames_job(alike, _LIMIT + 1):
             return None
+        workers = ", ".join(sorted({fault.worker for fault in alike if fault.worker})[:4])
         return (
-            f"The job failed at step {step + 1}: {what}, again and again. A layer may not change its own "
+            f"The job failed at step {step + 1}: {latest.summary}, again and again. A layer may not change its own "
             "parameters or buffers, and an optimizer must give the same result on every worker."
+            + (f" If the job is sound, a machine is faulty. The workers were {workers}." if workers else "")
+        )
+
+    def _blames_job(self, alike: Sequence[m.Fault], limit: int) -> bool:
+        """Whether `limit` attempts have failed, whichever host is excused of those that the run can do without."""
+        if not limit <= attempts(alike) < _ANY_HOST:
+            return attempts(alike) >= limit
+        return not any(
+            attempts(fault for fault in alike if scope not in scopes_of(fault.worker)) < limit
+            and self._replaceable(scope)
+            for scope in by_scope(alike)
         )

@@ -91,8 +91,6 @@ class Reason(Enum):
 class Eviction(NamedTuple):
     reason: Reason
     detail: str | float = ""
-    backoff: float = 0.0
-    """Seconds before the worker may return, unless the run is paused."""
 
 
 class EvictionLog:

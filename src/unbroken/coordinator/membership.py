@@ -4,11 +4,13 @@ This module knows nothing about steps. It is the only one that changes a worker'
 """
 
 import math
+import statistics
 from collections import Counter
 from collections.abc import Callable, Collection, Container, Iterable, Sequence, Set
 from dataclasses import dataclass, field
+from typing import Any
 
-from unbroken.comm.messages import Report, StateHashes, Suspects, host_of
+from unbroken.comm.messages import Report, StateHashes, Suspects, host_of, slot_of
 from unbroken.comm.timings import heartbeat, timeout_scale
 from unbroken.coordinator.liveness import Eviction, EvictionLog, Liveness, LivenessTable, Reason
 
@@ -29,6 +31,8 @@ _ALARM_MEMORY, _EVICTION_MEMORY = 12, 60
 """How long a false suspicion makes the coordinator more patient, and how long an eviction counts against a worker."""
 _FIRST_BACKOFF, _MAX_BACKOFF = 0.04, 12
 _JUST_NOW = 0.002
+_ABSENCE = 3
+"""How long it usually takes until an evicted worker is back, or has been restarted."""
 
 _MISSED_HEARTBEATS, _MIN_PATIENCE_SECONDS = 3.5, 0.3
 _AWAITED = Liveness.AWAITED, Liveness.AWAITED_SUSPECT
@@ -47,6 +51,16 @@ class _Record:
     """The peers that it was cut off from. It may return only once it reaches them."""
     lagging_since: float = math.inf
     relay_died_at: float = math.inf
+
+
+def _alarm_counter(alarms: Sequence[str]) -> Callable[[str], int]:
+    """How many false alarms count for a worker. Those of the shakiest host, or worker, say nothing about the others."""
+    if not alarms:
+        return lambda _: 0
+    host = statistics.mode(map(host_of, alarms))
+    slot = statistics.mode(slot_of(worker) for worker in alarms if host_of(worker) == host)
+    elsewhere, others = sum(host_of(w) != host for w in alarms), sum(slot_of(w) != slot for w in alarms)
+    return lambda worker: len(alarms) if slot_of(worker) == slot else others if host_of(worker) == host else elsewhere
 
 
 class Membership:
@@ -73,7 +87,8 @@ class Membership:
         """The most workers that the run is known to have had. It never falls, since workers would learn that late."""
         self._deadline = deadline
         self._records: dict[str, _Record] = {}
-        self._false_alarms: list[float] = []
+        self._false_alarms: list[tuple[float, str]] = []
+        """When a suspected worker came back, and its id."""
         self._cuts: dict[tuple[str, str], float] = {}
         """For each pair of workers of which one cannot hear the other, when that was first reported."""
 
@@ -103,14 +118,14 @@ class Membership:
         stale = 0.0 if record.eviction else max(report.coordinator_silence - self._reply_interval(), 0.0)
         record.report, record.heard_at, record.relay_died_at = report, max(record.heard_at, self.now - stale), math.inf
         if worker not in self.live:
-            if record.eviction and not self._may_return(record, record.eviction, needed):
+            if record.eviction and not self._may_return(record, needed):
                 return False
             record.eviction, record.must_reach = None, frozenset()
             self.liveness.move(worker, Liveness.ACTIVE, self.now)
         elif worker in self.suspected and not stale:
             self.liveness.move(worker, Liveness.ACTIVE, self.now)
-            if not self._false_alarms or self.now - self._false_alarms[-1] > _HEARTBEAT * self._deadline:
-                self._false_alarms.append(self.now)  # A whole rack that returns together counts once.
+            if not self._false_alarms or self.now - self._false_alarms[-1][0] > _HEARTBEAT * self._deadline:
+                self._false_alarms.append((self.now, worker))  # A whole rack that returns together counts once.
         self.live[worker] = report
         self.world_size = max(self.world_size, len(self.live))
         if report.leaving:
@@ -174,12 +189,16 @@ class Membership:
     def unresponsive(self, workers: Iterable[str]) -> set[str]:
         """The `workers` that have missed a few heartbeats. If false alarms are common, it takes more heartbeats."""
         weight = timeout_scale(self.world_size)  # A false alarm costs a large run more.
-        self._false_alarms = [t for t in self._false_alarms if self.now - t < weight * _ALARM_MEMORY * self._deadline]
-        patience = self.min_patience() * 2 ** min(weight * len(self._false_alarms) // 3, 8)
+        since = self.now - weight * _ALARM_MEMORY * self._deadline
+        self._false_alarms = [alarm for alarm in self._false_alarms if alarm[0] > since]
+        alarms, least = _alarm_counter([worker for _, worker in self._false_alarms]), self.min_patience()
         return {
             worker
             for worker in workers
-            if max((record := self._records[worker]).heard_at, self.resumed_at) < self.now - patience
+            if (
+                (silence := self.now - max((record := self._records[worker]).heard_at, self.resumed_at)) > least
+                and silence > least * 2 ** min(weight * alarms(worker) // 3, 8)
+            )
             or max(record.relay_died_at, self.resumed_at) < self.now - _RELAY_SWITCH * self._deadline
         }
 
@@ -207,8 +226,12 @@ class Membership:
                 found[worker] = Eviction(Reason.DEAF)
         return found
 
-    def cut_off(self, workers: Collection[str], replicas: Callable[[str], int]) -> dict[str, Eviction]:
-        """A small set of `workers` whose eviction leaves no broken link. Ties go against the most `replicas`."""
+    @property
+    def cuts(self) -> Collection[tuple[str, str]]:
+        return self._cuts.keys()
+
+    def cut_off(self, workers: Collection[str], rank: Callable[[str], Any]) -> dict[str, Eviction]:
+        """A small set of `workers` whose eviction leaves no broken link. Ties go against the highest `rank`."""
         heard = {w for w in workers if self.now - self._records[w].heard_at < _RECENT * self._deadline}
         pairs = {(min(w, p), max(w, p)) for w in heard for p in self.live[w].unreachable if p in heard}
         self._cuts = {pair: self._cuts.get(pair, self.now) for pair in sorted(pairs)}
@@ -217,7 +240,7 @@ class Membership:
         found = {}
         while pairs:
             counts = Counter(worker for pair in pairs for worker in pair)
-            worst = max(counts, key=lambda worker: (counts[worker], replicas(worker), worker))
+            worst = max(counts, key=lambda worker: (counts[worker], rank(worker), worker))
             others = sorted(a if b == worst else b for a, b in pairs if worst in (a, b))
             found[worst] = Eviction(Reason.CUT_OFF, ", ".join(others[:3]))
             pairs = {pair for pair in pairs if worst not in pair}
@@ -248,6 +271,12 @@ class Membership:
 
     def evicted_for(self, worker: str, *reasons: Reason) -> bool:
         return bool((record := self._records.get(worker)) and record.eviction and record.eviction.reason in reasons)
+
+    def expected_back(self) -> set[str]:
+        """The workers that are awaited, or were evicted so recently that they or their successors may soon report."""
+        since, evicted = self.now - _ABSENCE * self._deadline, self.liveness.workers(Liveness.EVICTED)
+        recent = {worker for worker in evicted if self._records[worker].evicted_at[-1] > since}
+        return self.awaited | {worker for worker in recent if not self.evicted_for(worker, Reason.LEFT)}
 
     def to_probe(self, worker: str) -> dict[str, str]:
         """The peers that an evicted worker was cut off from, with their addresses."""
@@ -295,10 +324,9 @@ class Membership:
         """The longest that a healthy worker goes without hearing from the coordinator, in seconds."""
         return max(_HEARTBEAT * self._deadline, 1.2 * heartbeat(self._deadline, self.world_size))
 
-    def _may_return(self, record: _Record, eviction: Eviction, needed: bool) -> bool:
+    def _may_return(self, record: _Record, needed: bool) -> bool:
         repeats = 0 if needed else min(len(record.evicted_at) - 1, 8)
         backoff = min(_FIRST_BACKOFF * 3**repeats, _MAX_BACKOFF) * self._deadline
-        backoff = backoff if needed else max(backoff, eviction.backoff)
         unreached = (record.must_reach & self.live.keys()) - set(record.report.reached)
         unwell = (
             record.report.hung_call

@@ -5,7 +5,7 @@ layout, or by restoring a checkpoint (restore.py).
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Mapping, Sequence, Set
+from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 from functools import cache, partial
 from typing import NamedTuple
 
@@ -14,18 +14,23 @@ from msgspec.structs import astuple
 from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.coordinator.balancer import Balancer
+from unbroken.coordinator.blame import Blame, attempts, within
 from unbroken.coordinator.catch_up import up_to_date
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.effects import EffectQueue
 from unbroken.coordinator.failure_counter import FailureCounter
+from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.repair import RepairPlan, plan_repair
 from unbroken.coordinator.restore import Restore
-from unbroken.coordinator.retries import Retries
 from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
 from unbroken.numerics.digests import Digests
 from unbroken.plan.layout import Layout
+
+_PAUSE_SECONDS = 1.0
+"""The wait before the third and later attempts at a step that raises, so that a short outage of all hosts can end."""
+_SYMPTOMS = {"hung": "a timeout in ", "crashed": "a crash in "}
 
 
 class Agreement(NamedTuple):
@@ -55,6 +60,20 @@ def agree(names: Sequence[str], reported: Mapping[str, m.StateHashes], known: m.
     return Agreement(None if latest is None else m.StateHashes(latest, agreed[latest]), tuple(sorted(dissenters)))
 
 
+def disputed(step: int, results: Mapping[str, Mapping[str, str]]) -> dict[str, m.DisputedResult]:
+    """The workers whose result for some layer state is not that of most of its holders, each with one such result."""
+    votes: dict[str, Counter[str]] = defaultdict(Counter)
+    for own in results.values():
+        for name, value in own.items():
+            votes[name][value] += 1
+    return {
+        worker: m.DisputedResult(step, name, value)
+        for worker, own in results.items()
+        for name, value in own.items()
+        if 2 * votes[name][value] <= votes[name].total()
+    }
+
+
 def _renewed_in(inventory: m.Inventory) -> int:
     """The last generation in which the worker had no state, or one that a coordinator had accepted."""
     return max(inventory.stateless_in, inventory.as_of.generation)
@@ -67,7 +86,10 @@ class Recovery:
         self, config: CoordinatorConfig, membership: Membership, balancer: Balancer, log: StepLog, out: EffectQueue
     ) -> None:
         self.restore = Restore(log, out)
-        self.retries, self.failures = Retries(config.deadline), FailureCounter(config.deadline)
+        self.blame = Blame(config.deadline, lambda: membership.now)
+        self.failures = FailureCounter(config.deadline, self.blame, self._is_replaceable)
+        self.not_before = 0.0
+        """The earliest time for the next attempt."""
         self.corrupt: set[str] = set()
         """Workers that have yet to drop a state that is known to be wrong."""
         self.condemned: dict[str, int] = {}
@@ -82,8 +104,8 @@ class Recovery:
         self._profile, self._membership, self._balancer = config.profile, membership, balancer
         self._log, self._out, self._deadline = log, out, config.deadline
         self._first_generation = config.generation
-        self._dead_slots: tuple[str, ...] = ()
-        """Id prefixes of workers that will not be restarted. Their host may say so before their connections close."""
+        self._dead_slots: set[str] = set()
+        """Those whose workers will not be back. Their host may say so before their connections close."""
 
     def can_do_without(self, unresponsive: Set[str], members: Set[str], agreed_step: int) -> bool:
         """Whether the other members hold every layer state, and are enough for a pipeline."""
@@ -103,11 +125,7 @@ class Recovery:
             self.failure = self.failure or problem
         elif problem.kind == "raised":
             step = max(problem.step, agreed_step + 1)  # A worker that is still loading knows no step.
-            warning = self.retries.record(peer, problem, step, self._membership.now)
-            if self.retries.exhausted(problem.call, step):
-                self.failure = self.failure or problem
-            elif warning:
-                self._out.emit(events.Warned(self._out.wall, warning))
+            self._raised(m.Fault(peer.id, "raised", step, problem.generation, problem.call, problem.summary), problem)
         elif problem.kind == "group" and self.failures.group_failure(agreed_step, current.members, problem.generation):
             remedy = "so the run goes on with --exchange zeromq, which gives the same bits"
             self._out.warn("groups", f"torch.distributed keeps failing, {remedy}. {says}")
@@ -115,12 +133,39 @@ class Recovery:
             self._out.warn("step", f"{self.restore.description or 'A step was interrupted.'} {says}")
             if not current.is_quiesce:
                 self.restore.interrupted(len(current.members))
+            if problem.kind == "store" and isinstance(current.command, m.Assign):
+                self.blame.note(m.Fault(peer.id, "unread", current.command.step + 1, problem.generation))
 
-    def corruption(self, what: str, generation: int) -> str | None:
-        """Takes a corruption. Returns the error message if it is one too many."""
+    def _raised(self, error: m.Fault, problem: m.Problem) -> None:
+        is_new = self.blame.note(error)
+        if is_new and attempts(f for f in self.blame.faults if (f.kind, f.step) == ("raised", error.step)) > 1:
+            self.not_before = self._membership.now + _PAUSE_SECONDS
+        if self.failures.exhausted(error):
+            self.failure = self.failure or problem
+        elif is_new:
+            warning = f"Worker {error.worker} raised an error in {error.call}. The work is retried. {error.summary}"
+            self._out.emit(events.Warned(self._out.wall, warning))
+
+    def corruption(self, what: str, generation: int, culprits: Mapping[str, m.DisputedResult | None]) -> str | None:
+        """Takes a corruption. Returns the error message if it is one too many.
+
+        A culprit has its side of the dispute, or None if it found its own state changed.
+        """
         # Other workers may have received tensors computed from the corrupt state, so their passes cannot be kept.
         self.failure, self.may_repair = None, False
-        return self.failures.corruption(what, self._log.progress, generation)
+        step = self._log.progress + 2  # Only votes on the step after it show that the next update went well.
+        for worker, claim in (culprits or {"": None}).items():
+            fault = m.Fault(worker, "wrong" if claim else "corrupt", step, generation, summary=what, claim=claim)
+            self.blame.note(fault)
+        return self.failures.corruption(fault, self._log.progress)
+
+    def unchecked(self, reported: Mapping[str, m.StateHashes], step: int) -> tuple[str, ...]:
+        """The doubted workers that have updated a layer state to `step`, and have lost the replica to check that."""
+        current = {worker: hashes.digests for worker, hashes in reported.items() if hashes.step == step}
+        if not (doubted := self.blame.doubted(current)):
+            return ()
+        holders = Counter(name for digests in current.values() for name in digests)
+        return tuple(worker for worker in sorted(doubted) if any(holders[name] == 1 for name in current[worker]))
 
     def discard_state(self, wrong: Sequence[str], reported: Mapping[str, m.StateHashes], agreed: m.StateHashes) -> None:
         self.corrupt.update(wrong)
@@ -175,19 +220,79 @@ class Recovery:
 
     def incident(self, incident: m.Incident) -> str | None:
         """Takes a crash or a hang in the user's code. Returns the error message if it is one too many."""
-        self._dead_slots += (f"{incident.slot}-",) * incident.final
-        others = [w for w in self._membership.live if not w.startswith((f"{incident.slot}-", *self._dead_slots))]
-        return self.failures.incident(incident, self._log.progress, alone=not self._balancer.usable(others))
+        if incident.final:
+            self._dead_slots.add(incident.slot)
+        return self.failures.incident(incident, self._log.progress)
+
+    def note_cuts(self, cuts: Iterable[tuple[str, str]], generation: int) -> None:
+        for pair in cuts:
+            for worker, peer in (pair, pair[::-1]):
+                self.blame.note(m.Fault(worker, "cut", self._log.progress + 1, generation, peer))
+
+    def lay_out_without(self, blocking: Set[str], unable: Set[str], generation: int) -> bool:
+        """A checkpoint waits for the `blocking` workers. Returns whether those that can write are to take over."""
+        if not self._balancer.usable(self._membership.outsiders(unable) - self._membership.leaving):
+            return False
+        for worker in sorted(blocking):
+            self.blame.note(m.Fault(worker, "unwritten", self._log.progress, generation))
+        names = ", ".join(sorted(blocking)[:3])
+        self._out.warn("left out", f"{names} cannot write to the store. Others take over until that is fixed.")
+        self.may_repair = False
+        return True
+
+    def completed(self, step: int, placed: Set[str]) -> None:
+        """Only now that a step has completed without them is it known that faults were the hosts', not the job's."""
+        told: set[str] = set()
+        for bar, fault in self.blame.completed(step, placed):
+            if fault.worker in told:
+                continue  # A wider scope has been barred for this fault.
+            workers = within(bar.scope, self._membership.live)
+            told |= workers | {fault.worker}
+            last = f"in {fault.call}: {fault.summary}" if fault.kind == "raised" else fault.summary or fault.call
+            detail = (
+                f"{bar.scope[1]}, in steps that other workers completed. "
+                f"It may return in {bar.seconds:g} s. The last was {_SYMPTOMS.get(fault.kind, '')}{last}"
+            )
+            if fault.kind != "raised":  # The fault itself has had its `evicted` event.
+                self._out.emit(events.Warned(self._out.wall, f"Faults keep recurring on {detail}."))
+                continue
+            for worker in sorted(workers):
+                self._membership.evictions.announce(worker, Eviction(Reason.ERRORS, detail))
+                self._balancer.follow_eviction()
 
     def avoided(self, workers: Set[str]) -> set[str]:
-        """The `workers` that get no place while a step is retried after an exception. They still send their state."""
-        reports = {worker: self._membership.live[worker] for worker in workers - self._membership.leaving}
-        return self.retries.avoided(reports, self._balancer.usable)
+        """The `workers` that get no place because of their faults. They still send their state."""
+        return self.blame.avoided(workers - self._membership.leaving, self._balancer.usable)
+
+    def _is_replaceable(self, scope: m.Scope) -> bool:
+        """Whether the other workers could hold a pipeline, if need be once those that are restarting are back."""
+        live, absent = self._membership.live.keys(), self._membership.expected_back()
+        others = {w for w in (live | absent) - within(scope, live | absent) if m.slot_of(w) not in self._dead_slots}
+        slots = set(map(m.slot_of, others))
+        return bool(self._balancer.usable(others & live)) or (
+            not others <= live and len(slots) >= max(self._balancer.min_workers(), 1)
+        )
 
     def lay_out(
         self, workers: Sequence[str], reports: Mapping[str, m.Report], state: m.StateHashes
+    ) -> tuple[Layout, m.Repair | None] | None:
+        """The layout that follows a quiesce. None if a doubted worker would have to train with no replica."""
+        layout, repair = self._choose_layout(workers, reports, state)
+        doubted = self.blame.doubted(layout.workers)
+        if not (alone := [group[0] for group in layout.dp_groups if len(group) == 1 and group[0] in doubted]):
+            return layout, repair
+        if not (rest := self._balancer.usable(set(workers) - set(alone))):
+            why = "has computed wrong results repeatedly, and no replica is left to check it"
+            self._out.warn("left out", f"Worker {alone[0]} {why}. Add hosts, or mend its host and restart that.")
+            return None
+        self.blame.lacks_witness(alone, state.step)
+        self.may_repair = False
+        return self.lay_out(rest, {w: report for w, report in reports.items() if w not in alone}, state)
+
+    def _choose_layout(
+        self, workers: Sequence[str], reports: Mapping[str, m.Report], state: m.StateHashes
     ) -> tuple[Layout, m.Repair | None]:
-        """The layout that follows a quiesce: a repair of the old one, the balancer's proposal, or a new plan."""
+        """A repair of the old layout, the balancer's proposal, or a new plan."""
         held = {worker: up_to_date(report.state_hashes, state) for worker, report in reports.items()}
         new_plan = cache(partial(self._balancer.plan, {worker: held[worker] for worker in workers}))
         repaired = self._repair(reports, held, state.step + 1, new_plan) if self.may_repair else None

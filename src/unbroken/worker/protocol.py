@@ -120,6 +120,8 @@ class WorkerProtocol:
         self._open_checks: tuple[m.OpenChecks, ...] = ()
         self._adoptions: tuple[m.Adoption, ...] = ()
         self._condemned: dict[str, int] = {}
+        self._blame: tuple[m.BlameRecord, ...] = ()
+        """That of the last layout, and that of a later quiesce, whose coordinator may not have learned the first."""
 
     def obey(self, command: m.Command) -> list[Task]:
         """Returns the command's tasks. It is ignored unless it is the next in sequence, or starts a newer sequence."""
@@ -129,6 +131,10 @@ class WorkerProtocol:
             return []
         previous, self.seq, self._quiescing = self.seq, command.seq, isinstance(command, m.Quiesce)
         self._remember(command.history)
+        if isinstance(command, m.Quiesce) and command.blame.faults:
+            self._blame = (*self._blame[:1], command.blame)
+        elif isinstance(command, m.Assign | m.Work) and command.blame:
+            self._blame = (command.blame,)
         if isinstance(command, m.Assign | m.Work):
             self._suspects, self._as_of = command.suspects, command.seq
         # Corruption may have caused another worker's failure, so it is reported until the next layout.
@@ -218,6 +224,7 @@ class WorkerProtocol:
             condemned={} if known else self._condemned,
             stateless_in=self._stateless_in,
             adoptions=() if known else self._adoptions,
+            blame=() if known else self._blame,
         )
 
     def _tasks(self, command: m.Command, previous: m.SequenceNumber) -> list[Task]:

@@ -85,7 +85,7 @@ class Trainer:
         except GroupFailed as error:
             problem = m.Problem("group", str(error), generation)
         except (Malformed, StoreError) as error:
-            problem = m.Problem("broken", str(error), generation)
+            problem = m.Problem("store" if isinstance(error, StoreError) else "broken", str(error), generation)
         except UnbrokenError as error:
             replica.attempt = self._prepared = None
             if isinstance(task, Apply | CatchUp) and not replica.state_hashes.digests:  # An update failed halfway.

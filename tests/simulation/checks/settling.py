@@ -27,6 +27,8 @@ class SettlingCheck:
         run, command = self._run, leader.machine.command
         if run.scenario.steps != ENDLESS or run.faults.finish_by == float("inf") or not isinstance(command, m.Work):
             return
+        if run.scenario.defect and not run.errors.is_mended:
+            return
         permanently_hit, placed = run.faults.injector.permanently_hit, run.checks.placed[command.seq.generation]
         hosts = (
             host

@@ -1,0 +1,211 @@
+"""The one record of which hosts have had faults, and so of who is left out. Workers keep a copy for a successor.
+
+A fault is open until the run has got past it. Meanwhile the work is retried without a host whose faults repeat. If that
+works, the host was to blame, and it is barred for a back-off that doubles with each relapse. A host that is left out
+stays live: it still sends state that only it holds, and has a place again as soon as the others are too few.
+failure_counter.py reads the same record, to decide when the job is to blame.
+"""
+
+import math
+from collections.abc import Callable, Collection, Iterable, Set
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from unbroken.comm import messages as m
+from unbroken.comm.messages import Fault, FaultKind, Scope
+
+
+class _Rule(NamedTuple):
+    avoid_after: float
+    """How many attempts must have had such a fault before a retry does without the host."""
+    bar_after: float = math.inf
+    first_backoff: float = 0
+    max_backoff: float = 0
+    """Both in deadlines. They are the longer, the more a relapse costs the run."""
+
+
+_RULES: dict[FaultKind, _Rule] = {
+    "raised": _Rule(1, 3, 6, 48),
+    "hung": _Rule(2, 3, 1, 48),
+    "crashed": _Rule(2, 3, 1, 48),
+    "corrupt": _Rule(2, 3, 0.25, 48),
+    "wrong": _Rule(2, 2, 3, 768),
+    "unread": _Rule(2),
+    "unwritten": _Rule(1),
+    "cut": _Rule(math.inf),
+}
+_RECENT_STEPS, _RECENT_DEADLINES = 100, 60
+"""A closed fault, or a bar that has ended, is forgotten when both have passed. For an exception, only steps count."""
+_KEPT, _CARRIED, _SUMMARY_LENGTH = 256, 64, 300
+"""Limits on the faults that are remembered, and on what the commands carry, since a bug can hit every worker."""
+
+
+def scopes_of(worker: str) -> list[Scope]:
+    """From the widest to the narrowest. A fault that nobody is known to have caused has no worker, and no scope."""
+    return list(enumerate((m.machine_of(worker), m.host_of(worker), m.slot_of(worker)))) if worker else []
+
+
+def within(scope: Scope, workers: Iterable[str]) -> set[str]:
+    return {worker for worker in workers if worker.startswith(scope[1]) and scope in scopes_of(worker)}
+
+
+def attempts(faults: Iterable[Fault]) -> int:
+    return len({fault.generation for fault in faults})
+
+
+def by_scope(faults: Iterable[Fault]) -> dict[Scope, list[Fault]]:
+    found: dict[Scope, list[Fault]] = {}
+    for fault in faults:
+        for scope in scopes_of(fault.worker):
+            found.setdefault(scope, []).append(fault)
+    return found
+
+
+def _key(fault: Fault) -> tuple[object, ...]:
+    return m.slot_of(fault.worker), fault.kind, fault.call if fault.kind == "cut" else fault.generation
+
+
+class Blame:
+    def __init__(self, deadline: float, clock: Callable[[], float]) -> None:
+        self._deadline, self._clock = deadline, clock
+        self._faults: dict[tuple[object, ...], Fault] = {}
+        self._bars: dict[Scope, m.Bar] = {}
+        self._changed = False
+
+    @property
+    def faults(self) -> list[Fault]:
+        """Oldest first."""
+        return [fault for fault in self._faults.values() if fault.status != m.CLEARED]
+
+    def note(self, fault: Fault) -> bool:
+        """Returns whether the fault is new. A slot has at most one of each kind in a generation."""
+        if _key(fault) in self._faults:
+            return False
+        self._faults[_key(fault)] = replace(fault, time=self._clock(), summary=fault.summary[:_SUMMARY_LENGTH])
+        self._faults, self._changed = dict(list(self._faults.items())[-_KEPT:]), True
+        return True
+
+    # Who is left out.
+
+    def avoided(self, workers: Set[str], usable: Callable[[Set[str]], object]) -> set[str]:
+        """The `workers` to leave out: whole hosts if the rest are `usable`, and otherwise single workers."""
+        avoided: set[str] = set()
+        # The rest must do without the doubted. So both sides of a tie are left out, or else they check each other.
+        trusted = workers - self.doubted(workers)
+        for scope in self._suspects():
+            if (more := within(scope, workers) - avoided) and usable(trusted - avoided - more):
+                avoided |= more
+        return avoided
+
+    def doubted(self, workers: Collection[str]) -> set[str]:
+        """The `workers` whose results have been wrong repeatedly. They may train only where a replica checks them."""
+        wrong = by_scope(fault for fault in self.faults if fault.kind == "wrong")
+        scopes = [scope for scope, faults in wrong.items() if scope[0] == m.SLOT and attempts(faults) > 1]
+        scopes += [scope for scope, bar in self._bars.items() if bar.kind == "wrong" and scope[0] != m.MACHINE]
+        return {worker for scope in scopes for worker in within(scope, workers)}
+
+    def cuts(self, worker: str, present: Iterable[tuple[str, str]]) -> list[int]:
+        """How many hosts its host is or was lately cut off from, and how many workers it itself."""
+        pairs = [(fault.worker, fault.call) for fault in self.faults if fault.kind == "cut"]
+        pairs += [pair for one, other in present for pair in ((one, other), (other, one))]
+        return [len({of(peer) for end, peer in pairs if of(end) == of(worker)}) for of in (m.host_of, m.slot_of)]
+
+    def _suspects(self) -> list[Scope]:
+        """Those with the most open faults come first. So if the wrong one is left out, the two soon change places."""
+        ranks = {scope: (0, 0, 0) for scope, bar in self._bars.items() if self._clock() < bar.since + bar.seconds}
+        for scope, faults in by_scope(fault for fault in self.faults if fault.kind != "cut").items():
+            still_open = [fault for fault in faults if fault.status == m.OPEN]
+            repeats = scope in self._bars or any(
+                _count(faults, f.kind) >= _RULES[f.kind].avoid_after for f in still_open
+            )
+            if scope in ranks or (still_open and repeats):
+                ranks[scope] = attempts(still_open), attempts(faults), faults[-1].generation
+        return sorted(ranks, key=lambda scope: (-ranks[scope][0], scope[0], -ranks[scope][1], -ranks[scope][2]))
+
+    # Getting past a fault.
+
+    def clear(self, step: int, result: Callable[[str], str]) -> None:
+        """The run has agreed on each layer state's `result` of `step`. That clears the side of a tie that had it."""
+        for key, fault in self._faults.items():
+            if fault.claim and fault.claim.step == step and result(fault.claim.name) == fault.claim.value:
+                self._faults[key], self._changed = replace(fault, status=m.CLEARED), True
+
+    def completed(self, step: int, placed: Collection[str]) -> list[tuple[m.Bar, Fault]]:
+        """The `placed` workers have voted on `step`. Returns the new bars, widest first, each with its last fault."""
+        closed = self._close(lambda fault: fault.step <= step and fault.kind != "unwritten")
+        self._forget(step)
+        recent, bars = by_scope(self.faults), []
+        for scope, faults in sorted(by_scope(closed).items()):
+            # The gravest kind decides, since a bar for wrong results must not give way to one for an exception.
+            fault = max(reversed(faults), key=lambda fault: _RULES[fault.kind].max_backoff)
+            rule = _RULES[fault.kind]
+            repeats = _count(recent.get(scope, ()), fault.kind, by_step=fault.kind == "raised") >= rule.bar_after
+            relapsed = scope in self._bars and self._bars[scope].kind == fault.kind
+            if (repeats or relapsed) and not within(scope, placed):
+                bars.append((self._bar(scope, fault.kind, step), fault))
+        return bars
+
+    def saved(self, unable: Iterable[str]) -> None:
+        """A checkpoint is committed. The `unable` workers still cannot write, and stay out until they can."""
+        slots = set(map(m.slot_of, unable))
+        self._close(lambda fault: fault.kind == "unwritten" and m.slot_of(fault.worker) not in slots)
+
+    def lacks_witness(self, doubted: Iterable[str], step: int) -> None:
+        """No layout has a replica for these workers. They wait out a back-off before the next one is tried."""
+        for scope in sorted({scopes_of(worker)[m.SLOT] for worker in doubted}):
+            self._bar(scope, "wrong", step)
+
+    def _bar(self, scope: Scope, kind: FaultKind, step: int) -> m.Bar:
+        rule, last = _RULES[kind], self._bars.get(scope)
+        seconds = max(2 * last.seconds if last else 0, rule.first_backoff * self._deadline)
+        kind = "wrong" if last and last.kind == "wrong" else kind
+        bar = m.Bar(scope, kind, step, self._clock(), min(seconds, rule.max_backoff * self._deadline))
+        self._bars[scope], self._changed = bar, True
+        return bar
+
+    def _close(self, is_over: Callable[[Fault], bool]) -> list[Fault]:
+        closed = [replace(fault, status=m.CLOSED) for fault in self.faults if fault.status == m.OPEN and is_over(fault)]
+        self._faults |= {_key(fault): fault for fault in closed}
+        self._changed |= bool(closed)
+        return closed
+
+    def _forget(self, step: int) -> None:
+        long_ago, size = self._clock() - _RECENT_DEADLINES * self._deadline, len(self._faults) + len(self._bars)
+        self._faults = {
+            key: f
+            for key, f in self._faults.items()
+            if f.status == m.OPEN or step - f.step < _RECENT_STEPS or (f.kind != "raised" and f.time > long_ago)
+        }
+        self._bars = {
+            scope: bar
+            for scope, bar in self._bars.items()
+            if step - bar.step < _RECENT_STEPS or bar.since + bar.seconds > long_ago
+        }
+        self._changed |= len(self._faults) + len(self._bars) < size
+
+    # Surviving a failover. `wall` is the Unix time.
+
+    def record(self, wall: float) -> m.BlameRecord:
+        faults = tuple(self._faults.values())[-_CARRIED:]
+        return m.BlameRecord(faults, tuple(self._bars.values()), wall - self._clock())
+
+    def news(self, wall: float) -> m.BlameRecord | None:
+        """The record, if it has changed since the last call."""
+        changed, self._changed = self._changed, False
+        return self.record(wall) if changed else None
+
+    def inherit(self, record: m.BlameRecord, wall: float) -> None:
+        """Merges in a worker's copy. If the two coordinators' clocks differ, a bar lasts at most its length again."""
+        now = self._clock()
+        shift = record.epoch - (wall - now)
+        for fault in record.faults:
+            if (known := self._faults.get(_key(fault))) is None or known.status < fault.status:
+                self._faults[_key(fault)] = replace(fault, time=min(fault.time + shift, now))
+        for bar in record.bars:
+            if (last := self._bars.get(bar.scope)) is None or last.step < bar.step:
+                self._bars[bar.scope] = replace(bar, since=min(bar.since + shift, now))
+
+
+def _count(faults: Iterable[Fault], kind: FaultKind, by_step: bool = False) -> int:
+    return len({fault.step if by_step else fault.generation for fault in faults if fault.kind == kind})

@@ -1,0 +1,122 @@
+"""The record of blame: who is left out, for how long, and when it is the job that is at fault."""
+
+import msgspec
+import pytest
+
+from tests.coordinator.test_known_issues import report
+from unbroken.comm import messages as m
+from unbroken.coordinator.blame import Blame, within
+from unbroken.coordinator.failure_counter import FailureCounter
+from unbroken.coordinator.membership import Membership
+
+_DEADLINE = 5
+
+
+class Record:
+    """The record of a run whose pipeline needs `need` of its workers."""
+
+    def __init__(self, *workers: str, need: int = 1) -> None:
+        self.workers, self.now, self._need = set(workers), 0.0, need
+        self.blame = Blame(_DEADLINE, lambda: self.now)
+        self.counter = FailureCounter(_DEADLINE, self.blame, lambda s: self.usable(self.workers - within(s, workers)))
+
+    def usable(self, workers: set[str]) -> bool:
+        return len(workers) >= self._need
+
+    def avoided(self) -> set[str]:
+        return self.blame.avoided(self.workers, self.usable)
+
+    def fails_job(self, worker: str, kind: str, generation: int, step: int = 1, call: str = "a layer") -> bool:
+        if kind in ("hung", "crashed"):
+            incident = m.Incident(m.slot_of(worker), call, generation, int(kind == "hung"))
+            return bool(self.counter.incident(incident, step - 1))
+        self.blame.note(fault := m.Fault(worker, kind, step, generation, call))
+        return self.counter.exhausted(fault) if kind == "raised" else bool(self.counter.corruption(fault, step - 1))
+
+
+def test_a_retry_avoids_the_whole_host_if_it_can_and_else_the_worker() -> None:
+    for need, avoided in ((1, {"a-0-0", "a-1-0"}), (2, {"a-0-0"}), (3, set())):
+        record = Record("a-0-0", "a-1-0", "b-0-0", need=need)
+        record.fails_job("a-0-0", "raised", 1)
+        assert record.avoided() == avoided
+
+
+def test_unrelated_errors_fail_a_step_only_when_there_is_no_end_to_them() -> None:
+    record = Record("a-0-0")
+    assert [record.fails_job("a-0-0", "raised", n, call=f"example {n}") for n in range(10)] == [False] * 9 + [True]
+
+
+@pytest.mark.parametrize(("gap", "backoffs"), [(60, []), (5, [30, 60, 120, 240, 240])])
+def test_only_errors_that_come_often_evict_and_the_backoff_grows(gap: int, backoffs: list[float]) -> None:
+    record, seen = Record("a-0-0", "b-0-0"), []
+    for step in range(gap, 8 * gap, gap):
+        assert not record.fails_job("a-0-0", "raised", step, step)
+        seen += [bar.seconds for bar, _ in record.blame.completed(step, {"b-0-0"})[:1]]
+    assert seen == backoffs
+
+
+@pytest.mark.parametrize("call", ["a layer", "the builder"])
+def test_a_bad_host_does_not_fail_the_job_although_the_other_has_two_transient_errors(call: str) -> None:
+    record, transient = Record("bad-0-0", "good-0-0"), [call, call]
+    for generation in range(1, 10):
+        worker = min(record.workers - record.avoided())
+        if worker == "good-0-0" and not transient:
+            return
+        raised = "a layer" if worker == "bad-0-0" else transient.pop()
+        assert not record.fails_job(worker, "raised", generation, call=raised), f"it failed in attempt {generation}"
+    pytest.fail("The good host got no third attempt.")
+
+
+@pytest.mark.parametrize("kind", ["raised", "hung", "crashed", "corrupt", "wrong"])
+@pytest.mark.parametrize(
+    ("failing", "need", "blames_job"),
+    [(["a-0-0", "a-1-0"], 1, False), (["a-0-0", "a-1-0"], 3, True), (["a-0-0", "b-0-0"], 1, True)],
+    ids=["one host", "a host that is needed", "unrelated hosts"],
+)
+def test_when_the_job_is_blamed(kind: str, failing: list[str], need: int, blames_job: bool) -> None:
+    record = Record("a-0-0", "a-1-0", "b-0-0", need=need)
+    assert any(record.fails_job(failing[n % 2], kind, n) for n in range(8)) == blames_job
+
+
+def test_an_incident_that_its_host_repeats_counts_once() -> None:
+    record = Record("a-0-0")
+    assert not any(record.fails_job("a-0-0", "crashed", generation) for generation in (1, 1, 1, 2, 2, 2))
+    assert record.fails_job("a-0-0", "crashed", 3)
+
+
+@pytest.mark.parametrize(("skew", "left"), [(0, 20), (-3600, 30)])
+def test_a_bar_holds_for_restarted_workers_and_under_a_successor_and_then_ends(skew: float, left: float) -> None:
+    first, second = Record("a-0-0", "b-0-0"), Record("a-0-7", "b-0-0")
+    for step in range(1, 4):
+        first.fails_job("a-0-0", "raised", step, step)
+        first.blame.completed(step, {"b-0-0"})
+    carried = msgspec.msgpack.decode(msgspec.msgpack.encode(first.blame.record(1e9)), type=m.BlameRecord)
+    second.blame.inherit(carried, 1e9 + 10 + skew)
+    for second.now, avoided in ((left - 1, {"a-0-7"}), (left + 1, set())):
+        assert second.avoided() == avoided
+
+
+@pytest.mark.parametrize("hiccups", [2, 12])
+@pytest.mark.parametrize("frozen", ["frozen-0-0", "shaky-1-0"])
+def test_a_frozen_worker_is_suspected_before_its_eviction_although_another_has_had_hiccups(
+    hiccups: int, frozen: str
+) -> None:
+    membership = with_false_alarms(["shaky-0-0"] * hiccups, frozen)
+    assert membership.unresponsive([frozen])
+    assert bool(membership.unresponsive(["shaky-0-0"])) == (hiccups == 2)
+
+
+def test_false_alarms_on_many_hosts_make_the_coordinator_patient_with_all() -> None:
+    assert not with_false_alarms([f"h{n}-0-0" for n in range(13)], "late-0-0").unresponsive(["late-0-0"])
+
+
+def with_false_alarms(workers: list[str], silent: str) -> Membership:
+    membership = Membership(_DEADLINE)
+    for serial, worker in enumerate(workers, 1):
+        membership.now += 3
+        membership.hear(report(worker, 2 * serial), needed=False)
+        membership.suspect(worker)
+        membership.hear(report(worker, 2 * serial + 1), needed=False)
+    membership.hear(report(silent), needed=False)
+    membership.now += 0.75 * _DEADLINE
+    return membership
