@@ -222,7 +222,7 @@ def test_a_step_is_not_repaired_if_the_lost_worker_was_corrupt(corrupt: bool) ->
     coordinator, generation = harness.machine, harness.machine.command.seq.generation
     layout = coordinator.balancer.layout
     if corrupt:
-        coordinator.commit.note_corruption(["a"], "its state changed", generation)
+        coordinator.commit.found_corrupt("a", m.Problem("corrupt", "its state changed", generation))
     coordinator.closed(["a"])
     for worker in "bcdefgh":
         stage = layout.stage_of(worker)
