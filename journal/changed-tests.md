@@ -835,3 +835,9 @@ clean stop are tested only on the coordinator's rules, the stalled reader withou
 `test_a_plan_covers_the_model_and_fits_as_workers_come_and_go` has lost its exemption for two-way pipelines. `test_a_repair_is_declined_if_it_leaves_fewer_workers_than_stages` required a repair
 at `--stages 3` that left one worker in a group, and so sent some micro-batches through only two workers. Its replacement, `test_a_repair_never_leaves_a_micro_batch_fewer_workers_than_stages`, requires that such a repair is declined, and that one with two survivors in each group is made.
 The bug that is planted for `repair_would_leave_a_two_way_pipeline_too_few_workers` now takes out the new rule, which has replaced the old one. The script is unchanged.
+
+## The record of blame
+
+`Retries` became `Blame` and `FailureCounter`. Its three unit tests in `tests/coordinator/test_retries.py`, and two expected failures, moved to `test_blame.py` with the same
+cases and limits. Two planted bugs in `tests/simulation/test_regressions.py` and one call in `test_findings.py` follow the new names. The seven scripts of bad hosts gave way to the two
+files named `test_bad_hosts.py`. The firewall between one worker and its peers is now only simulated.

@@ -103,6 +103,18 @@ def test_a_worker_that_two_unfinished_layouts_left_out_is_reported_when_it_dies(
     expect(left_out.name in script.evicted(), "it was never evicted")
 
 
+# Bad hosts.
+
+
+def test_a_third_worker_breaks_a_tie_although_it_cannot_hold_the_pipeline_alone(seed: int) -> None:
+    script = Script(scenario((0, 1, 1, 1), _SHAPE, LayoutConfig(2, 2)), seed)
+    script.until_event(events.Saved)
+    script.run.checks._event = lambda *_: None  # It would fail before `expect` does.
+    script.run.bad_host.spoil(max(script.dp_groups(), key=len)[0].host, "miscomputes")
+    script.until(lambda: script.leader.machine.ended)
+    expect(script.events(events.Finished), "the job was blamed")
+
+
 # Checkpoints.
 
 
