@@ -46,15 +46,15 @@ class FailureCounter:
         crashed, slot = incident.deadlines == 0, incident.slot
         fault = m.Fault(f"{slot}-", "crashed" if crashed else "hung", step + 1, incident.generation, incident.call)
         is_new = self._blame.note(fault)
-        if (incident.final or incident.deadlines >= _LIMIT) and slot not in self._gone:
-            self._gone[slot], is_new = fault, True
+        if incident.final or incident.deadlines >= _LIMIT:
+            self._gone[slot] = fault
 
         def is_alike(other: m.Fault) -> bool:
             # A call that is merely too long does end, so the run creeps on from one timeout to the next.
             return (other.kind, other.call) == (fault.kind, fault.call) and other.step > step - (not crashed) * 2
 
         none_left = sum(map(is_alike, self._gone.values())) > 1 and not self._replaceable((m.SLOT, slot))
-        if not (is_new and (none_left or self._blames_job(list(filter(is_alike, self._blame.faults)), _LIMIT))):
+        if not (none_left or (is_new and self._blames_job(list(filter(is_alike, self._blame.faults)), _LIMIT))):
             return None
         if crashed:
             return f"The job failed at step {step + 1}: {incident.call} crashed one worker after another."
