@@ -840,4 +840,4 @@ The bug that is planted for `repair_would_leave_a_two_way_pipeline_too_few_worke
 
 `Retries` became `Blame` and `FailureCounter`. Its three unit tests in `tests/coordinator/test_retries.py`, and two expected failures, moved to `test_blame.py` with the same
 cases and limits. Two planted bugs in `tests/simulation/test_regressions.py` and one call in `test_findings.py` follow the new names. The seven scripts of bad hosts gave way to the two
-files named `test_bad_hosts.py`. The firewall between one worker and its peers is now only simulated.
+files named `test_bad_hosts.py`. The firewall between one worker and its peers, and the repeated tie in a group of two, are now only simulated.

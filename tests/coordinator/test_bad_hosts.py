@@ -14,10 +14,11 @@ TWO_STAGES = ("--stages", 2, "--max-stages", 2, "--save-every", 3)
 
 @pytest.mark.parametrize(
     ("phase", "action"),
-    [("forward", "sleep"), ("forward", "segfault"), ("forward", "corrupt weights"), ("applying", "corrupt weights")],
+    [("forward", "sleep"), ("forward", "segfault"), ("decided", "corrupt weights"), ("applying", "corrupt weights")],
 )
 def test_a_host_whose_fault_lasts_is_left_out_and_returns_once_mended(tmp_path: Path, phase: str, action: str) -> None:
-    with Trial(tmp_path, *TWO_STAGES) as trial:
+    """There is one stage, so that no layout can leave the faulty worker without a replica before it is found out."""
+    with Trial(tmp_path, "--max-stages", 1, "--save-every", 3) as trial:
         run = trial.run(3)
         good = pids(settled(run, 3))
         joined = trial.join(run.wait_for("started")["etcd"], 1)

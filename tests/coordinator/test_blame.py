@@ -29,7 +29,7 @@ class Record:
     def fails_job(self, worker: str, kind: str, generation: int, step: int = 1, call: str = "a layer") -> bool:
         if kind in ("hung", "crashed"):
             incident = m.Incident(m.slot_of(worker), call, generation, int(kind == "hung"))
-            return bool(self.counter.incident(incident, step - 1))
+            return bool(self.counter.incident(incident, step - 1, step - 1))
         self.blame.note(fault := m.Fault(worker, kind, step, generation, call))
         return self.counter.exhausted(fault) if kind == "raised" else bool(self.counter.corruption(fault, step - 1))
 
@@ -76,6 +76,13 @@ def test_a_bad_host_does_not_fail_the_job_although_the_other_has_two_transient_e
 def test_when_the_job_is_blamed(kind: str, failing: list[str], need: int, blames_job: bool) -> None:
     record = Record("a-0-0", "a-1-0", "b-0-0", need=need)
     assert any(record.fails_job(failing[n % 2], kind, n) for n in range(8)) == blames_job
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_crashes_at_ever_later_steps_blame_the_job_only_if_each_undoes_the_progress(restored: bool) -> None:
+    counter, crashes = Record("a-0-0").counter, [m.Incident("a-0", "a layer", n, 0) for n in range(3)]
+    verdicts = [counter.incident(crash, 10 * n, 0 if restored else 10 * n) for n, crash in enumerate(crashes)]
+    assert bool(verdicts[-1]) == restored
 
 
 def test_an_incident_that_its_host_repeats_counts_once() -> None:

@@ -228,7 +228,8 @@ class Coordinator:
             self._marked = checks.marked or self._marked
 
     def incident(self, incident: m.Incident) -> None:
-        if message := self.recovery.incident(incident):
+        current = self.commit.state.step if self.commit.laid_out else self.log.progress
+        if message := self.recovery.incident(incident, current):
             self.fail(JobFailed(message))
 
     def _emit_eviction(self, worker: str, reason: str) -> None:

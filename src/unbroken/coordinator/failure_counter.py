@@ -38,10 +38,11 @@ class FailureCounter:
         same_step = [fault for fault in errors if fault.step == error.step]
         return (repeats >= _LIMIT and self._blames_job(same_call, _LIMIT)) or self._blames_job(same_step, _ANY_CALL)
 
-    def incident(self, incident: m.Incident, step: int) -> str | None:
+    def incident(self, incident: m.Incident, step: int, current: int) -> str | None:
         """Counts a crash or a hang, and returns the error message if the job has failed. Hosts repeat incidents.
 
-        `step` is the furthest step reached.
+        `step` is the furthest step reached. After a restore, the `current` one is earlier, and the incidents between
+        them count again. Otherwise a crash in each checkpoint would let the run creep on for ever, and save nothing.
         """
         crashed, slot = incident.deadlines == 0, incident.slot
         fault = m.Fault(f"{slot}-", "crashed" if crashed else "hung", step + 1, incident.generation, incident.call)
@@ -51,7 +52,7 @@ class FailureCounter:
 
         def is_alike(other: m.Fault) -> bool:
             # A call that is merely too long does end, so the run creeps on from one timeout to the next.
-            return (other.kind, other.call) == (fault.kind, fault.call) and other.step > step - (not crashed) * 2
+            return (other.kind, other.call) == (fault.kind, fault.call) and other.step > current - (not crashed) * 2
 
         none_left = sum(map(is_alike, self._gone.values())) > 1 and not self._replaceable((m.SLOT, slot))
         if not (none_left or (is_new and self._blames_job(list(filter(is_alike, self._blame.faults)), _LIMIT))):

@@ -218,11 +218,11 @@ class Recovery:
                 return m.Finding(message, step, step)
         return None
 
-    def incident(self, incident: m.Incident) -> str | None:
+    def incident(self, incident: m.Incident, current: int) -> str | None:
         """Takes a crash or a hang in the user's code. Returns the error message if it is one too many."""
         if incident.final:
             self._dead_slots.add(incident.slot)
-        return self.failures.incident(incident, self._log.progress)
+        return self.failures.incident(incident, self._log.progress, current)
 
     def note_cuts(self, cuts: Iterable[tuple[str, str]], generation: int) -> None:
         for pair in cuts:
