@@ -201,7 +201,7 @@ def test_no_finding_of_corruption_is_forgotten() -> None:
     ("target", "bug", "seeds"),
     [
         ("recovery.Recovery.find_condemned", lambda *_: False, FINDINGS[:60:3]),
-        ("recovery.Recovery.awaits_history", lambda *_: False, FINDINGS[9:600:12]),
+        ("recovery.Recovery.unconfirmed", lambda *_: [], FINDINGS[9:600:12]),
         ("coordinator.Coordinator.must_reproduce", lambda *_: None, FINDINGS[9:120:12]),
         ("open_checks.OpenCheckTracker.horizon", lambda _, step: step, FINDINGS[2:30:3]),
     ],

@@ -1,66 +1,82 @@
 """One of two replicas makes a wrong update, and is then all that is left of the run, with the store away."""
 
+from collections.abc import Callable
+
 import pytest
 
 from tests.simulation.arithmetic import Shape
 from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
-from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import read_backwards
+from unbroken.comm import messages as m
 from unbroken.plan.layout import LayoutConfig
 
+NO_TRACE = "The survivor and the store are as after a sound update: journal/bugs/tie-dies-with-all-who-knew.md."
 
-def ending(
-    seed: int, recorded: bool, wrong: bool = True, failovers: int = 1, saves: int = 1, store_first: bool = False
-) -> events.Event:
-    """The store comes back after the successor has trained on. `recorded` says whether its history has the tie."""
-    script = Script(scenario((0, 1, 1), Shape(3, False, 4), LayoutConfig(1, 1), steps=30), seed)
-    run, hosts = script.run, [host.name for host in script.run.hosts]
-    run.spot_checks.enabled = True
+
+def pair(seed: int, saves: int = 1) -> Script:
+    """Two replicas, and a coordinator on a host of its own. All the simulation's checks of the bits stay on."""
+    script = Script(scenario((0, 1, 1), Shape(3, False, 4), LayoutConfig(1, 1), steps=40), seed)
+    script.run.spot_checks.enabled = True
     for _ in range(saves):
         script.until_event(events.Saved)
     script.declare("tie_and_lose_witness", "store_away")
-    run.checks._event = run.checks.loaded = run.spot_checks.effect = lambda *_: None  # Wrong steps are expected.
-    run.storage.files.changed = lambda _: None
-    faulty, witness = run.workers["h1-0-0"], run.workers["h2-0-0"]
-    heals = [] if recorded else [script.cut(["store"], hosts)]
-    if wrong:
-        faulty.trainer.miscomputes = True
-        faulty.trainer.on_miscompute = lambda: setattr(faulty, "misses_commands", True)
-        script.until_event(events.Evicted)
-    if wrong and recorded:
-        script.until(lambda: any(isinstance(event, events.Evicted) for event in read_backwards(run.storage.files)))
-    heals.append(script.cut(["store"], hosts))
-    run.hosts[2].kill()
+    return script
+
+
+def cut_store(script: Script) -> Callable[[], None]:
+    return script.cut(["store"], [host.name for host in script.run.hosts])
+
+
+def tie(script: Script, recorded: bool = False) -> None:
+    """The first replica makes a wrong update, and misses the command to drop it."""
+    faulty, files = script.run.workers["h1-0-0"], script.run.storage.files
+    faulty.trainer.miscomputes = True
+    faulty.trainer.on_miscompute = lambda: setattr(faulty, "misses_commands", True)
+    script.until_event(events.Evicted)
+    script.until(lambda: not recorded or any(isinstance(event, events.Evicted) for event in read_backwards(files)))
+
+
+def lose_witnesses(script: Script) -> None:
+    script.run.hosts[2].kill()
     script.leader.kill()
-    script.world.after(0.05, None, setattr, faulty, "misses_commands", False)
-    script.until_event(events.Stepped)
-    for _ in range(failovers - 1):
+    script.world.after(0.05, None, setattr, script.run.workers["h1-0-0"], "misses_commands", False)
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+@pytest.mark.parametrize("recorded", [False, True])
+@pytest.mark.parametrize("failovers", [1, 2])
+def test_a_tie_counts_although_all_who_knew_of_it_died_with_the_store_away(
+    seed: int, recorded: bool, failovers: int
+) -> None:
+    script = pair(seed)
+    if recorded:
+        tie(script, recorded=True)
+    store_returns = cut_store(script)
+    if not recorded:
+        tie(script)
+    lose_witnesses(script)
+    if failovers == 2:
+        script.until_command(m.Quiesce)
         script.leader.kill()
-        if store_first:  # The next coordinator then reads the history before it hears from the worker.
-            heals.pop()()
-        else:
-            script.until_event(events.LaidOut)
-    assert not witness.alive and not script.events(events.Restored)
-    for heal in heals:
-        heal()
-    script.until(lambda: script.leader.machine.ended)
-    assert bool(in_doubt.marked(run.storage.files)) == isinstance(script.leader.machine.ended, events.Failed)
-    return script.leader.machine.ended
+    script.wait(4 * DEADLINE)
+    store_returns()
+    script.finish()
+    assert script.events(events.Restored)
 
 
 @pytest.mark.parametrize("seed", JITTERS)
-def test_a_tie_that_the_successor_reads_of_too_late_puts_its_steps_in_doubt(seed: int) -> None:
-    assert isinstance(failure := ending(seed, recorded=True), events.Failed) and "h1-0-0" in failure.message
-    assert isinstance(ending(seed, recorded=True, wrong=False), events.Finished)
-
-
-@pytest.mark.parametrize("seed", JITTERS)
-@pytest.mark.parametrize("store_first", [False, True])
-def test_a_late_tie_outlives_the_successor(seed: int, store_first: bool) -> None:
-    assert isinstance(failure := ending(seed, recorded=True, failovers=2, store_first=store_first), events.Failed)
-    assert "h1-0-0" in failure.message
-    assert isinstance(ending(seed, recorded=True, wrong=False, failovers=2, store_first=store_first), events.Finished)
+@pytest.mark.parametrize(
+    "outage", [3 * DEADLINE, pytest.param(0, marks=pytest.mark.xfail(strict=True, raises=Violation, reason=NO_TRACE))]
+)
+def test_so_it_does_if_only_the_dead_coordinator_lacked_the_store(seed: int, outage: float) -> None:
+    store_returns = cut_store(script := pair(seed))
+    script.wait(outage)
+    tie(script)
+    lose_witnesses(script)
+    store_returns()
+    script.finish()
 
 
 @pytest.mark.parametrize("seed", JITTERS)
@@ -68,13 +84,32 @@ def test_a_tie_is_read_although_its_layout_began_long_before_the_checkpoint(
     seed: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr("unbroken.checkpoint.records.logs._SEGMENT_BYTES", 0)
-    assert isinstance(ending(seed, recorded=True, saves=4), events.Failed)
-    assert isinstance(ending(seed, recorded=True, wrong=False, saves=4), events.Finished)
+    tie(script := pair(seed, saves=4), recorded=True)
+    lose_witnesses(script)
+    script.finish()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The survivor looks like one whose update was sound.")
-def test_a_tie_counts_although_all_who_knew_of_it_died_with_the_store_away() -> None:
-    assert isinstance(ending(0, recorded=False), events.Failed)
+@pytest.mark.parametrize("seed", JITTERS)
+@pytest.mark.parametrize("failovers", [1, 2])
+def test_a_survivor_whose_update_was_confirmed_trains_on_without_the_store(seed: int, failovers: int) -> None:
+    store_returns = cut_store(script := pair(seed))
+    script.until_event(events.Stepped)
+    lose_witnesses(script)
+    script.until_event(events.Stepped)
+    if failovers == 2:
+        script.leader.kill()
+        script.until_event(events.Stepped)
+    store_returns()
+    script.finish()
+    assert not script.events(events.Restored)
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_with_a_working_store_a_failover_during_an_update_costs_no_restore(seed: int) -> None:
+    (script := pair(seed)).until_command(m.Work)
+    lose_witnesses(script)
+    script.finish()
+    assert not script.events(events.Restored)
 
 
 @pytest.mark.parametrize("seed", JITTERS)

@@ -148,16 +148,6 @@ class OpenChecks(msgspec.Struct, frozen=True, array_like=True):
     since: float
 
 
-class Adoption(msgspec.Struct, frozen=True, array_like=True):
-    """The run went on from a worker's state of `step`, unable to read whether the history had rejected it."""
-
-    worker: str
-    step: int
-    since: int
-    until: int
-    """A rejection in a generation from `since` to before `until` was of that state, and not of a later one."""
-
-
 Scope = tuple[int, str]
 """Workers that may share a fault: those of a machine, those of one `run` or `join` on it, or one and its restarts."""
 MACHINE, HOST, SLOT = range(3)
@@ -294,7 +284,6 @@ class Assign(_Message, frozen=True):
     """Use the ZeroMQ backend whatever `--exchange` says, because torch.distributed keeps failing."""
     suspects: Suspects = Suspects()
     open_checks: tuple[OpenChecks, ...] = ()
-    adoptions: tuple[Adoption, ...] = ()
     blame: BlameRecord = BlameRecord()
 
 
@@ -356,6 +345,12 @@ class Learn(_Message, frozen=True):
     """Learners need this too, since they may end up as the only workers with the state."""
     activations: int = 0
     """Bytes of memory that its passes will need. It touches that much in advance, while nobody waits for it."""
+
+
+class Agreed(_Message, frozen=True):
+    """The replicas' hashes match after the update that the command `seq` carried. The next command implies this too."""
+
+    seq: SequenceNumber
 
 
 class Probe(_Message, frozen=True):
@@ -434,8 +429,9 @@ class Inventory(_Message, frozen=True):
     condemned: dict[str, int] = {}
     stateless_in: int = 0
     """The last generation in which the worker held no state."""
-    adoptions: tuple[Adoption, ...] = ()
     blame: tuple[BlameRecord, ...] = ()
+    unconfirmed_in: int = 0
+    """The generation that gave it its state, unless it has heard that its peer replicas have the same. Otherwise 0."""
 
 
 class Vote(_Message, frozen=True):
@@ -644,5 +640,5 @@ class Refusal(_Message, frozen=True):
 
 
 ToCoordinator = Report | Heartbeat | Disconnect | HostHeartbeat
-ToWorker = Quiesce | Assign | Work | Learn | Probe | Permit | Ping | Resend | Shutdown
+ToWorker = Quiesce | Assign | Work | Learn | Agreed | Probe | Permit | Ping | Resend | Shutdown
 ToHost = EventBatch | Refusal | Resend

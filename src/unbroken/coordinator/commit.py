@@ -48,6 +48,9 @@ from unbroken.errors import JobFailed, Refused, UnbrokenError
 from unbroken.numerics.step_result import StepResult, combine_step_stats, evaluation_loss, nondeterminism_error
 
 _CHANGED_ON_THE_WAY = "tensors between stages were not what their sender computed"
+_UNCONFIRMED = "it may be, since no replica is left to confirm its last update, and the store was away"
+_SMALL_GROUP = 3
+"""Up to this size, a data-parallel group may well lose all workers but one along with the coordinator."""
 _STOP_PATIENCE, _HAND_OVER_PATIENCE = 0.02, 0.25
 """The fractions of --stop-timeout for which a step may go on, if the run is stopping and if a member is leaving."""
 
@@ -246,6 +249,9 @@ class CommitProtocol:
         agreement = agree(self.config.profile.layer_states(), self.round.state_hashes())
         if agreement.dissenters or agreement.state is None:
             return self._discard_state(agreement.dissenters)
+        groups = self.balancer.layout.dp_groups if self.balancer.layout else ()
+        if workers := [worker for group in groups if 1 < len(group) <= _SMALL_GROUP for worker in group]:
+            self.out.send(workers, m.Agreed(self.round.command.seq))  # See `Recovery.unconfirmed`.
         self._publish(agreement.state)
         for learner, command in self.catch_up.agreed(self.state, self.log.unrecorded()).items():
             self.out.send([learner], command)
@@ -353,8 +359,11 @@ class CommitProtocol:
         is_new = state and state.step > max(self.state.step, self.log.saved)
         if state and is_new and (unchecked := self.recovery.unchecked(self.round.state_hashes(), state.step)):
             return self._discard_state(unchecked)
-        if state and self.recovery.awaits_history(self.round.reports(), state):
-            return None
+        if state and state != self.state and (alone := self.recovery.unconfirmed(self.round.reports(), state.step)):
+            if self.recovery.awaits_history():
+                return None
+            if self.recovery.history_may_lack_a_tie():
+                return self._discard_state(tuple(alone), _UNCONFIRMED)
         if state:
             self._publish(state)
         if self.out.ended:
@@ -437,7 +446,6 @@ class CommitProtocol:
             force_zeromq=self.recovery.failures.groups_given_up,
             suspects=self.membership.suspects(left_out),
             open_checks=self.open_checks.current(),
-            adoptions=self.recovery.open_adoptions(),
             blame=self.recovery.blame.record(self.out.wall),
         )
         return self.round.start(command)
@@ -521,7 +529,7 @@ class CommitProtocol:
         self._note_corruption(what, self.round.command.seq.generation, culprits or {})
         self.quiesce()
 
-    def _discard_state(self, dissenters: tuple[str, ...]) -> None:
+    def _discard_state(self, dissenters: tuple[str, ...], why: str = events.HASHES_DIFFER) -> None:
         """Tells the workers whose hashes are wrong to drop their state."""
         reported, claims = self.round.state_hashes(), dict[str, m.DisputedResult]()
         self.recovery.discard_state(dissenters, reported, self.state)
@@ -530,8 +538,8 @@ class CommitProtocol:
             held = {worker: hashes.digests for worker, hashes in reported.items() if hashes.step == step}
             claims |= disputed(step, {w: {name: one.state for name, one in own.items()} for w, own in held.items()})
         for worker in dissenters:
-            self.membership.evictions.announce(worker, Eviction(Reason.CORRUPT, events.HASHES_DIFFER))
-        self._recompute(events.HASHES_DIFFER, {worker: claims.get(worker) for worker in dissenters})
+            self.membership.evictions.announce(worker, Eviction(Reason.CORRUPT, why))
+        self._recompute(why, {worker: claims.get(worker) for worker in dissenters})
 
     # The end of the run.
 

@@ -277,7 +277,6 @@ class Coordinator:
                 self.commit.quiesce()
         if self.round.take_answer(report, self.commit.state.step) and isinstance(report.answer, m.Inventory):
             self._take_inventory(report, report.answer)
-            self.commit.halt_for(self.recovery.adopted_wrong_state())  # The history may have come first.
 
     def _take_inventory(self, report: m.Report, inventory: m.Inventory) -> None:
         """A new coordinator has no log of its own to read. It learns the run's past from the answers to `Quiesce`."""
@@ -286,7 +285,6 @@ class Coordinator:
         membership.have_left(inventory.departed)
         self.recovery.corrupt.discard(report.peer.id)
         self.recovery.condemn(inventory.condemned)
-        self.recovery.adoptions.update(inventory.adoptions)
         self.open_checks.add(inventory.open_checks)
         for record in inventory.blame if not self.commit.laid_out else ():
             self.recovery.blame.inherit(record, self.out.wall)
@@ -310,10 +308,10 @@ class Coordinator:
         if saved == profile.steps:
             self.commit.owes_evaluation = bool(profile.held_out) and saved not in recorded.evaluations
         self.recovery.condemn(recorded.condemned)
-        self.commit.halt_for(self.recovery.adopted_wrong_state())
 
     def found(self, checkpoint: Manifest | UnbrokenError | None) -> None:
         restore, steps = self.recovery.restore, self.config.profile.steps
+        restore.answered_at = min(restore.answered_at, self.membership.now)
         if isinstance(checkpoint, Manifest) and checkpoint.step > steps:  # This host slept while `steps` was raised.
             refusal = describe_beyond_the_end(checkpoint.step, steps)
             self.out.request(Resign(m.term_of(self.config.generation), refusal=refusal))

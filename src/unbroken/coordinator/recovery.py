@@ -4,12 +4,11 @@ In order of cost, a fault is handled by repairing the interrupted step (repair.p
 layout, or by restoring a checkpoint (restore.py).
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 from functools import cache, partial
 from typing import NamedTuple
-
-from msgspec.structs import astuple
 
 from unbroken import events
 from unbroken.comm import messages as m
@@ -31,6 +30,8 @@ from unbroken.plan.layout import Layout
 _PAUSE_SECONDS = 1.0
 """The wait before the third and later attempts at a step that raises, so that a short outage of all hosts can end."""
 _SYMPTOMS = {"hung": "a timeout in ", "crashed": "a crash in "}
+_HISTORY_SECONDS = 2.0
+"""A working store has an event this long after it happened, plus at most one deadline."""
 
 
 class Agreement(NamedTuple):
@@ -94,10 +95,6 @@ class Recovery:
         """Workers that have yet to drop a state that is known to be wrong."""
         self.condemned: dict[str, int] = {}
         """By worker, the last generation in which this or an earlier coordinator found its state to be wrong."""
-        self.adoptions: set[m.Adoption] = set()
-        """Those of this and earlier coordinators. Workers remember them until the history has been read."""
-        self._rejections: set[tuple[str, int]] = set()
-        """Each entry that `condemned` has been offered, since a later one must not hide an adopted state's."""
         self.failure: m.Problem | None = None
         """Ends the run, but only once a quiesce has shown that no corrupt state was its cause."""
         self.may_repair = True
@@ -175,7 +172,6 @@ class Recovery:
 
     def condemn(self, workers: Mapping[str, int]) -> None:
         self.condemned = self.condemned | {w: g for w, g in workers.items() if g > self.condemned.get(w, 0)}
-        self._rejections.update(workers.items())
 
     def find_condemned(self, reports: Mapping[str, m.Report]) -> bool:
         """Whether any of these answers to a quiesce has a state that was found to be wrong. It must then be dropped."""
@@ -186,37 +182,27 @@ class Recovery:
                 self.may_repair = False
         return not self.corrupt.isdisjoint(reports)
 
-    def awaits_history(self, reports: Mapping[str, m.Report], state: m.StateHashes) -> bool:
-        """Whether to wait for the store's history before going on from a state of which one replica is left.
+    def unconfirmed(self, reports: Mapping[str, m.Report], step: int) -> list[str]:
+        """The workers that alone hold a state of `step` whose hashes an earlier coordinator was about to compare.
 
-        The last coordinator may have rejected that state, and died along with the workers that had heard so. Training
-        waits one deadline for the store. If the history comes later, `adopted_wrong_state` applies it.
+        That coordinator may have found a tie, and died along with the workers that had heard so. Only the history
+        would then show it.
         """
-        if self.restore.has_answered or not (layout := self._balancer.layout):
-            return False
-        held = {w for w, r in reports.items() if r.state_hashes.step == state.step and r.state_hashes.digests}
-        holders = (held.intersection(group) for group in layout.dp_groups if len(group) > 1)
-        alone = [worker for workers in holders if len(workers) == 1 for worker in workers]
-        if self._membership.now <= self._deadline:
-            return bool(alone)
-        for worker in alone:
-            if isinstance(inventory := reports[worker].answer, m.Inventory):
-                self.adoptions.add(m.Adoption(worker, state.step, _renewed_in(inventory), self._first_generation))
-        return False
+        current = {worker: report for worker, report in reports.items() if report.state_hashes.step == step}
+        holders = Counter(name for report in current.values() for name in report.state_hashes.digests)
+        return [
+            worker
+            for worker, report in current.items()
+            if isinstance(report.answer, m.Inventory) and 0 < report.answer.unconfirmed_in < self._first_generation
+            if any(holders[name] == 1 for name in report.state_hashes.digests)
+        ]
 
-    def open_adoptions(self) -> tuple[m.Adoption, ...]:
-        return () if self.restore.has_answered else tuple(sorted(self.adoptions, key=astuple))
+    def awaits_history(self) -> bool:
+        return self._membership.now <= self._deadline + _HISTORY_SECONDS and self.restore.answered_at == math.inf
 
-    def adopted_wrong_state(self) -> m.Finding | None:
-        """Later steps have been reported by the time that the history shows this, so the run cannot just go back."""
-        for worker, step, since, until in sorted(map(astuple, self.adoptions)):
-            if any(rejected == worker and since <= generation < until for rejected, generation in self._rejections):
-                message = (
-                    f"the replicas' hashes had rejected the state of worker {worker} at step {step}, and the run went "
-                    "on from it after a failover, while the store could not be read."
-                )
-                return m.Finding(message, step, step)
-        return None
+    def history_may_lack_a_tie(self) -> bool:
+        """Whether the store was away around the failover, for this coordinator or for the previous one."""
+        return max(self.restore.answered_at, self._log.seconds_unrecorded()) > self._deadline + _HISTORY_SECONDS
 
     def incident(self, incident: m.Incident, current: int) -> str | None:
         """Takes a crash or a hang in the user's code. Returns the error message if it is one too many."""

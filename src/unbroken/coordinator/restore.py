@@ -13,8 +13,8 @@ class Restore:
     def __init__(self, log: StepLog, out: EffectQueue) -> None:
         self.needed = False
         """Whether the run is waiting for the store's answer. A damaged checkpoint ends the run only then."""
-        self.has_answered = False
-        """Whether the store has answered once. The history has been read by then."""
+        self.answered_at = math.inf
+        """When the store first answered. The history had been read by then."""
         self.readers = 1
         """How many workers of each data-parallel group read the checkpoint. They pass it on to the rest."""
         self._log, self._out = log, out
@@ -56,7 +56,6 @@ class Restore:
         """An answer is used at once or not at all, since it may be out of date later."""
         self._requested, self._found, self._failing_since = False, None, math.inf
         self._loaded_at = None
-        self.has_answered = True
 
     def store_failed(self, now: float) -> float:
         """Returns the seconds for which the store's failures have kept a restore waiting."""

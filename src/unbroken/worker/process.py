@@ -202,6 +202,8 @@ class _NetworkThread:
                     self._exit()
                 case m.Probe():
                     self._transport.probe(message.peers)
+                case m.Agreed():
+                    self._protocol.agreed(message)
                 case m.Permit():
                     self._writer.permit(message)
                 case m.Quiesce() | m.Assign() | m.Work() | m.Learn():

@@ -118,10 +118,11 @@ class WorkerProtocol:
         self._steps: dict[int, Stepped] = {}
         self._recorded = self._saved = self._stateless_in = 0
         self._open_checks: tuple[m.OpenChecks, ...] = ()
-        self._adoptions: tuple[m.Adoption, ...] = ()
         self._condemned: dict[str, int] = {}
         self._blame: tuple[m.BlameRecord, ...] = ()
         """That of the last layout, and that of a later quiesce, whose coordinator may not have learned the first."""
+        self._unconfirmed: m.SequenceNumber | None = None
+        """The command that gave this worker a state which it has yet to hear that its peer replicas have too."""
 
     def obey(self, command: m.Command) -> list[Task]:
         """Returns the command's tasks. It is ignored unless it is the next in sequence, or starts a newer sequence."""
@@ -137,6 +138,8 @@ class WorkerProtocol:
             self._blame = (command.blame,)
         if isinstance(command, m.Assign | m.Work):
             self._suspects, self._as_of = command.suspects, command.seq
+        if not self._quiescing:
+            self._unconfirmed = None
         # Corruption may have caused another worker's failure, so it is reported until the next layout.
         if not (self._quiescing and self._problem and self._problem.kind == "corrupt"):
             self._problem = None
@@ -162,6 +165,10 @@ class WorkerProtocol:
             self._answer, self._prepared = outcome.vote, task.seq
         elif self._problem is None and not isinstance(task, Compute):
             self._answer = m.Done()
+
+    def agreed(self, message: m.Agreed) -> None:
+        if message.seq == self._unconfirmed:
+            self._unconfirmed = None
 
     def report_problem(self, problem: m.Problem) -> None:
         """The first problem is kept, unless a later one means that some bits may be wrong."""
@@ -223,8 +230,8 @@ class WorkerProtocol:
             open_checks=() if known else self._open_checks,
             condemned={} if known else self._condemned,
             stateless_in=self._stateless_in,
-            adoptions=() if known else self._adoptions,
             blame=() if known else self._blame,
+            unconfirmed_in=self._unconfirmed.generation if self._unconfirmed else 0,
         )
 
     def _tasks(self, command: m.Command, previous: m.SequenceNumber) -> list[Task]:
@@ -243,7 +250,9 @@ class WorkerProtocol:
                 return [*self._apply(command.decisions), *snapshot, Stop(seq, discard, saved)]
             case m.Assign():
                 self._prepared, self.layout, self._departed = None, command.layout, ()
-                self._open_checks, self._adoptions = command.open_checks, command.adoptions
+                self._open_checks = command.open_checks
+                if not command.digests:  # Each replica builds its own layers.
+                    self._await_agreement()
                 return [Load(seq, command)]
             case m.Work():
                 tasks = self._apply((command.decision,) if command.decision else ())
@@ -266,8 +275,13 @@ class WorkerProtocol:
         for decision in decisions:
             if decision.voted_seq == self._prepared:
                 self._prepared, self._decision = None, decision
+                self._await_agreement()
                 return [Apply(self.seq, decision)]
         return []
+
+    def _await_agreement(self) -> None:
+        if self.layout and any(self._peer.id in group and len(group) > 1 for group in self.layout.dp_groups):
+            self._unconfirmed = self.seq
 
     def _remember(self, history: m.RecentHistory) -> None:
         self._recorded, self._saved = max(self._recorded, history.recorded), max(self._saved, history.saved)
