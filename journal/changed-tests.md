@@ -841,3 +841,17 @@ The bug that is planted for `repair_would_leave_a_two_way_pipeline_too_few_worke
 `Retries` became `Blame` and `FailureCounter`. Its three unit tests in `tests/coordinator/test_retries.py`, and two expected failures, moved to `test_blame.py` with the same
 cases and limits. Two planted bugs in `tests/simulation/test_regressions.py` and one call in `test_findings.py` follow the new names. The seven scripts of bad hosts gave way to the two
 files named `test_bad_hosts.py`. The firewall between one worker and its peers, and the repeated tie in a group of two, are now only simulated.
+
+## Ties, notes and tokens
+
+| test | change and reason |
+|---|---|
+| `tests/simulation/test_ties.py` | The tests expected the run to train on from a rejected state, with the checks of the bits off, and to fail later. It now restores. The same faults must finish with every check on, and a sound survivor must still cost no restore. |
+| `test_forgetting_a_finding_is_caught` | Plants its bug in `Recovery.unconfirmed`, which now decides whether to wait for the history. |
+| `test_the_advice_after_a_finding_works_each_time_but_an_old_flag_does_not` | Follows the whole advice, which may have `--timeline`. |
+| `test_if_etcd_was_emptied_too_the_run_of_a_host_without_its_mount_gives_way` | The real run is made by `join`, and etcd is really emptied. One that `run` made on the same machine is the leftover that must not win. |
+| `test_a_wrong_token_cannot_join_and_etcd_cannot_steer` | Picks the claim by its prefix, since etcd has a second entry. |
+| The expected failures for a lost finding, a silent host, a wrong token, a leftover and a copy's keys | They called single functions that the fixes do not pass through. Most are now played by whole hosts. What remains of each bug keeps an expected failure. |
+
+The simulation draws the fate of the new `Agreed` messages from a second generator (`Network.send_aside`). They are cut, lost and delayed like others, and every seed keeps its faults.
+With one generator, a script in `test_known_issues.py` missed its own precondition for one seed.

@@ -9,29 +9,32 @@ import socket
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
 
 import msgspec
 import psutil
 import pytest
 import zmq
 import zmq.utils.z85
+from zmq.utils.monitor import parse_monitor_message
 
+from tests.simulation.store import Files
 from tests.support import attacks
 from tests.support.attacks import Tap, connect, say
 from tests.support.browser import fetch
-from tests.support.harness import GPT, PATIENCE, ROOT, Bits, Command, sets, unbroken
+from tests.support.harness import GPT, JOBS, PATIENCE, ROOT, Bits, Command, sets, unbroken
 from tests.support.loopback import KEYS, TOKEN, network_of
 from tests.support.servers import EtcdCluster, S3Server, eventually
-from unbroken.agent.startup_checks import refuse_wrong_token
-from unbroken.checkpoint.records.run import read_run
+from unbroken.agent.startup_checks import bind
+from unbroken.checkpoint.records.run import read_run, read_status, stored_run
 from unbroken.checkpoint.store import open_store
 from unbroken.comm import messages as m
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.sockets import Connection, Keys, Network, Socket, drain, encode
 from unbroken.comm.transport import Transport
+from unbroken.coordinator.binding import Binding
 from unbroken.coordinator.election import Claim, Election
-from unbroken.coordinator.registration import Registered, Registration
-from unbroken.errors import Refused
 
 SMALL = {"blocks": 2, "width": 16, "heads": 2, "sequence": 8, "batch": 8, "micro_batch": 2}
 ENDLESS = sets(steps=100_000, **SMALL)
@@ -273,9 +276,9 @@ def test_a_wrong_token_cannot_join_and_etcd_cannot_steer(tmp_path: Path) -> None
         election = Election(etcd, record.id, Keys(TOKEN, record.id))
         genuine = election.look().claim
         usurper = msgspec.json.encode(Claim(1 << 62, "127.0.0.1:1"))
-        signature = etcd.under("")[0].value[:64]
+        signature = etcd.under(f"/unbroken/{record.id}/")[0].value[:64]
         for forgery in (b"", b"\xff" * 100, signature + usurper, b"0" * 64 + usurper):
-            (entry,) = etcd.under("")
+            (entry,) = etcd.under(f"/unbroken/{record.id}/")
             assert etcd.swap(entry.key, entry.revision, forgery)
             assert election.look().claim in (None, genuine)
             eventually(lambda: election.look().claim == genuine, "the coordinator to put its claim back")
@@ -285,26 +288,69 @@ def test_a_wrong_token_cannot_join_and_etcd_cannot_steer(tmp_path: Path) -> None
         assert_undisturbed_and_stop(run, processes, since)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only a coordinator's claim shows the token.")
 def test_a_wrong_token_is_refused_while_the_run_is_between_two_coordinators(tmp_path: Path) -> None:
     with EtcdCluster(tmp_path, size=1) as cluster:
-        etcd = Etcd(cluster.endpoints, PATIENCE)
-        Registration(etcd, TOKEN, "/run").register(Registered("run", 0, 100))
-        lease = etcd.grant(600)
-        assert Election(etcd, "run", KEYS).take(Claim(1, "address"), 0, lease)
-        etcd.revoke(lease)
-        with pytest.raises(Refused):
-            refuse_wrong_token(Election(etcd, "run", Keys("wrong", "run")), deadline=1)
+        line = "join", JOBS / "keepsake.py", "--dir", tmp_path / "run", "--json", "--etcd", cluster.endpoints
+        store, etcd = open_store(str(tmp_path / "run")), Etcd(cluster.endpoints, PATIENCE)
+        with Command(*line, env={"UNBROKEN_TOKEN": TOKEN}) as frozen:
+            frozen.wait_for("step")
+            eventually(lambda: read_status(store), "a status")
+            cluster.restart_empty()
+            eventually(lambda: etcd.under("/unbroken/directories/runs/"), "the coordinator to put the entry back")
+            frozen.signal_all(signal.SIGSTOP)
+            eventually(lambda: all("directories" in entry.key for entry in etcd.under("")), "the claim to expire")
+            refused = unbroken(*line, status=2, env={"UNBROKEN_TOKEN": "new"})
+            assert "UNBROKEN_TOKEN" in refused.errors and not refused.events
+        forget = refused.errors.split()[-1].rstrip(".")
+        with Command(*line, "--forget-run", forget, env={"UNBROKEN_TOKEN": "new"}) as changed:
+            changed.wait_for("step")
+            changed.process.send_signal(signal.SIGTERM)
+            changed.wait(128 + signal.SIGTERM)
+        with Command(*line, env={"UNBROKEN_TOKEN": "after a stop, any"}) as resumed:
+            resumed.wait_for("step")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The keys depend only on the token and run.json.")
-def test_two_copies_of_a_run_s_directory_have_different_keys(tmp_path: Path) -> None:
-    unbroken("reference", GPT, "--dir", tmp_path / "run", *sets(steps=1, **SMALL))
+def test_a_host_of_one_copy_of_a_run_cannot_connect_to_the_other(tmp_path: Path) -> None:
+    job, env = (JOBS / "keepsake.py", "--json"), {"UNBROKEN_TOKEN": TOKEN}
+    unbroken("run", *job, "--dir", tmp_path / "run", *sets(steps=1), env=env)
     shutil.copytree(tmp_path / "run", tmp_path / "copy")
-    original, copy = (read_run(open_store(str(tmp_path / name))) for name in ("run", "copy"))
-    assert original and copy
-    if Keys(TOKEN, original.id).server_public == Keys(TOKEN, copy.id).server_public:
-        pytest.fail("A host of one copy can connect to the other.")
+    with ExitStack() as stack:
+        keys, addresses = [], []
+        for directory in (tmp_path / "run", tmp_path / "copy"):
+            (host := stack.enter_context(Command("run", *job, "--dir", directory, env=env))).wait_for("step")
+            run, etcd = stored_run(open_store(str(directory))) or "", Etcd(host.all("started")[0]["etcd"], PATIENCE)
+            election = Election(etcd, run, Keys(TOKEN, run))
+            addresses.append(eventually(lambda election=election: election.look().claim, "a claim").address)
+            keys.append(Keys(TOKEN, run, Binding(etcd, run, Keys(TOKEN, run)).look()[0] or ""))
+        assert [[shakes_hands(own, address) for address in addresses] for own in keys] == [[True, False], [False, True]]
+
+
+def shakes_hands(keys: Keys, address: str) -> bool:
+    with network_of(keys) as network, closing(network.dialler(zmq.DEALER)) as dealer:
+        ends = zmq.EVENT_HANDSHAKE_SUCCEEDED | zmq.EVENT_DISCONNECTED
+        with closing(dealer.get_monitor_socket(ends)) as monitor:
+            dealer.connect(f"tcp://{address}")
+            return bool(parse_monitor_message(received(monitor))["event"] == zmq.EVENT_HANDSHAKE_SUCCEEDED)
+
+
+def test_hosts_that_spell_their_line_differently_share_their_keys_even_if_etcd_is_emptied(tmp_path: Path) -> None:
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        binding, store = Binding(Etcd(cluster.endpoints, PATIENCE), "run", KEYS), Files()
+        hosts: list[Any] = [SimpleNamespace(etcd="etcd", directory=path, forget_run=None) for path in ("/a", "/b")]
+        (salt,) = {bind(store, binding, settings) for settings in hosts}
+        for settings in hosts:
+            cluster.restart_empty()
+            assert bind(store, binding, settings) == salt
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/copies-of-a-run-share-their-keys.md")
+def test_copies_have_different_keys_even_on_clusters_that_have_the_same_names(tmp_path: Path) -> None:
+    settings: Any = SimpleNamespace(etcd="etcd:2379", directory="/run", forget_run=None)
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        binding = Binding(Etcd(cluster.endpoints, PATIENCE), "run", KEYS)
+        original = bind(Files(), binding, settings)
+        cluster.restart_empty()
+        assert bind(Files(), binding, settings) != original
 
 
 def test_hosts_that_start_together_with_two_tokens_do_not_make_two_runs(tmp_path: Path) -> None:

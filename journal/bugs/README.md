@@ -10,7 +10,7 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 
 | bug | status |
 |---|---|
-| [A spot check that fails on a host that was long silent may find no checkpoint to go back to](finding-of-a-long-silent-host.md) | **open** |
+| [A spot check that fails on a host that was long silent may find no checkpoint to go back to](finding-of-a-long-silent-host.md) | **cannot be fixed** |
 | [A stop saves nothing if one forward or backward pass outlasts --stop-timeout](stop-in-a-long-pass-saves-nothing.md) | **open** |
 | [A stop saves nothing if the coordinator is gone and etcd is away](stop-with-no-coordinator-saves-nothing.md) | **open** |
 | [--from-save was obeyed again at each restart, also after the run had finished](from-save-obeyed-again.md) | fixed |
@@ -48,11 +48,11 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 |---|---|
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | **cannot be fixed** |
 | [A layer that acts on the clock or on a changing file, rarely or only later, is not exact and may go unnoticed](layer-reads-the-clock.md) | **cannot be fixed** |
+| [A wrong update is kept if everyone who saw the replicas' hashes differ dies before the store has that](tie-dies-with-all-who-knew.md) | **cannot be fixed** |
 | [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **cannot be fixed** |
 | [A label in an object that is nearly always the same is not compared between hosts](rare-label-taken-for-a-note.md) | **open** |
 | [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | **open** |
 | [A run of revision 1 goes on with a weakened auxiliary loss, or with held-out losses that depend on the layout](older-run-goes-on-with-a-warning.md) | **open** |
-| [A wrong update is kept if everyone who saw the replicas' hashes differ dies before the store has that](tie-dies-with-all-who-knew.md) | **open** |
 | [An edit of a large data set goes unnoticed on a host that trains alone](large-data-set-on-a-host-alone.md) | **open** |
 | [An optimizer's count that the preflight cannot set is left to spot checks](optimizer-counts-out-of-reach.md) | **open** |
 | [Beyond the table of rates, a resume compares only samples of an `lr_scheduler`'s rates](rates-beyond-the-table.md) | **open** |
@@ -109,9 +109,9 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 
 | bug | status |
 |---|---|
-| [A host with a wrong token is not refused while the run has no coordinator](wrong-token-between-two-coordinators.md) | **open** |
 | [Two copies of one run's directory have the same keys](copies-of-a-run-share-their-keys.md) | **open** |
 | [A forged checkpoint could put a function, a library's object or a path into an optimizer](checkpoint-could-plant-a-function.md) | fixed |
+| [A host with a wrong token is not refused while the run has no coordinator](wrong-token-between-two-coordinators.md) | fixed |
 | [Another user who could write to the run's folders got code run by the owner's `replay`](store-writer-gets-code-run-by-replay.md) | fixed |
 | [One forged answer from etcd crashed every host, or left them without a coordinator for good](junk-from-etcd-ends-every-host.md) | fixed |
 | [Two swapped TCP connections changed the trained weights, with no token and no warning](message-reaches-the-wrong-worker.md) | fixed |
@@ -150,25 +150,26 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | bug | status |
 |---|---|
 | [An export lacks sparse buffers, and extra state that is not one tensor](export-needs-strict-false.md) | **cannot be fixed** |
+| [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | **cannot be fixed** |
+| [After --from-save, a JSON reader that has only doubles rounds a layout's generation](generation-beyond-a-double.md) | **not a bug** |
 | [A --from-save that is still on the restart line is obeyed again if a later finding advises the same step](restart-line-lifts-a-finding.md) | **open** |
 | [A compiled layer that keeps coming to a worker uses up the compiler's variants, and stops a sound run](rebuilt-layers-use-up-variants.md) | **open** |
 | [A dead worker is reported twice if the coordinator dies just after the first report](dead-worker-reported-twice.md) | **open** |
-| [A finding that is marked after the new timeline's coordinator has read the history can stop the run once](late-finding-stops-the-recomputation-once.md) | **open** |
 | [A new coordinator evicts an awaited worker at once in a large run, or before a restore](awaited-worker-evicted-at-once.md) | **open** |
 | [A rank, a folder or a random id that collate puts into a batch's own dictionary is taken for other data](other-mark-of-a-process-in-a-batch.md) | **open** |
-| [A sound run of one host gives way to a host that has another run's checkpoints at the same path](lone-run-gives-way-to-a-leftover.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [A worker's death is not reported after two unfinished layouts without it](worker-left-out-by-two-unfinished-layouts.md) | **open** |
 | [If etcd is away in a failover, evictions are late or false](evictions-need-etcd-in-a-failover.md) | **open** |
-| [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | **open** |
 | [In a large run, a failover can evict healthy workers or start a deadline late](failover-in-a-large-run.md) | **open** |
 | [`status` says `dead` of a run that trains while no host reaches the store](status-calls-a-training-run-dead.md) | **open** |
 | [A data set that kept a file open was refused](open-file-refused.md) | fixed |
 | [A deleted timeline record was reported as too many elections](deleted-timeline-record-is-misnamed.md) | fixed |
+| [A finding that is marked after the new timeline's coordinator has read the history can stop the run once](late-finding-stops-the-recomputation-once.md) | fixed |
 | [A host that joined a live run with --from-save reported a going back that never happened](joining-host-reports-a-false-going-back.md) | fixed |
 | [A layer whose spot checks always raised got no warning if another stage on its host passed](layer-that-always-raises-in-checks.md) | fixed |
 | [A process id or a host's name in a batch's own dictionaries or tensors was taken for other data](process-id-outside-an-object.md) | fixed |
 | [A run whose `steps` was lowered to its saved step finished without evaluating it](lowering-steps-skips-the-last-evaluation.md) | fixed |
+| [A sound run of one host gives way to a host that has another run's checkpoints at the same path](lone-run-gives-way-to-a-leftover.md) | fixed |
 | [A worker that was slow for a few seconds stayed out for twelve deadlines](briefly-slow-worker-stays-out.md) | fixed |
 | [A wrong layer time was never corrected, so healthy workers were left out as slow, or the layout never settled](wrong-layer-time-is-blamed-on-workers.md) | fixed |
 | [A wrong update that the run had discarded could still stop it, if its worker was away at the time](discarded-update-stops-a-sound-run.md) | fixed |

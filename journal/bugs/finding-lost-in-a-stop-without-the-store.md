@@ -2,12 +2,19 @@
 
 Severity: wrong answer. Status: cannot be fixed.
 
+Fixed unless every note is lost too. The status is that of the rest.
+
 **How it showed.** The store is away, a check fails, and a signal ends the wait. The host exits 1 and names the `--from-save` to use. A plain resume is then accepted all the same.
 
-**Cause.** The store is the only thing that must outlive the hosts, and it cannot be written. The next start sees the same store as after a sound run that lost its power during the outage.
+**Cause.** Only the store kept a finding.
 
-**Fix.** None. To be safe, every resume after such an end would have to go back 100 steps, to before checkpoints that were reported as saved. A note on the host's disk or in etcd would reach only some resumes.
+**Fix.** Each host that knows of a finding first notes it on its own disk, and a `join` also in etcd, signed (`checkpoint/records/unmarked.py`). The notes go once the store has the mark.
+A starting host marks what it finds in either place, and is then refused like any plain resume. If other hosts have resumed already, the mark stops them. `export` refuses on a host that has a note.
 
-**Test.** `tests/agent/test_findings.py::test_a_finding_outlives_a_stop_while_the_store_is_away`, expected to fail.
+**What remains.** No host that knew comes back with its disk and the same `--dir`, and etcd was away, emptied or `run`'s own, or the token has changed. Then nothing that was written survives, and the next start sees the same as after a sound run
+that lost its power during the outage. To be safe, every such resume would have to go back 100 steps, to before checkpoints that were reported as saved.
 
-**Cost.** None.
+**Test.** `tests/agent/test_findings.py::test_a_finding_outlives_a_stop_while_the_store_is_away`, `tests/agent/test_findings.py::test_it_reaches_another_host_through_etcd_even_one_that_can_keep_no_notes`.
+`tests/agent/test_findings.py::test_a_finding_outlives_the_loss_of_the_host_s_disk_too` is expected to fail.
+
+**Cost.** Hosts write small files in `$XDG_STATE_HOME/unbroken`, or `~/.local/state/unbroken`, if they can.

@@ -1,14 +1,21 @@
 # A spot check that fails on a host that was long silent may find no checkpoint to go back to
 
-Severity: lost work. Status: open.
+Severity: lost work. Status: cannot be fixed.
+
+Fixed for a silence of up to an hour. The status is that of the rest.
 
 **How it showed.** A faulty host freezes with an open check, and wakes over an hour later. Or all the other hosts are killed before they have saved without it, and start again. The run stops, and advises `--from-save 0`.
 
-**Cause.** A silent host cannot be told from a dead one. Three checkpoints cannot cover every host that was ever lost, and keeping the oldest for ever would send each finding back to the run's first failure.
+**Cause.** A silent host cannot be told from a dead one. And a run that had lost all its workers knew nothing of its earlier hosts.
 
-**Fix.** The hosts that are waited for are now in the store, so an ordinary restart no longer forgets them ([the earlier fix](late-finding-has-no-checkpoint.md)). The hour cannot be removed in bounded room.
-The second case would need every restart to wait for all earlier hosts, which would make each finding in the next hour go back to that restart. To keep the newer checkpoints at your own risk, delete `in-doubt*.json`.
+**Fix.** The hosts that are waited for are in the store ([the earlier fix](late-finding-has-no-checkpoint.md)). A run that starts again without having been stopped now also waits for the hosts of the last layout in `status.json`,
+as for any host that it loses.
 
-**Test.** `tests/checkpoint/test_in_doubt.py::test_a_checkpoint_is_left_for_the_finding_of_a_host_that_was_silent`, expected to fail.
+**What remains.** The hour. A checkpoint from before one lost host's checks serves all later ones, so one would do. But it must then be kept for ever, as a dead host never answers. Of three checkpoints, one is the newest, and it takes two to
+always have one that is just over 100 steps old. So every later finding would go back to the run's first lost host, which loses more work, and far more often. The finding itself is not lost, and no checkpoint is deleted
+for it: to keep the newer ones at your own risk, delete `in-doubt*.json`.
 
-**Cost.** None.
+**Test.** `tests/checkpoint/test_in_doubt.py::test_so_it_is_if_all_the_other_hosts_were_killed_before_they_missed_it`.
+`tests/checkpoint/test_in_doubt.py::test_a_checkpoint_is_left_for_the_finding_of_a_host_that_was_silent_for_over_an_hour` is expected to fail.
+
+**Cost.** For an hour after all hosts were killed, the two older checkpoints are not renewed, as after the loss of one host.

@@ -1,16 +1,22 @@
 # If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk
 
-Severity: broken promise. Status: open.
+Severity: broken promise. Status: cannot be fixed.
+
+Fixed for every host that has had a part in the run and still has its disk. The status is that of the rest.
 
 **How it showed.** It begins at step 0, or at the checkpoint of an old copy under the mount point, and reports checkpoints that the real store never gets.
 The real store's checkpoints are untouched.
 
-**Cause.** That host sees just what the first host of a new cluster sees, or of one that was given a backup. Both must train.
+**Cause.** Only etcd remembered which run belongs in `--dir`.
 
-**Fix.** Only in part: [a new run gives way](late-mount-begins-a-second-run.md) as soon as a host with the real one starts. It does not if it has ended by
+**Fix.** Each `join` notes the run's id and its last checkpoint on its own disk, for its token, `--dir` and `--etcd`. If etcd has no entry, the note takes its place.
+
+**What remains.** A first host with no note: a new one, or one with an empty disk. It sees just what the first host of a new cluster sees, or of one that was given a backup, and both must train.
+[Its run gives way](late-mount-begins-a-second-run.md) as soon as a host with the real one starts. It does not if it has ended by
 then, or if a second `join` has shared its directory, and a host that resumed an old copy gives way only if it has not yet saved as far as the real run.
 Make the service wait for the mount, as with systemd's `RequiresMountsFor`.
 
-**Test.** `tests/agent/test_whose_store.py::test_the_first_host_waits_for_its_mount_even_if_etcd_was_emptied`, which is expected to fail.
+**Test.** `tests/agent/test_whose_store.py::test_the_first_host_after_a_loss_of_power_waits_for_its_mount`, `tests/agent/test_whose_store.py::test_a_host_knows_an_old_copy_even_if_etcd_was_emptied`.
+`tests/agent/test_whose_store.py::test_a_new_host_waits_for_its_mount_even_if_etcd_was_emptied` is expected to fail.
 
-**Cost.** None.
+**Cost.** To begin again in a deleted directory needs `--forget-run` even after etcd was emptied. A host writes a small file after a checkpoint, at most twice a second.

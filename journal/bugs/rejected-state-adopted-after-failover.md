@@ -11,14 +11,14 @@ Severity: wrong answer. Status: fixed.
 
 **Test.** `tests/simulation/test_simulation.py::test_no_finding_of_corruption_is_forgotten`, `tests/simulation/test_simulation.py::test_forgetting_a_finding_is_caught`, `tests/observe/test_verify.py::test_a_state_for_which_only_a_rejected_update_vouches_fails`
 
-**Cost.** With one replica left and the store away, a failover takes up to one deadline longer.
+**Cost.** With one unconfirmed replica left and the store away, the run waits for the store.
 
 **Found by an independent audit.** If the store was away for more than that deadline, the successor trained on, and ignored the tie when it read it at last. The run finished with wrong bits.
-It now stops as after a failed spot check (`tests/simulation/test_ties.py`). [One case](tie-dies-with-all-who-knew.md) remains.
+The first fix stopped the run then. Now the successor [does not train on](tie-dies-with-all-who-knew.md) from such a state (`tests/simulation/test_ties.py`).
 
 That stop also hit a sound run: the successor took a tie that it had found itself, later in the same outage, for one that it had missed. Only earlier coordinators' ties count now
 (`tests/simulation/test_ties.py::test_a_tie_that_the_successor_itself_found_puts_nothing_in_doubt`).
 
 **A second audit** found two more ways to wrong bits with exit 0. A rejection took its generation from the layout before it, and that was read only if it lay in the history's tail. So in any layout
 older than a segment, the history's rejections were ignored. The reader now goes back to that layout (`tests/simulation/test_ties.py::test_a_tie_is_read_although_its_layout_began_long_before_the_checkpoint`).
-And only the successor knew that it had gone on without the history, so a second failover forgot it. Workers now remember that too (`tests/simulation/test_ties.py::test_a_late_tie_outlives_the_successor`).
+And only the successor knew that it had gone on without the history, so a second failover forgot it. The worker itself now remembers that its state is unconfirmed.

@@ -1,6 +1,7 @@
 """A failed spot check outlives the worker, the host and the coordinator that found it."""
 
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -17,24 +18,30 @@ import pytest
 import zmq
 
 from tests.simulation.store import Files
-from tests.support.harness import JOBS, PATIENCE, Command, sets
-from tests.support.servers import eventually
+from tests.support.harness import JOBS, PATIENCE, Command, sets, unbroken
+from tests.support.servers import EtcdCluster, eventually
 from unbroken.agent.fork_client import Child
 from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
 from unbroken.agent.spot_checks.marking import Marker
+from unbroken.agent.startup_checks import places_for_findings
 from unbroken.agent.supervisor import Supervisor
-from unbroken.checkpoint.records import in_doubt
+from unbroken.checkpoint.notes import HostNotes
+from unbroken.checkpoint.records import in_doubt, unmarked
 from unbroken.checkpoint.store import open_store
+from unbroken.comm.etcd import Etcd
 from unbroken.comm.messages import Finding
 from unbroken.comm.sample_files import new_file
-from unbroken.comm.settings import CHECK_LAG, CHECK_SECONDS, KEPT, Cadence, Settings
+from unbroken.comm.settings import CHECK_LAG, CHECK_SECONDS, KEPT, Cadence, Credentials, Settings
 from unbroken.comm.sockets import encode
 from unbroken.comm.spot_checks import SpotCheck, SpotCheckResult, UpdateKept, receive_with_file, send_with_file
 from unbroken.device.arithmetic import Arithmetic
-from unbroken.errors import JobFailed
+from unbroken.errors import JobFailed, Refused
 from unbroken.events import Failed
 from unbroken.numerics.job_file import JobFile
+from unbroken.observe.export import export
 from unbroken.plan.layout import LayoutConfig
+
+OWED = unmarked.Unmarked(Finding("wrong", 290, 306), 300, 1000, KEPT, 0)
 
 
 class Host:
@@ -117,7 +124,8 @@ def test_a_layer_that_always_raises_is_reported_although_another_passes(host: Ho
 def exiting(host: Host, record: Callable[[Finding, int], Failed], tick: Callable[[], None]) -> Supervisor:
     """A real supervisor, whose run has ended with the steps from 401 in doubt. `tick` stands for its main loop."""
     signals = Mock(received=0, has_waited=lambda _: bool(signals.received))
-    candidacy, marker = Mock(settings=Mock(deadline=0.01, stop_timeout=0.0)), Marker(record, host.warnings.append)
+    candidacy = Mock(settings=Mock(deadline=0.01, stop_timeout=0.0))
+    marker = Marker(record, host.warnings.append, Mock())
     workers, client = Mock(children=[]), Mock(candidates=[], connections=Mock(in_use=False))
     supervisor = Supervisor(candidacy, workers, host.checkers, client, Mock(), signals, None, Mock(), marker)
     supervisor._tick, supervisor._step = tick, 500
@@ -194,19 +202,76 @@ def test_a_run_with_a_finding_waits_for_the_store_unless_it_is_stopped(tmp_path:
             assert "--from-save" in run.wait(1).errors and in_doubt.marked(open_store(str(tmp_path / "run")))
 
 
+def lose_finding(folder: Path, run: Command, number: int) -> None:
+    """Ends the host with a signal while it has a finding and no store. Then the store is back, and the fault gone."""
+    run.wait_for("saved")
+    (folder / "run").rename(folder / "away")
+    (folder / "wrong").write_text("0")
+    run.wait_for("warning", lambda event: "cannot exit until the store" in event["message"])
+    eventually(notes_on_disk, "a note")
+    run.signal_all(number) if number == signal.SIGKILL else run.process.send_signal(number)
+    run.wait(-number if number == signal.SIGKILL else 1)
+    (folder / "away").rename(folder / "run")
+    (folder / "wrong").unlink()
+    assert not in_doubt.marked(open_store(str(folder / "run")))
+
+
+def notes_on_disk() -> list[Path]:
+    return list(Path(os.environ["XDG_STATE_HOME"]).glob("unbroken/findings/*/[!.]*"))
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+def test_a_finding_outlives_a_stop_while_the_store_is_away(tmp_path: Path, number: int) -> None:
+    with train(tmp_path, "--stop-timeout", 2) as run:
+        lose_finding(tmp_path, run, number)
+    with pytest.raises(Refused, match="in doubt"):
+        export(str(tmp_path / "run"), str(tmp_path / "out"))
+    with train(tmp_path) as again:
+        assert "Then resume with --from-save" in again.wait(2).errors and not notes_on_disk()
+
+
+def test_it_reaches_another_host_through_etcd_even_one_that_can_keep_no_notes(tmp_path: Path) -> None:
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        job = JOBS / "failing_machine.py", *sets(folder=str(tmp_path)), "--dir", tmp_path / "run", "--json"
+        line = "join", *job, "--workers", 1, "--save-every", 5, "--stop-timeout", 2, "--etcd", cluster.endpoints
+        with Command(*line, env={"UNBROKEN_TOKEN": "token"}) as run:
+            lose_finding(tmp_path, run, signal.SIGTERM)
+        homeless = {"UNBROKEN_TOKEN": "token", "XDG_STATE_HOME": "/proc/nowhere"}
+        assert "Then resume with --from-save 0" in unbroken(*line, status=2, env=homeless).errors
+        with Command(*line, "--from-save", 0, env=homeless) as mended:
+            mended.wait_for("saved")
+
+
+def test_a_note_goes_once_the_store_has_its_finding_and_none_can_be_forged(tmp_path: Path) -> None:
+    owed, files, may_mark = OWED, Files(), threading.Event()
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        etcd = Etcd(cluster.endpoints, PATIENCE)
+        places = places_for_findings(etcd, Credentials("run", "token"), "/run")
+        marker = Marker(lambda *_: may_mark.wait() and owed.mark(files), print, lambda *_: unmarked.note(places, owed))
+        marker.take(owed.finding, owed.reached)
+        eventually(lambda: all(notes.read() for notes in places), "the notes")
+        assert not any(notes.read() for notes in places_for_findings(etcd, Credentials("run", "other"), "/copy"))
+        may_mark.set()
+        eventually(lambda: marker.marked and not any(notes.read() for notes in places), "the notes to go")
+
+
+@pytest.mark.parametrize("variable", ["HOME", "XDG_STATE_HOME"])
+@pytest.mark.parametrize("place", ["/proc", "/proc/nowhere", "/dev/null", "relative"])
+def test_a_host_does_without_notes(variable: str, place: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.delenv("XDG_STATE_HOME")
+    monkeypatch.setenv("HOME", "/proc/nowhere")
+    monkeypatch.setenv(variable, place)
+    (notes := HostNotes("topic")).write("name", b"data")
+    assert notes.read() == {}
+    notes.delete("name")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing that outlives the host can be written.")
-def test_a_finding_outlives_a_stop_while_the_store_is_away(host: Host) -> None:
-    files = Files()
-
-    def record(finding: Finding, reached: int) -> Failed:
-        supervisor.signals.received = signal.SIGTERM
-        threading.Event().wait(PATIENCE)
-        return in_doubt.record(files, finding, reached, 1000, KEPT)
-
-    host.submit(SpotCheck(0, 290, worker="a-1-0-0"))
-    host.answer(difference="output 0")
-    with pytest.raises(JobFailed, match="the store could not be told"):
-        (supervisor := exiting(host, record, lambda: None)).run()
+def test_a_finding_outlives_the_loss_of_the_host_s_disk_too(tmp_path: Path) -> None:
+    unmarked.note([notes := unmarked.on_this_host("run", "/run")], OWED)
+    eventually(notes.read, "the note")
+    shutil.rmtree(os.environ["XDG_STATE_HOME"])
+    unmarked.deliver(notes, files := Files())
     assert in_doubt.marked(files)
 
 

@@ -14,7 +14,7 @@ from tests.simulation.store import Files
 from tests.simulation.test_findings import CoordinatorHarness
 from tests.support.checkpoint_runs import assert_exact, last, start
 from tests.support.harness import PATIENCE, Command
-from tests.support.servers import EtcdCluster
+from tests.support.servers import EtcdCluster, eventually
 from unbroken import events
 from unbroken.agent import going_back
 from unbroken.agent.main import _highest_term
@@ -94,7 +94,9 @@ def test_the_advice_after_a_finding_works_each_time_but_an_old_flag_does_not() -
     for timeline in (1, 2, 3):
         save(files, timeline, 300)
         assert advice(files, 250, 350) == 200 and not obeys(files, 0) and in_doubt.marked(files)
-        assert obeys(files, 200) and not obeys(files, 200) and not in_doubt.marked(files)
+        again = re.findall(r"--timeline (\d+)", str(in_doubt.marked(files)))
+        flags = 200, *map(int, again)
+        assert obeys(files, *flags) and not obeys(files, *flags) and not in_doubt.marked(files)
         catalog.reinstate(files)
         assert catalog.saved_steps(files) == [200]
 
@@ -236,7 +238,19 @@ def test_a_flag_that_is_still_on_the_restart_line_does_not_lift_a_later_finding(
     assert not obeys(files, 100)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="A coordinator reads the history only once.")
+@pytest.mark.parametrize("timeline", [None, 1])
+def test_a_restart_line_cannot_lift_findings_again_and_again(timeline: int | None) -> None:
+    save(files := Files(), 0, 100)
+    assert obeys(files, 100, timeline)
+    if timeline is None:  # For once, it is taken for the advice.
+        assert advice(files, 150, 250) == 100 and obeys(files, 100)
+    assert advice(files, 150, 250) == 100 and not obeys(files, 100, timeline)
+    following = timelines.current(files) + 1
+    with pytest.raises(Refused, match=f"resume with --timeline {following} --from-save 100"):
+        in_doubt.refuse_if_in_doubt(files, None)
+    assert obeys(files, 100, following)
+
+
 def test_a_late_finding_frees_a_coordinator_that_has_read_the_history(monkeypatch: pytest.MonkeyPatch) -> None:
     save(files := Files(), 0, 10)
     record_steps(files, range(1, 31))
@@ -252,8 +266,10 @@ def test_a_late_finding_frees_a_coordinator_that_has_read_the_history(monkeypatc
         storage.submit(FindCheckpoint())
         found.get(timeout=PATIENCE)
         in_doubt.mark(files, finding(15, 30), [10], timeline=0)
-    storage.close(PATIENCE)
     assert max(binding[-1].steps) == 14
+    in_doubt.mark(files, finding(12, 30), [10], timeline=0)  # While the run trains, it asks the store for nothing.
+    eventually(lambda: max(binding[-1].steps) == 11, "the history to be read again")
+    storage.close(PATIENCE)
 
 
 def test_a_frozen_host_rejoins_without_its_state_and_the_same_line_then_resumes(tmp_path: Path) -> None:

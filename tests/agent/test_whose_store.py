@@ -1,9 +1,11 @@
 """A host uses a directory only if it holds that host's own run, and nobody else's live one."""
 
+import os
 import shutil
 import signal
+import socket
 import time
-from contextlib import ExitStack, chdir
+from contextlib import ExitStack, chdir, nullcontext
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -28,7 +30,8 @@ from unbroken.errors import Refused
 from unbroken.observe.verify import verify
 
 
-def test_the_first_host_after_a_loss_of_power_waits_for_its_mount(tmp_path: Path) -> None:
+@pytest.mark.parametrize("lost", ["etcd's data", "the host's notes"])
+def test_the_first_host_after_a_loss_of_power_waits_for_its_mount(tmp_path: Path, lost: str) -> None:
     with EtcdCluster(tmp_path, size=1) as etcd, Trial(tmp_path, "--save-every", 2) as trial:
         first = trial.join(etcd.endpoints, 1)
         first.wait_for("saved")
@@ -36,6 +39,7 @@ def test_the_first_host_after_a_loss_of_power_waits_for_its_mount(tmp_path: Path
         first.wait(-signal.SIGKILL)
         client = Etcd(etcd.endpoints, PATIENCE)
         eventually(lambda: all("directories" in entry.key for entry in client.under("")), "the claim to expire")
+        etcd.restart_empty() if lost == "etcd's data" else shutil.rmtree(os.environ["XDG_STATE_HOME"])
         disk = trial.directory.rename(tmp_path / "disk")
         again = trial.join(etcd.endpoints, 1)
         eventually(lambda: again.events, "the host's first event")
@@ -47,9 +51,10 @@ def test_the_first_host_after_a_loss_of_power_waits_for_its_mount(tmp_path: Path
 
 def test_if_etcd_was_emptied_too_the_run_of_a_host_without_its_mount_gives_way(tmp_path: Path) -> None:
     """Both hosts have one path for --dir. It leads through /proc/self/cwd, and so to another place for each."""
-    run(tmp_path / "mounted" / "run", steps=2)
     (tmp_path / "unmounted").mkdir()
     with EtcdCluster(tmp_path, size=1) as etcd, ExitStack() as stack:
+        run(tmp_path / "mounted" / "run", "--etcd", etcd.endpoints, command="join", steps=2)
+        etcd.restart_empty()
 
         def join(host: str) -> Command:
             with chdir(tmp_path / host):
@@ -97,8 +102,26 @@ def test_only_a_run_that_no_second_host_has_seen_gives_way_and_only_a_live_one_k
         assert [shared.register(new).provisional for _ in range(2)] == [True, False]
 
 
+def test_a_host_knows_an_old_copy_even_if_etcd_was_emptied(tmp_path: Path) -> None:
+    run(directory := tmp_path / "run", steps=2)
+    copy = shutil.copytree(directory, tmp_path / "copy")
+    with EtcdCluster(tmp_path, size=1) as etcd:
+        join = "--etcd", etcd.endpoints
+        registration = Registration(Etcd(etcd.endpoints, PATIENCE), "the secret of a test", str(directory))
+        with start(directory, *join, "--save-every", 5, command="join"):
+            eventually(lambda: (noted := registration.noted()) and noted.step > 2, "a checkpoint to be noted")
+        etcd.restart_empty()
+        directory.rename(tmp_path / "disk")
+        copy.rename(directory)
+        refused = run(directory, *join, "--deadline", 0.1, command="join", status=2, steps=4)
+        assert "a copy from before the checkpoint" in refused.errors
+        forget = refused.errors.split()[-1].rstrip(".")
+        assert sorted(run(directory, *join, "--forget-run", forget, command="join", steps=4).bits()) == [3, 4]
+        assert (noted := registration.noted()) and noted.step <= 4
+
+
 @pytest.mark.xfail(raises=pytest.fail.Exception, reason="Nothing is left that could tell this from a new cluster.")
-def test_the_first_host_waits_for_its_mount_even_if_etcd_was_emptied(tmp_path: Path) -> None:
+def test_a_new_host_waits_for_its_mount_even_if_etcd_was_emptied(tmp_path: Path) -> None:
     (mount_point := tmp_path / "run").mkdir()
     settings: Any = SimpleNamespace(directory=str(mount_point), forget_run=None)
     with EtcdCluster(tmp_path, size=1) as cluster:
@@ -109,19 +132,30 @@ def test_the_first_host_waits_for_its_mount_even_if_etcd_was_emptied(tmp_path: P
             require_registered_run(open_store(str(mount_point)), registration, settings)
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="etcd sees the same as when the lone host lacks its mount.")
+@pytest.mark.parametrize(
+    ("machine", "etcd_of_run", "forget", "gives_way"),
+    [
+        ("this", "another", None, False),
+        ("this", "ours", None, True),
+        ("another", "another", None, True),
+        ("another", "ours", "earlier", False),
+    ],
+)
 def test_a_sound_run_of_one_host_keeps_out_a_host_with_another_run_s_checkpoints(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, machine: str, etcd_of_run: str, forget: str | None, gives_way: bool
 ) -> None:
-    save(leftover := open_store(str(tmp_path / "run"), make=True), 0, 10)
-    monkeypatch.setattr("unbroken.agent.startup_checks.stored_run", lambda _: "leftover")
-    settings: Any = SimpleNamespace(directory="/run", forget_run=None)
+    """It gives way only to a run that this cluster trained, or that is on shared storage, and is not forgotten."""
+    save(store := open_store(str(tmp_path / "run"), make=True), 0, 10)
+    host = socket.gethostname() if machine == "this" else machine
+    write_status(store, Status(0, "stopped", "", 10, 99, None, 10, None, {}, {}, host, "", etcd_of_run))
+    monkeypatch.setattr("unbroken.agent.startup_checks.stored_run", lambda _: "earlier")
+    settings: Any = SimpleNamespace(directory="/run", forget_run=forget, etcd="ours")
     with EtcdCluster(tmp_path, size=1) as cluster:
         etcd = Etcd(cluster.endpoints, PATIENCE)
         (registration := Registration(etcd, "token", "/run")).register(Registered("sound", 0, 900, provisional=True))
         assert Election(etcd, "sound", Keys("token", "sound")).take(Claim(1, "address"), 0, 0)
-        with pytest.raises(StoreError):
-            register(leftover, registration, Registered("leftover"), settings)
+        with nullcontext() if gives_way else pytest.raises(StoreError):
+            register(store, registration, Registered("earlier"), settings)
 
 
 def test_one_relative_path_in_two_folders_names_two_directories(tmp_path: Path) -> None:

@@ -1,11 +1,13 @@
 """The mark of a failed spot check reaches the store, covers every finding, and names a checkpoint that stays."""
 
 import queue
+import signal
 import threading
 import time
 from collections.abc import Callable
 from functools import partial
 from itertools import accumulate
+from pathlib import Path
 
 import pytest
 from hypothesis import given
@@ -15,11 +17,14 @@ from tests.checkpoint.test_capacity import written
 from tests.checkpoint.test_timelines import save, seq
 from tests.simulation.store import Files
 from tests.simulation.test_findings import CoordinatorHarness
+from tests.support.checkpoint_runs import start
 from tests.support.harness import PATIENCE
+from tests.support.servers import eventually
 from unbroken.agent import going_back
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.records import in_doubt
-from unbroken.checkpoint.store import StoreError
+from unbroken.checkpoint.records.run import read_status
+from unbroken.checkpoint.store import StoreError, open_store
 from unbroken.comm.messages import Finding, HostChecks, OpenChecks, Peer, Quiesce, RecentHistory
 from unbroken.comm.settings import CHECK_LAG, DOUBT_STEPS, KEPT
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, MarkInDoubt
@@ -122,12 +127,25 @@ def test_an_earlier_coordinator_s_clock_does_not_prolong_the_wait_for_a_host() -
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A silent host cannot be told from a dead one.")
-@pytest.mark.parametrize("noticed", [True, False], ids=["for over an hour", "since all the others were killed"])
-def test_a_checkpoint_is_left_for_the_finding_of_a_host_that_was_silent(noticed: bool) -> None:
+def test_a_checkpoint_is_left_for_the_finding_of_a_host_that_was_silent_for_over_an_hour() -> None:
     (run := Pruning()).train(1000)
-    run.machine.open_checks.left(["a-0-0"] * noticed, run.step)
-    run.train(1000 if noticed else 300)
+    run.machine.open_checks.left(["a-0-0"], run.step)
+    run.train(1000)
     assert run.advice(1000)
+
+
+@pytest.mark.parametrize("stopped", [False, True])
+def test_so_it_is_if_all_the_other_hosts_were_killed_before_they_missed_it(tmp_path: Path, stopped: bool) -> None:
+    """The first host stands for one that is frozen. After a stop, no host has an open check."""
+    with start(tmp_path, "--save-every", 20) as first:
+        first.wait_for("saved", lambda event: event["step"] >= 220)
+        eventually(lambda: (status := read_status(open_store(str(tmp_path)))) and status.layout, "a status")
+        first.process.send_signal(signal.SIGTERM) if stopped else first.signal_all(signal.SIGKILL)
+        first.wait(None)
+    reached = catalog.saved_steps(store := open_store(str(tmp_path)))[-1]
+    with start(tmp_path, "--save-every", 20, steps=reached + 240) as second:
+        second.wait(0)
+    assert (catalog.saved_steps(store)[0] <= reached - DOUBT_STEPS) != stopped
 
 
 class Storage:

@@ -1,6 +1,7 @@
 """A network that loses, delays, repeats and reorders messages, and can be cut in one direction."""
 
 from collections.abc import Callable
+from copy import copy
 from dataclasses import dataclass
 from typing import Any
 
@@ -26,7 +27,7 @@ class Network:
         """The fractions of all messages that are lost, delayed and delivered twice."""
         self.delays: dict[str, float] = {}
         """For scripts: the seconds that the messages of these processes take."""
-        self._world = world
+        self._world, self._aside = world, copy(world.random)
 
     def reaches(self, source: Process, target: Process) -> bool:
         for cut in self.cuts:
@@ -51,6 +52,12 @@ class Network:
         world.after(self._long() if late else world.about(_LATENCY), target, deliver, *message)
         if self.repeats and world.chance(self.repeats):
             world.after(self._long(), target, deliver, *message)
+
+    def send_aside(self, source: Process, target: Process, deliver: Callable[..., None], *message: Any) -> None:
+        """Like `send`, but draws from a generator of its own, so that older seeds keep their sequence of faults."""
+        usual, self._world.random = self._world.random, self._aside
+        self.send(source, target, deliver, *message)
+        self._world.random = usual
 
     def _long(self) -> float:
         self._world.paths["message late or repeated"] += 1

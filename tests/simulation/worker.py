@@ -91,8 +91,6 @@ class Worker(Process):
                 self.report()
         elif sender is self.line and isinstance(message, m.Resend):
             self.report()
-        elif isinstance(message, m.Agreed):
-            self.protocol.agreed(message)
         elif isinstance(message, m.Permit):
             self.trainer.writer.permit(message)
         elif sender is self.line and isinstance(message, m.Probe):

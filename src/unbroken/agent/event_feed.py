@@ -6,6 +6,7 @@ import time
 import traceback
 from collections.abc import Callable
 from contextlib import closing, suppress
+from typing import TypeVar
 
 from unbroken.checkpoint import timelines
 from unbroken.checkpoint.catalog import newest_checkpoint
@@ -19,6 +20,8 @@ from unbroken.comm.settings import Settings
 from unbroken.comm.system import REAL_SYSTEM
 from unbroken.errors import UnbrokenError
 from unbroken.events import Evaluated, Event, Finished, Restored, Saved, Stepped, Warned, is_overtaken
+
+T = TypeVar("T")
 
 _SILENT_DEADLINES = 2  # If etcd were up, a coordinator would be elected within this many deadlines.
 _TRIES = 6  # Half a second apart. A step reaches the store within a second or two of being reported.
@@ -116,14 +119,15 @@ class FinishWatcher:
         self.went_back = False
         self._store, self._settings, self._steps = store, settings, steps
 
-    def run_unless_finished(self, attempt: Callable[[], None]) -> None:
+    def run_unless_finished(self, attempt: Callable[[], T]) -> T | None:
         """Calls `attempt`, and ignores an unreachable etcd if the run has finished."""
         try:
-            attempt()
+            return attempt()
         except EtcdAway:
             self._check_store()
             if self.event is None:
                 raise
+        return None
 
     def watch(self, silence: Callable[[], float], timeline: int) -> None:
         """Checks the store whenever the coordinator is silent. It uses a thread, since the store may hang."""

@@ -72,7 +72,7 @@ def _is_due(store: Store, known: timelines.Timelines, step: int, timeline: int |
         spent = any(s.from_step == step for s in known) or step in _obeyed_by_older_versions(store)
     else:
         spent = timeline <= len(known)
-    if not spent or _is_advised(store, step):
+    if not spent or (timeline is None and not _has_lifted_a_finding(known, step) and _is_advised(store, step)):
         return True
     if (undone := _was_undone(store, known, step)) and [s.from_step for s in known[-_TRIES:]] == [step] * _TRIES:
         again = f"--from-save {step} --timeline {len(known) + 1}"
@@ -89,6 +89,11 @@ def _obeyed_by_older_versions(store: Store) -> set[int]:
         if any(isinstance(event, LaidOut) for event in events)
         if not any(isinstance(event, Failed) and event.status == Refused.status for event in events)
     }
+
+
+def _has_lifted_a_finding(known: timelines.Timelines, step: int) -> bool:
+    """Whether the flag has lifted a finding although it was spent. A scheduler would do that again and again."""
+    return any(start.retracts_from for start in [start for start in known if start.from_step == step][1:])
 
 
 def _is_advised(store: Store, step: int) -> bool:

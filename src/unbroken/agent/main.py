@@ -3,7 +3,7 @@
 import random
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
 
@@ -27,7 +27,8 @@ from unbroken.agent.supervisor import StopSignals, Supervisor
 from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.manifest import describe_beyond_the_end
-from unbroken.checkpoint.records import in_doubt
+from unbroken.checkpoint.notes import Notes
+from unbroken.checkpoint.records import in_doubt, unmarked
 from unbroken.checkpoint.records.fingerprints import read_hashing
 from unbroken.checkpoint.records.logs import highest_term
 from unbroken.checkpoint.records.run import (
@@ -41,10 +42,11 @@ from unbroken.checkpoint.records.run import (
 )
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.etcd import Etcd, EtcdAway
-from unbroken.comm.messages import first_term, term_of
+from unbroken.comm.messages import Finding, first_term, term_of
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.sockets import Keys, Network
 from unbroken.comm.system import set_urgent
+from unbroken.coordinator.binding import Binding
 from unbroken.coordinator.election import Candidacy, Election
 from unbroken.coordinator.registration import Registered, Registration
 from unbroken.errors import Damaged, Refused, WentBack
@@ -102,6 +104,9 @@ def run_agent(
         bits = retry(lambda: read_bits(store))
         settings, preflight = _as_the_run_began(settings, preflight, bits, fork_client, saved)
         checker = CheckerRole(settings, preflight, sources)
+        lasting_etcd = None if local else etcd
+        deliver_findings = partial(checks.deliver_findings, store, lasting_etcd, token, settings.directory)
+        retry(lambda: _unless_etcd_is_away(deliver_findings))  # The run may have finished, and its etcd with it.
         flag = settings.from_save
         if not retry(lambda: going_back.is_due(store, flag, settings.timeline)):
             settings = replace(settings, from_save=None)
@@ -116,11 +121,16 @@ def run_agent(
             preflight = replace(preflight, hashed=hashing.hashed, notes=hashing.notes)
         started = retry(lambda: _started_event(settings, preflight.profile.steps, store, dashboard))
         # Check the token and the network.
-        credentials, keys = Credentials(run.id, token), Keys(token, run.id)
-        election = Election(etcd, run.id, keys)
+        keys = Keys(token, run.id)
+        election, binding = Election(etcd, run.id, keys), Binding(etcd, run.id, keys)
         finish = FinishWatcher(store, settings, preflight.profile.steps)
-        if not local:
+        bind = partial(checks.bind, store, binding, settings)
+        if local:
+            binding.renew(salt := checks.own_salt(settings))
+        else:
             retry(lambda: finish.run_unless_finished(lambda: checks.refuse_wrong_token(election, settings.deadline)))
+            salt = retry(lambda: finish.run_unless_finished(bind)) or ""
+            retry(lambda: finish.run_unless_finished(deliver_findings))
             register = partial(checks.register, store, registration, Registered(run.id, provisional=is_new), settings)
             retry(lambda: finish.run_unless_finished(register))
             if finish.event:
@@ -130,7 +140,8 @@ def run_agent(
             settings = retry(lambda: _with_addresses(settings))
         checks.check_ports(settings)
         set_urgent(True)
-        network = Network(keys, settings)
+        credentials = Credentials(run.id, token, salt)
+        network = Network(Keys(token, run.id, salt), settings)
         network.listen(zmq.PULL)[0].close()  # Refuses a bad --bind once, rather than in each worker.
         # Only a host that has passed every check may take the run back.
         go_back = partial(going_back.go_back, store, started, settings.timeline)
@@ -153,11 +164,15 @@ def run_agent(
         finish = FinishWatcher(store, settings, preflight.profile.steps)
         if not local:
             finish.watch(lambda: client.silence, timeline)
-        record = partial(in_doubt.record, store, keep=settings.keep_saves, timeline=timeline)
-        marker = Marker(partial(record, steps=preflight.profile.steps), feed.warn)
+        places = checks.places_for_findings(lasting_etcd, credentials, settings.directory)
+        marker = _marker(store, places, candidacy, feed.warn)
+        supervisor = Supervisor(candidacy, workers, checkers, client, feed, signals, server, finish, marker)
+        if not local:
+            confirmed = retry(lambda: catalog.last_confirmed(store))
+            registration.keep_note(lambda: Registered(run.id, *max(confirmed, (timeline, supervisor.reported_save))))
         signals.graceful = True
         try:
-            return Supervisor(candidacy, workers, checkers, client, feed, signals, server, finish, marker).run()
+            return supervisor.run()
         except WentBack as error:
             signals.graceful = False
             if signals.received:
@@ -167,6 +182,19 @@ def run_agent(
             feed.warn(str(error))
             set_urgent(False)
             raise
+
+
+def _unless_etcd_is_away(attempt: Callable[[], None]) -> None:
+    with suppress(EtcdAway):
+        attempt()
+
+
+def _marker(store: Store, places: Sequence[Notes], candidacy: Candidacy, warn: Callable[[str], None]) -> Marker:
+    def owed(finding: Finding, reached: int) -> unmarked.Unmarked:
+        steps, keep = candidacy.profile.steps, candidacy.settings.keep_saves
+        return unmarked.Unmarked(finding, reached, steps, keep, candidacy.timeline)
+
+    return Marker(lambda *found: owed(*found).mark(store), warn, lambda *found: unmarked.note(places, owed(*found)))
 
 
 def _socket_folder(stack: ExitStack) -> str:

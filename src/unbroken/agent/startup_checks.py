@@ -17,10 +17,14 @@ import psutil
 
 from unbroken.agent.fork_client import Answer, DataCheckRole, DataFinding, ForkClient, PreflightRole
 from unbroken.checkpoint.catalog import has_reached, last_confirmed, saved_steps
-from unbroken.checkpoint.records.run import Status, read_run, read_status, stored_run
+from unbroken.checkpoint.notes import Notes
+from unbroken.checkpoint.records import unmarked
+from unbroken.checkpoint.records.run import Status, open_registered, read_run, read_status, stored_run
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.etcd import Etcd, EtcdAway, EtcdDenies
-from unbroken.comm.settings import Settings
+from unbroken.comm.settings import Credentials, Settings
+from unbroken.comm.sockets import Keys
+from unbroken.coordinator.binding import Binding, ClusterNotes
 from unbroken.coordinator.election import Election, is_coordinated, lease_seconds
 from unbroken.coordinator.registration import Registered, Registration
 from unbroken.errors import Damaged, Refused, UnbrokenError
@@ -149,12 +153,12 @@ def require_run(store: Store, directory: str) -> None:
 def require_registered_run(store: Store, registration: Registration, settings: Settings) -> None:
     """Raises unless --dir holds what etcd remembers of it. A mount may yet come, so the caller retries."""
     try:
-        registered = registration.look()
+        registered = registration.look() or registration.noted()
     except EtcdAway:
         if read_run(store) is None:
             raise
         return  # The run may have finished, and its etcd with it. Otherwise `register` makes the comparison.
-    if not _gives_way(registered, store, registration):
+    if not _gives_way(registered, store, registration, settings):
         _compare(store, registered, settings)
 
 
@@ -162,17 +166,30 @@ def register(store: Store, registration: Registration, own: Registered, settings
     # Only against a lone host, or one host with a private copy that is further could stop a whole cluster.
     if (found := registration.look()) and found.alone and found.run == own.run:
         own = Registered(own.run, *last_confirmed(store))
+    if found is None:
+        _compare(store, registration.noted(), settings)
     registered = registration.register(own._replace(alone=True), settings.forget_run)
-    if _gives_way(registered, store, registration):
+    if _gives_way(registered, store, registration, settings):
         registered = registration.register(own, forget=registered.run)
     _compare(store, registered, settings)
+    registration.note(Registered(own.run, *last_confirmed(store)))
 
 
-def _gives_way(registered: Registered | None, store: Store, registration: Registration) -> bool:
-    """Whether a lone host is training a new run in --dir, where this host has the checkpoints of an earlier one."""
-    if registered is None or not registered.provisional or stored_run(store) in (None, registered.run):
+def _gives_way(registered: Registered | None, store: Store, registration: Registration, settings: Settings) -> bool:
+    """Whether a lone host is training a new run in --dir, where this host has the cluster's earlier one."""
+    if registered is None or not registered.provisional:
         return False
-    return bool(saved_steps(store)) and registration.has_coordinator(registered.run)
+    if stored_run(store) in (None, registered.run, settings.forget_run) or not saved_steps(store):
+        return False
+    return not _may_be_a_leftover(read_status(store), settings) and registration.has_coordinator(registered.run)
+
+
+def _may_be_a_leftover(status: Status | None, settings: Settings) -> bool:
+    """Whether a run may lie on this host's own disk: no other machine had a part in it, and nor had this cluster."""
+    if status is None:
+        return True
+    machines = {status.host, *(worker.host for worker in (status.layout.workers if status.layout else ()))}
+    return status.etcd != settings.etcd and machines == {socket.gethostname()}
 
 
 def _compare(store: Store, registered: Registered | None, settings: Settings) -> None:
@@ -196,6 +213,41 @@ def refuse_wrong_token(election: Election, deadline: float) -> None:
     lease = lease_seconds(deadline)
     if not _wait_until(lambda: election.reserve(lease), lease + _EXPIRY_SECONDS):  # A dead claim expires by then.
         raise Refused("UNBROKEN_TOKEN is not the token of the live run: use the one that its other hosts have.")
+
+
+def bind(store: Store, binding: Binding, settings: Settings) -> str:
+    """Returns the salt of the run's keys. Refuses another token than the run's, unless the run was stopped."""
+    path = f"salts/{(own := own_salt(settings))}"  # Has the salt of hosts like this one, in case etcd is emptied.
+    while (found := binding.look())[0] is None:
+        if found[1] and settings.forget_run != binding.run and (status := read_status(store)) and status.live:
+            raise Refused(
+                "UNBROKEN_TOKEN is not the token of this run, which has not been stopped: use the one that its other "
+                f"hosts have. If they are all gone, and you mean to change the token, add --forget-run {binding.run}."
+            )
+        binding.take((store.get(path, 64) or own.encode()).decode(errors="replace"), found[1])
+    if (salt := found[0]) != own and store.get(path, 64) != salt.encode():
+        with suppress(StoreError):
+            store.put(path, salt.encode())
+    return salt
+
+
+def own_salt(settings: Settings) -> str:
+    directory = settings.directory
+    location = directory.rstrip("/") if directory.startswith("s3://") else os.path.abspath(directory)
+    return digest(os.fsencode(f"{settings.etcd} {location}"))
+
+
+def deliver_findings(store: Store, etcd: Etcd | None, token: str, directory: str) -> None:
+    """Marks the failed spot checks that were only noted, since the run was stopped while its store was away."""
+    if run := stored_run(store):
+        for notes in places_for_findings(etcd, Credentials(run, token), directory):
+            unmarked.deliver(notes, open_registered(directory, run))
+
+
+def places_for_findings(etcd: Etcd | None, credentials: Credentials, directory: str) -> list[Notes]:
+    """`etcd` is None if it ends with this host."""
+    run, own = credentials.run, unmarked.on_this_host(credentials.run, directory)
+    return [own, ClusterNotes(etcd, run, Keys(credentials.token, run))] if etcd else [own]
 
 
 def _wait_until(condition: Callable[[], object], seconds: float) -> bool:

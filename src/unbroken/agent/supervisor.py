@@ -96,6 +96,8 @@ class Supervisor:
         """The recent ones, with their times."""
         self._step = 0
         self._saved = self.candidacy.started.from_step if self.candidacy.started else 0
+        self.reported_save = 0
+        """The step of the last `saved` event."""
         self._paused = False
         self._checks, self._marked_at = HostChecks(), math.inf
 
@@ -189,7 +191,8 @@ class Supervisor:
             safe = max(min(finding.due, max(finding.step, self._step)) - DOUBT_STEPS, 0)
             raise JobFailed(
                 f"A spot check failed, and the store could not be told within --stop-timeout: {finding.message} "
-                f"Nothing may stop a plain resume, so be sure to resume with a --from-save of at most {safe}."
+                "It is noted on this host and in etcd, if they could be written, and the next start that finds a note "
+                f"tells the store. Otherwise nothing stops a plain resume, so use a --from-save of at most {safe}."
             )
 
     def _doubts_as_far_as(self, due: int) -> bool:
@@ -260,6 +263,8 @@ class Supervisor:
             self._paused = isinstance(event, events.Paused)
         if isinstance(event, events.Saved | events.Restored):
             self._saved = max(self._saved, event.step)
+        if isinstance(event, events.Saved):
+            self.reported_save = max(self.reported_save, event.step)
         overrules = _first_in_doubt(event) < _first_in_doubt(self._ended) == math.inf
         if (self._ended and not overrules) or (self.signals.received and isinstance(event, events.Paused)):
             return  # A host that is leaving does not wait for workers to join.

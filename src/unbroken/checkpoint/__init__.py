@@ -5,6 +5,7 @@ manifest   the file that commits a checkpoint, and the paths of a checkpoint's f
 catalog    lists, reads, prunes and rolls back the committed checkpoints
 shards     converts layer states to and from safetensors files
 writer     a worker's background thread that uploads its shards; `spill` holds them on disk if memory is short
+notes      small entries on a host's own disk, for when the store is away or not mounted
 store/     the `Store` interface, its directory and S3 backends, and timeouts for a store that hangs
 records/   the other files: event history, workers' evidence, run identity and status, traces
 """

@@ -88,6 +88,7 @@ class Etcd:
     """Safe to share between threads and across a fork, since each request has its own connection."""
 
     def __init__(self, endpoints: str, timeout: float = 1.0) -> None:
+        self.endpoints = endpoints
         self._members = [Member(endpoint.strip()) for endpoint in endpoints.split(",")]
         self._timeout = timeout
         self._first = 0
@@ -115,6 +116,9 @@ class Etcd:
         if repeated and not answer.succeeded:
             raise EtcdAway(f"etcd lost its answer to a change of {key}. Read the key to see who holds it.")
         return answer.succeeded
+
+    def delete(self, key: str) -> None:
+        self._ask_in_turn("kv/deleterange", {"key": key.encode()}, _Range)
 
     def grant(self, seconds: int) -> int:
         return self._ask("lease/grant", {"TTL": str(seconds)}, _Lease).id

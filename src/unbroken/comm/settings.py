@@ -66,6 +66,8 @@ class Credentials(msgspec.Struct, frozen=True):
 
     run: str
     token: str
+    salt: str = ""
+    """Tells the keys of this run's connections from those of a copy of it (coordinator/binding.py)."""
 
     def __repr__(self) -> str:
         return f"Credentials(run={self.run!r})"

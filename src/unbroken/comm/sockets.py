@@ -39,12 +39,13 @@ class Keys:
     knowing that key is the proof of knowing the token.
     """
 
-    def __init__(self, token: str, run: str) -> None:
+    def __init__(self, token: str, run: str, salt: str = "") -> None:
+        """`salt` changes only the keys of connections, and no signature."""
         # Stretched, because a recorded handshake lets an outsider test guesses at the token.
         self._root = hashlib.pbkdf2_hmac("sha256", token.encode(), b"unbroken " + run.encode(), 20_000)
-        self.server_secret = zmq.utils.z85.encode(self.sign(b"server"))
+        self.server_secret = zmq.utils.z85.encode(self.sign(b"server" + salt.encode()))
         self.server_public = zmq.curve_public(self.server_secret)
-        self.client_secret = zmq.utils.z85.encode(self.sign(b"client"))
+        self.client_secret = zmq.utils.z85.encode(self.sign(b"client" + salt.encode()))
         self.client_public = zmq.curve_public(self.client_secret)
 
     def sign(self, data: bytes) -> bytes:

@@ -433,6 +433,8 @@ class CommitProtocol:
         self.round.members = {*layout.workers, *(transfer.sender for transfer in transfers)}
         left_out = set(previous.workers if previous else ()) - set(layout.workers)
         self.open_checks.left(left_out, state.step)
+        if previous is None:
+            self.open_checks.restarted(state.step)
         command = m.Assign(
             self.round.next_seq(),
             self.log.history(full=True),

@@ -10,6 +10,7 @@ from unbroken.comm.messages import HostChecks, OpenChecks, host_of
 from unbroken.comm.settings import CHECK_PERIOD
 from unbroken.coordinator.effects import EffectQueue
 from unbroken.coordinator.membership import Membership
+from unbroken.events import LaidOut
 
 _PATIENCE_SECONDS = 3600.0
 """A host that is silent for this long is taken to be dead. Waiting for ever would make every finding cost the run."""
@@ -24,6 +25,8 @@ class OpenCheckTracker:
         """The hosts whose last heartbeat showed a late check. An entry moves on with the host's answers."""
         self._busy_at: dict[str, float] = {}
         """For the hosts of both kinds whose last heartbeat showed such a check, when that came."""
+        self._unstopped: tuple[str, ...] = ()
+        """The workers of the last layout in the store, unless the run was stopped."""
 
     def current(self) -> tuple[OpenChecks, ...]:
         """Workers remember these for the next coordinator."""
@@ -46,6 +49,15 @@ class OpenCheckTracker:
     def left(self, workers: Iterable[str], step: int) -> None:
         """The run goes on from `step` without these workers."""
         self.add(OpenChecks(host_of(worker), step, self._out.wall) for worker in sorted(workers))
+
+    def was_live(self, layout: LaidOut, time: float) -> None:
+        """The store says that the run had this layout at that Unix time, and was not stopped afterwards."""
+        if time > self._out.wall - _PATIENCE_SECONDS:
+            self._unstopped = tuple(worker.id for worker in layout.workers)
+
+    def restarted(self, step: int) -> None:
+        """No worker remembers a layout, and the run goes on from `step`. Some earlier hosts may only be frozen."""
+        self.left(self._unstopped, step)
 
     def hear(self, host: str, checks: HostChecks, workers: int) -> None:
         """Takes a host's heartbeat, with the number of its worker processes."""

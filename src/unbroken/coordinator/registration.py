@@ -4,8 +4,9 @@ A mount that is late looks just like a directory in which no run has begun, or w
 entry, the first host to come up after a loss of power would train on its own disk, and report checkpoints that no other
 host can read.
 
-If etcd has lost the entry too, that host cannot know. So a run that began without an entry is provisional until a
-second host finds it in --dir, and until then it gives way to a host that finds another run's checkpoints there.
+Each host keeps a note of the entry on its own disk, in case etcd loses it. A host with neither cannot know. So a run
+that began without an entry is provisional until a second host finds it in --dir, and until then it gives way to a host
+that finds there the checkpoints of another run, which this cluster or other machines have trained.
 Likewise, a first host that resumes a run gives way to a second one that finds a later checkpoint of it.
 """
 
@@ -19,6 +20,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from unbroken.checkpoint.notes import HostNotes
 from unbroken.comm.etcd import Etcd, EtcdAway
 from unbroken.comm.sockets import Keys
 from unbroken.coordinator.election import Election, directory_tag
@@ -27,6 +29,7 @@ from unbroken.errors import UnbrokenError
 _ROOT = "/unbroken/directories/"
 _SIGNATURE_BYTES = 64
 _UPDATE_SECONDS = 0.5
+_NOTE = "registered.json"
 
 
 class Registered(NamedTuple):
@@ -62,10 +65,32 @@ class Registration:
         location = directory if directory.startswith("s3://") else os.path.abspath(directory)
         self._etcd, self._token, self._keys = etcd, token, Keys(token, directory_tag(location))
         self._key = _ROOT + self._keys.sign(b"directory").hex()[:32]
+        self._notes = HostNotes(f"runs/{self._keys.sign(b'cluster ' + etcd.endpoints.encode()).hex()[:32]}")
 
     def look(self) -> Registered | None:
         """None if there is no entry, or it was not written with the token."""
         return self._read()[0]
+
+    def noted(self) -> Registered | None:
+        """The entry as this host last knew it."""
+        with suppress(msgspec.DecodeError):
+            return msgspec.json.decode(self._notes.read().get(_NOTE, b""), type=Registered)
+        return None
+
+    def note(self, own: Registered) -> None:
+        self._notes.write(_NOTE, msgspec.json.encode(own))
+
+    def keep_note(self, latest: Callable[[], Registered]) -> None:
+        """Starts a thread that notes each new checkpoint."""
+
+        def update() -> None:
+            written = None
+            while True:
+                if (own := latest()) != written:
+                    self.note(written := own)
+                time.sleep(_UPDATE_SECONDS)
+
+        threading.Thread(target=update, name="note", daemon=True).start()
 
     def has_coordinator(self, run: str) -> bool:
         return Election(self._etcd, run, Keys(self._token, run)).look().claim is not None

@@ -25,6 +25,7 @@ from unbroken.comm.etcd import Etcd
 from unbroken.comm.listener import Listener
 from unbroken.comm.sockets import Keys, Network, Socket, encode
 from unbroken.comm.system import Inbox
+from unbroken.coordinator.binding import Binding
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.dispatcher import CHECK_SECONDS, Dispatcher
@@ -57,7 +58,7 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
     `agent` is a socket to this host's agent. The agent is told the term of a successor, and can stop this process.
     """
     settings, credentials = candidacy.settings, candidacy.credentials
-    keys = Keys(credentials.token, credentials.run)
+    keys = Keys(credentials.token, credentials.run, credentials.salt)
     router, address = Network(keys, settings).listen(zmq.ROUTER)
     store = open_registered(settings.directory, credentials.run)
     # Falling back to 0 is safe: a worker that has seen a later term makes this coordinator resign.
@@ -74,6 +75,7 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
         if timings.timeout_scale(candidacy.hosts) > 1:  # A large run slows etcd and the store, and that time counts.
             candidacy = replace(candidacy, vacancy=candidacy.vacancy + time.monotonic() - candidacy.made)
         server = _Server(candidacy, claim, router, store, lease, agent)
+        Binding(election.etcd, credentials.run, keys).keep(credentials.salt, settings.deadline / 5)
         if not candidacy.owns_etcd:
             registration = Registration(election.etcd, credentials.token, settings.directory)
             stored = partial(stored_run, store), partial(has_reached, store)

@@ -8,10 +8,10 @@ from functools import partial
 from unbroken.checkpoint import attempts, catalog, timelines
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import in_doubt
-from unbroken.checkpoint.records.logs import history_log, read_recorded_results
+from unbroken.checkpoint.records.logs import history_log, read_recorded_results, retractions
 from unbroken.checkpoint.records.open_checks import read_open_checks, write_open_checks
 from unbroken.checkpoint.records.results import unbound
-from unbroken.checkpoint.records.run import Status
+from unbroken.checkpoint.records.run import Status, read_status
 from unbroken.checkpoint.records.status_writer import StatusWriter
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.store.timeouts import StoreWatchdog
@@ -45,7 +45,10 @@ class StorageThread:
         self._events: list[Event] = []
         self._requests: list[_Request] = []
         self._logged = self._incomplete = 0
-        self._urgent = self._closing = self._in_doubt = self._has_read_recorded = False
+        self._urgent = self._closing = self._in_doubt = self._has_read_status = False
+        self._recorded: range | None = None
+        """Once the history has been read: from the checkpoint's step to the last that must be reproduced."""
+        self._retractions: list[int] = []
         self._laid_out = self._refused = False
         """Whether the resume has failed, and the checkpoints that --from-save set aside are yet to be reinstated."""
         self._clean_up_due = threading.Event()
@@ -112,6 +115,8 @@ class StorageThread:
     def _work(self, requests: list[_Request]) -> None:
         if requests and self._ends_in_doubt(requests):
             requests = []
+        self._read_last_status()
+        self._follow_retractions()
         # A full store can still be read, so a restore does not wait for the history.
         for request in (request for request in requests if isinstance(request, FindCheckpoint)):
             checkpoint = self._find()
@@ -181,17 +186,31 @@ class StorageThread:
         return checkpoint
 
     def _read_recorded(self, checkpoint: Manifest | UnbrokenError | None) -> None:
-        """Reads the history once, before the first restore."""
+        """Reads the history before the first restore."""
+        if self._recorded is None and not isinstance(checkpoint, UnbrokenError):
+            self._stored_checks = read_open_checks(self._store)
+            self._post(partial(self._coordinator.open_checks.add, self._stored_checks))
+            self._read_results(checkpoint.step if checkpoint else 0, retractions(self._store))
 
+    def _read_last_status(self) -> None:
+        """Reads the previous coordinator's status, before this one replaces it."""
+        if not self._has_read_status and (status := read_status(self._store)) and status.live and status.layout:
+            self._post(partial(self._coordinator.open_checks.was_live, status.layout, status.time))
+        self._has_read_status = True
+
+    def _follow_retractions(self) -> None:
+        """A host that --from-save left behind may mark a finding at any time, and its steps then no longer bind."""
+        is_recomputing = self._timeline and self._recorded and self._logged < self._recorded.stop
+        if self._recorded and is_recomputing and (found := retractions(self._store)) != self._retractions:
+            self._read_results(self._recorded.start, found)
+
+    def _read_results(self, step: int, retracted: list[int]) -> None:
         def warn(damage: str) -> None:
             self._post(partial(self._coordinator.out.warn, "history", unbound(damage)))
 
-        if not self._has_read_recorded and not isinstance(checkpoint, UnbrokenError):
-            self._stored_checks = read_open_checks(self._store)
-            self._post(partial(self._coordinator.open_checks.add, self._stored_checks))
-            step = checkpoint.step if checkpoint else 0
-            self._post(partial(self._coordinator.must_reproduce, read_recorded_results(self._store, step, warn), step))
-            self._has_read_recorded = True
+        results = read_recorded_results(self._store, step, warn)
+        self._post(partial(self._coordinator.must_reproduce, results, step))
+        self._recorded, self._retractions = range(step, max(results.steps, default=0)), retracted
 
     def _flush(self) -> None:
         with self._changed:

@@ -15,6 +15,7 @@ from torch import Tensor
 
 from unbroken.checkpoint.catalog import is_committed, newest_checkpoint
 from unbroken.checkpoint.manifest import Manifest
+from unbroken.checkpoint.records import unmarked
 from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
 from unbroken.checkpoint.records.run import RunRecord
 from unbroken.checkpoint.store import Store
@@ -39,6 +40,7 @@ def export(
     if "://" in out:
         raise Refused(f"OUT must be a folder on this machine, not {out}.")
     refuse_if_in_doubt(store, from_save=None)
+    unmarked.refuse_if_noted(unmarked.on_this_host(run.id, directory))
     while manifest := newest_checkpoint(store):
         try:
             _write(store, run, manifest, Path(out), rename)

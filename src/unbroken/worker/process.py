@@ -69,7 +69,7 @@ def work(
     descriptor of the page that the worker shares with it.
     """
     profile, deadline = preflight.profile, settings.deadline
-    network = Network(Keys(credentials.token, credentials.run), settings)
+    network = Network(Keys(credentials.token, credentials.run, credentials.salt), settings)
     transport = Transport(network, name, deadline)
     backend = TorchBackend(transport, deadline) if settings.exchange == "torch" else ZeroMQBackend(transport)
     peer = m.Peer(name, socket.gethostname(), os.getpid(), transport.address, settings.memory, _machine_id())

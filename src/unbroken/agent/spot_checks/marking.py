@@ -14,11 +14,19 @@ _RETRY_SECONDS = 0.5
 
 
 class Marker:
-    """`record` writes a finding to the store, given the run's step. It may hang, so threads call it."""
+    """`record` writes a finding to the store, given the run's step. It may hang, so threads call it.
 
-    def __init__(self, record: Callable[[Finding, int], Failed], warn: Callable[[str], None]) -> None:
+    `note` keeps the finding elsewhere meanwhile, and returns the function that ends that.
+    """
+
+    def __init__(
+        self,
+        record: Callable[[Finding, int], Failed],
+        warn: Callable[[str], None],
+        note: Callable[[Finding, int], Callable[[], None]],
+    ) -> None:
         self.finding: Finding | None = None
-        self._record, self._warn = record, warn
+        self._record, self._warn, self._note = record, warn, note
         self._marked: dict[Finding | None, Failed] = {}
 
     @property
@@ -37,10 +45,12 @@ class Marker:
             threading.Thread(target=vital, args=(work,), name="marker", daemon=True).start()
 
     def _mark(self, finding: Finding, reached: int) -> None:
-        warned = False
+        warned, delete_notes = False, self._note(finding, reached)
         while finding == self.finding and not self.marked:
             try:
-                self._marked[finding] = self._record(finding, reached)
+                failure = self._record(finding, reached)
+                delete_notes()  # First, since the host may exit once the finding is marked.
+                self._marked[finding] = failure
             except StoreError as error:
                 if not warned:
                     self._warn(describe_unmarked(finding.message, str(error)))

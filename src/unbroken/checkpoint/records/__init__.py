@@ -5,5 +5,6 @@ logs       append-only logs: the coordinators' event history, and each worker's 
 results    the recorded results that a resumed run must reproduce
 in_doubt   the steps that a failed spot check has put in doubt
 markers    the files that record failed spot checks, and which of them still count
+unmarked   failed spot checks that wait in notes until the store can be told
 traces     the timelines that `--trace` records
 """

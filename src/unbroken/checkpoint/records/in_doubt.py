@@ -21,7 +21,7 @@ from unbroken.comm.settings import DOUBT_STEPS
 from unbroken.errors import JobFailed, Refused, UnbrokenError
 from unbroken.events import Evaluated, Event, Failed, Finished, LaidOut, Saved, Started, Stepped, describe_doubt
 
-_ADVICE = " Then resume with --from-save "
+_ADVICE = " Then resume with --"
 _TRUSTED = "sound-up-to.json"  # Where versions without timelines kept `_trusted_step`.
 
 
@@ -74,7 +74,9 @@ def mark(
         if earlier.in_doubt[0] <= max(first, finding.due - DOUBT_STEPS + 1 if finding else 0):
             first, what = earlier.in_doubt[0], _what_was_found(earlier)
     safe = max((step for step in checkpoints if step < first), default=0)
-    message = f"{describe_doubt(first, last)}{what}{_ADVICE}{safe}."
+    known = timelines.read(store)
+    again = f"timeline {len(known) + 1} --" if any(start.from_step == safe for start in known) else ""
+    message = f"{describe_doubt(first, last)}{what}{_ADVICE}{again}from-save {safe}."
     failure = replace(failure, message=message, in_doubt=(first, last))
     if earlier and earlier.message == message:
         return failure
@@ -99,7 +101,7 @@ def marked(store: Store, also: int | None = None) -> Failed | None:
 
 def advises(failure: Failed, step: int) -> bool:
     """Whether the message of a marked failure tells the user to go back to `step`."""
-    return failure.message.endswith(f"{_ADVICE}{step}.")
+    return failure.message.endswith(f" --from-save {step}.")
 
 
 def first_doubted_aside(store: Store) -> float:
