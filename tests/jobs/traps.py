@@ -96,7 +96,7 @@ PHASES = {
     "quiescing": Point("unbroken.worker.trainer:Trainer", "_leave_stage"),
     "loading": Point("unbroken.worker.trainer:Trainer", "_load"),
     "giving": Point("unbroken.worker.catch_up:StateTransfer", "send_snapshot"),
-    "giving-in-a-quiesce": Point("unbroken.worker.loading:LayoutLoader", "_send", lambda _, transfers: transfers),
+    "giving-in-a-quiesce": Point("unbroken.worker.hand_over:HandOver", "_send_pieces", lambda own: own.owed),
     "joining": Point("unbroken.numerics.layer_state:LayerState", "load", after=True),
     "building": Point("unbroken.numerics.model:Model", "build"),
     "sending-an-update": Point("unbroken.worker.catch_up:StateTransfer", "send_update"),

@@ -62,6 +62,9 @@ class LayerState:
     def state(self) -> State:
         return {f"{self.name}.weights": _tensor(self.weights), f"{self.name}.moment": _tensor(self.moment)}
 
+    def constants(self) -> State:
+        return {}
+
     def load(self, state: State) -> None:
         self.weights, self.moment = state[f"{self.name}.weights"].item(), state[f"{self.name}.moment"].item()
 

@@ -287,6 +287,9 @@ class _Device:
     def release_memory(self, freed: int) -> None:
         pass
 
+    def lasting_memory(self) -> AbstractContextManager[None]:
+        return nullcontext()
+
     def spend(self, seconds: float) -> None:
         self._owed += seconds
         if self._owed >= self._shortest_sleep:

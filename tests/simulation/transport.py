@@ -60,6 +60,9 @@ class Transport:
     def is_remote(self, peer: str) -> bool:
         return False
 
+    def yield_to_heartbeat(self) -> None:
+        pass
+
     def send(self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
         self._worker.trainer.before_send(key)
         if peer == self.me:  # This takes no connection, and is never lost.

@@ -137,7 +137,7 @@ def test_a_learner_reports_corruption_that_its_next_update_would_overwrite(train
     transfer = StateTransfer(Replica(peer, trainer.replica.profile, Numerics()), trainer.transport, 2)
     trainer.perform(CatchUp(seq, m.Learn(seq, LAYERS, {}, None, None)))
     for name in first:
-        transfer.send_snapshot(name, ME, copy=True)
+        transfer.send_snapshot(name, ME)
     assert trainer.perform(CatchUp(seq, m.Learn(seq, LAYERS, {}, m.StateHashes(1, first), None))).problem is None
 
     step, _, second, result = next(steps)

@@ -131,7 +131,7 @@ def _checkpoint(store: Store, model: Model, preflight: PreflightResult, generati
     manifest = Manifest(step, model.digests(), tuple(shards), preflight.profile.aliases, run=run)
     try:
         for shard in catalog.read_manifest(store, step).shards:
-            catalog.read_shard(store, shard)
+            catalog.check_shard(store, shard)
     except Damaged:  # This is how a damaged checkpoint of an earlier `reference` is made anew.
         store.delete(manifest_path(step))
     catalog.commit(store, manifest)

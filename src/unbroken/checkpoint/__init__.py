@@ -3,7 +3,7 @@
 attempts   the commit protocol of a checkpoint: permit, claim, manifest. Start here.
 manifest   the file that commits a checkpoint, and the paths of a checkpoint's files
 catalog    lists, reads, prunes and rolls back the committed checkpoints
-shards     converts layer states to and from safetensors files
+shards     converts layer states to and from safetensors files; `large_shards` does a large tensor in pieces
 writer     a worker's background thread that uploads its shards; `spill` holds them on disk if memory is short
 notes      small entries on a host's own disk, for when the store is away or not mounted
 store/     the `Store` interface, its directory and S3 backends, and timeouts for a store that hangs

@@ -9,8 +9,10 @@ therefore have the timeline in their names, and after timeline 0 they hold a cop
 
 import math
 import re
-from collections.abc import Collection, Sequence
+from collections import deque
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
+from itertools import pairwise
 
 import msgspec
 
@@ -26,12 +28,13 @@ from unbroken.checkpoint.manifest import (
 )
 from unbroken.checkpoint.records.logs import last_reported_save
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
+from unbroken.checkpoint.store.base import PIECE_BYTES
 from unbroken.checkpoint.timelines import Timelines, is_abandoned, is_retracted
 from unbroken.comm.messages import SequenceNumber, Shard
 from unbroken.comm.settings import DOUBT_STEPS, KEPT
 from unbroken.errors import Damaged, Refused, WentBack
 from unbroken.events import Started
-from unbroken.numerics.digests import digest
+from unbroken.numerics.digests import digest, running_digest
 
 RUN_RECORD, LARGEST_RECORD = "run.json", 64 << 20
 _READS = 3
@@ -106,6 +109,27 @@ def read_shard(store: Store, shard: Shard) -> bytes:
     if digest(data) != shard.checksum:
         raise damaged(shard.path, "does not match its checksum")
     return data
+
+
+def read_pieces(store: Store, shard: Shard, first: int = 0) -> Iterator[tuple[int, bytes]]:
+    """Yields the shard from byte `first` on, each piece with its place. Only its end shows that they were intact."""
+    checksum = running_digest()
+    for start, stop in pairwise(sorted({0, *range(first, shard.size, PIECE_BYTES), shard.size})):
+        if (data := store.get_part(shard.path, shard.size, start, stop)) is None:
+            raise damaged(shard.path, "is missing")
+        checksum.update(data)
+        if start >= first:
+            yield start, data
+    if checksum.hexdigest() != shard.checksum:
+        raise damaged(shard.path, "does not match its checksum")
+
+
+def check_shard(store: Store, shard: Shard) -> None:
+    """Like `read_shard`, with only a piece of a large shard in memory at a time."""
+    if shard.size > PIECE_BYTES:
+        deque(read_pieces(store, shard), maxlen=0)
+    else:
+        read_shard(store, shard)
 
 
 def newest_checkpoint(store: Store) -> Manifest | None:

@@ -1,11 +1,18 @@
 """Holds a checkpoint's unwritten shards in temporary files when memory is short."""
 
+import mmap
+import os
+import queue
 import tempfile
 import threading
+from collections.abc import Sequence
 from contextlib import suppress
-from typing import IO
+from typing import IO, Any
 
-Payload = bytes | IO[bytes]
+from unbroken.checkpoint.shards import join
+from unbroken.checkpoint.store.base import PIECE_BYTES, Data, in_pieces
+
+Payload = Data | IO[bytes]
 
 _MIN_BYTES = 64 << 10  # A smaller shard is not worth a file.
 
@@ -17,33 +24,47 @@ class Spiller:
         self._timeout = timeout
         self._writing = threading.Thread()
 
-    def spill(self, data: Payload) -> Payload:
-        """Returns a file, or the bytes if the disk is full or slow: exceeding --memory beats losing a checkpoint."""
-        if not isinstance(data, bytes) or len(data) < _MIN_BYTES or self._writing.is_alive():
-            return data
-        stored: list[Payload] = [data]
-        self._writing = threading.Thread(target=_write, args=(data, stored), name="spill", daemon=True)
+    def spill(self, parts: Sequence[Any]) -> Payload:
+        """Returns a file, or the bytes if the disk is full or hangs: exceeding --memory beats losing a checkpoint."""
+        if sum(map(len, parts)) < _MIN_BYTES or self._writing.is_alive():
+            return join(parts)
+        news = queue.SimpleQueue[IO[bytes] | bool]()
+        self._writing = threading.Thread(target=_write, args=(parts, news), name="spill", daemon=True)
         self._writing.start()
-        self._writing.join(self._timeout)
-        return stored[-1]
+        with suppress(queue.Empty):
+            while (latest := news.get(timeout=self._timeout)) is True:
+                pass
+            self._writing.join()
+            if latest is not False:
+                return latest
+        return join(parts)
 
 
-def read(data: Payload) -> bytes:
-    if isinstance(data, bytes):
+def read(data: Payload) -> Data:
+    """A large file is mapped, so that it need not be in memory all at once."""
+    if isinstance(data, Data):
         return data
+    if os.fstat(data.fileno()).st_size > 2 * PIECE_BYTES:
+        return memoryview(mmap.mmap(data.fileno(), 0, access=mmap.ACCESS_READ))
     data.seek(0)
     return data.read()
 
 
 def free(data: Payload) -> None:
     """Deletes the file, if there is one. This may block on the disk."""
-    if not isinstance(data, bytes):
+    if not isinstance(data, Data):
         with suppress(OSError):
             data.close()
 
 
-def _write(data: bytes, stored: list[Payload]) -> None:
-    with suppress(OSError):
+def _write(parts: Sequence[Any], news: "queue.SimpleQueue[IO[bytes] | bool]") -> None:
+    """Reports True after each piece, and at the end the file, or False."""
+    try:
         file = tempfile.TemporaryFile(buffering=0)  # noqa: SIM115
-        if file.write(data) == len(data):
-            stored.append(file)
+        for piece in (piece for part in parts for piece in in_pieces(memoryview(part))):
+            if file.write(piece) != len(piece):
+                raise OSError("The disk is full.")
+            news.put(True)
+        news.put(file)
+    except OSError:
+        news.put(False)

@@ -16,6 +16,7 @@ from contextlib import suppress
 import msgspec
 
 from unbroken.checkpoint.store import Store
+from unbroken.checkpoint.store.base import Data
 from unbroken.comm.messages import first_generation, first_term
 from unbroken.errors import Damaged, WentBack
 from unbroken.events import Evaluated, Event, Finished, Saved, Started, Stepped
@@ -113,7 +114,10 @@ class Fenced:
     def get(self, path: str, limit: int | None = None) -> bytes | None:
         return self._store.get(path, limit)
 
-    def put(self, path: str, data: bytes) -> bool | None:
+    def get_part(self, path: str, size: int, start: int, stop: int) -> bytes | None:
+        return self._store.get_part(path, size, start, stop)
+
+    def put(self, path: str, data: Data) -> bool | None:
         self.check()
         return self._store.put(path, data)
 

@@ -11,9 +11,10 @@ from dataclasses import dataclass, field
 from unbroken.checkpoint.manifest import shard_prefix
 from unbroken.checkpoint.records.logs import Evidence, evidence_log
 from unbroken.checkpoint.records.traces import StepTrace, write_trace
-from unbroken.checkpoint.shards import Contents, serialise, write_shard
+from unbroken.checkpoint.shards import Contents, encode, join, write_shard
 from unbroken.checkpoint.spill import Payload, Spiller, free, read
 from unbroken.checkpoint.store import Store, StoreError
+from unbroken.checkpoint.store.base import Data
 from unbroken.checkpoint.store.timeouts import ReadThreads, StoreWatchdog
 from unbroken.comm.messages import Permit, SequenceNumber, Shard, Writing
 from unbroken.comm.system import REAL_SYSTEM, System
@@ -78,10 +79,10 @@ class Writer:
         if self._latest:  # Abort the previous attempt first, to free its memory for the new copy.
             self.permit(Permit(self._latest.seq, 0, granted=False))
         share = _Share(seq, step)
-        for data, contents in serialise(states):
-            room -= 2 * len(data)  # Doubled, to allow for the heap fragmentation that waiting shards cause.
-            share.unwritten.append((data if room >= 0 else self._spiller.spill(data), contents))
-            del data  # Free it before the next shard is built.
+        for parts, contents in encode(states):
+            room -= 2 * sum(map(len, parts))  # Doubled, to allow for the heap fragmentation that waiting shards cause.
+            share.unwritten.append((join(parts) if room >= 0 else self._spiller.spill(parts), contents))
+            del parts  # Free them before the next shard is built.
         with self._changed:
             self._next = self._latest = share
             self._changed.notify()
@@ -97,10 +98,7 @@ class Writer:
     def make_room(self) -> None:
         """Spills the unwritten shards to disk, because their memory is needed for something else."""
         if share := self._latest:
-            with self._changed:
-                freed = sum(len(data) for data, _ in share.unwritten if isinstance(data, bytes))
-                share.unwritten[:] = [(self._spiller.spill(data), contents) for data, contents in share.unwritten]
-            get_device("cpu").release_memory(freed)
+            get_device("cpu").release_memory(sum(self._spill(share, left) for left in range(len(share.unwritten))))
 
     def close(self, timeout: float) -> None:
         """Writes the remaining evidence, waiting at most `timeout` seconds."""
@@ -108,6 +106,23 @@ class Writer:
             self._closing = True
             self._changed.notify()
         self._thread.join(timeout)
+
+    def _spill(self, share: _Share, left: int) -> int:
+        """Spills the shard that has `left` more after it, unless it is uploaded by now. Returns its size.
+
+        The disk may take long, so the lock is not held meanwhile: the network thread needs it for permits.
+        """
+        with self._changed:
+            data, contents = share.unwritten[-1 - left] if left < len(share.unwritten) else (None, {})
+        if not isinstance(data, Data):
+            return 0
+        spilled = self._spiller.spill([data])
+        with self._changed:
+            if left < len(share.unwritten):
+                share.unwritten[-1 - left] = spilled, contents
+                return len(data)
+        free(spilled)
+        return 0
 
     def _run(self) -> None:
         closing = False

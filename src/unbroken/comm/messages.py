@@ -231,6 +231,8 @@ class Transfer(msgspec.Struct, frozen=True, array_like=True):
     receiver: str
     updates: int = 0
     """If not 0, the receiver's copy is this many steps old, and it is sent those updates instead of a snapshot."""
+    forwarded: bool = False
+    """Whether the sender has yet to get the layer state itself, since it comes from the checkpoint."""
 
 
 class Repair(msgspec.Struct, frozen=True):

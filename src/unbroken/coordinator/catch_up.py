@@ -113,7 +113,7 @@ class CatchUpTracker:
                 holders[name].append(worker)
         # Only the first `readers` of a group read a layer state from the checkpoint. It reaches the rest by a tree.
         passed_on = [
-            m.Transfer(name, dp_group[place // _FAN_OUT], receiver)
+            m.Transfer(name, dp_group[place // _FAN_OUT], receiver, forwarded=True)
             for name, dp_group in self._needs(layout)
             if name in state.digests and name not in holders
             for place, receiver in enumerate(dp_group[readers:])

@@ -166,7 +166,7 @@ class Coordinator:
         for learner in membership.unresponsive(self.catch_up.being_fed()):
             self.catch_up.drop(learner)
         unresponsive = membership.unresponsive(self.round.members)
-        if unresponsive and self.recovery.can_do_without(unresponsive, self.round.members, self.commit.state.step):
+        if unresponsive and self.recovery.can_do_without(unresponsive, self.round, self.commit.state.step):
             self.commit.suspect(unresponsive)
 
     def _plan_ahead(self) -> None:

@@ -25,6 +25,7 @@ from unbroken.coordinator.restore import Restore
 from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
 from unbroken.numerics.digests import Digests
+from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout
 
 _PAUSE_SECONDS = 1.0
@@ -104,16 +105,32 @@ class Recovery:
         self._dead_slots: set[str] = set()
         """Those whose workers will not be back. Their host may say so before their connections close."""
 
-    def can_do_without(self, unresponsive: Set[str], members: Set[str], agreed_step: int) -> bool:
+    def can_do_without(self, unresponsive: Set[str], current: Round, agreed_step: int) -> bool:
         """Whether the other members hold every layer state, and are enough for a pipeline."""
-        if 2 * len(unresponsive) > len(members):
+        if 2 * len(unresponsive) > len(members := current.members):
             return False  # The trouble is more likely the coordinator's own.
         live, needed = self._membership.live, Counter(self._profile.layer_states())
         holders = Counter(name for worker in members - unresponsive for name in live[worker].state_hashes.digests)
+        if isinstance(current.command, m.Assign):
+            holders -= self._perhaps_freed(current.command, members - unresponsive)
         if any(decision.result.step > agreed_step for decision in self._log.decisions.values()):
             # An update has yet to be checked, and only a second holder could show that it went wrong.
             needed.update({name for worker in unresponsive for name in live[worker].state_hashes.digests})
         return holders >= needed and bool(self._balancer.usable(members - unresponsive))
+
+    def _perhaps_freed(self, command: m.Assign, workers: Set[str]) -> Counter[str]:
+        """The copies that these workers may have handed over and freed. They report that only once they have loaded."""
+        sent: dict[str, set[str]] = defaultdict(set)
+        for transfer in command.transfers:
+            if transfer.sender in workers:
+                sent[transfer.sender].add(transfer.layer_state)
+        costs, layout, freed = Costs(self._profile), command.layout, Counter[str]()
+        for worker, names in sent.items():
+            report = self._membership.live[worker]
+            if costs.must_free(layout, worker, names, report.peer.memory):
+                needed = self._profile.layer_states(layout.layers_of(layout.stage_of(worker)))
+                freed.update(names.intersection(report.state_hashes.digests).difference(needed))
+        return freed
 
     def problem(self, peer: m.Peer, problem: m.Problem, agreed_step: int, current: Round) -> None:
         """Takes a problem, other than corruption, that a member has reported."""

@@ -177,7 +177,7 @@ class StorageThread:
             # No worker will read the checkpoint of a finished run, so its shards are verified here.
             if checkpoint and checkpoint.step == self._coordinator.config.profile.steps:
                 for shard in checkpoint.shards:
-                    catalog.read_shard(self._store, shard)
+                    catalog.check_shard(self._store, shard)
                 catalog.confirm(self._store, checkpoint.step)
         except StoreError:
             raise

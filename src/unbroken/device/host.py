@@ -26,6 +26,17 @@ def tensor_digest(tensor: Tensor) -> str:
     return xxhash.xxh3_128_hexdigest(data)
 
 
+def bytes_of(tensor: Tensor) -> Tensor:
+    """Like `memory_of`, but a view on the tensor's own device."""
+    return tensor.detach().as_strided((tensor.numel(),), (1,)).view(torch.uint8)
+
+
+def overwrite(target: Tensor, source: Tensor) -> None:
+    """Copies only if the bits differ. A constant usually has the right value already, and may be read-only."""
+    if tensor_digest(target) != tensor_digest(source):
+        target.copy_(source)
+
+
 def _is_plain(tensor: Tensor) -> bool:
     """The usual case, which is worth a shortcut: a step hashes and sends hundreds of small tensors."""
     return tensor.dtype is torch.float32 and tensor.is_cpu and tensor.is_contiguous()

@@ -9,6 +9,7 @@ it and to hash its output. It also waits a few times for each bucket, and for a 
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from functools import cache
 from pkgutil import resolve_name
 from typing import Any
@@ -115,6 +116,10 @@ class Device(ABC):
     @abstractmethod
     def release_memory(self, freed: int) -> None:
         """Call it after freeing about `freed` bytes of state, so that the allocator can return them to the system."""
+
+    def lasting_memory(self) -> AbstractContextManager[None]:
+        """Wraps the creation of state, so that the allocator can keep it apart from what each step frees again."""
+        return nullcontext()
 
 
 @cache

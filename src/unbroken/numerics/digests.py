@@ -24,6 +24,11 @@ def digest(data: Any) -> str:
     return xxhash.xxh3_128_hexdigest(data)
 
 
+def running_digest() -> xxhash.xxh3_128:
+    """Gives the `digest` of all that it was updated with."""
+    return xxhash.xxh3_128()
+
+
 def combine(named: Mapping[str, str]) -> str:
     """One hash for many named hashes, whatever order they were gathered in."""
     return digest(msgspec.json.encode(sorted(named.items())))

@@ -11,7 +11,7 @@ from typing import Any
 from torch import nn
 from torch.optim import Optimizer
 
-from unbroken.device.host import tensor_digest
+from unbroken.device.host import overwrite
 from unbroken.device.interface import Device, default_device
 from unbroken.numerics import fixed_point
 from unbroken.numerics.digests import Digests, combine, state_hash
@@ -19,6 +19,7 @@ from unbroken.numerics.extra_state import ExtraState
 from unbroken.numerics.optimizer_state import OptimizerState
 from unbroken.numerics.scheduler_state import SchedulerState
 from unbroken.numerics.state import EXTRA, State, read_json, storable, write_json
+from unbroken.numerics.tensors import is_block
 
 _SCALES = "grids"
 """The key of the scales in a checkpoint. It is part of the state hash, so it cannot be renamed."""
@@ -36,6 +37,8 @@ class Trainable:
     """The scale for the next step's gradients. See fixed_point.py."""
     layout_matters: bool = False
     """Whether its optimizer may treat a sparse gradient otherwise than the same gradient made dense."""
+    was_updated: bool = False
+    """Whether this process has updated it. Until then, an update may create its optimizer state."""
 
     @property
     def elements(self) -> int:
@@ -77,6 +80,13 @@ class LayerState:
         """Wraps an update, to learn what it changes in the optimizer."""
         return self.optimizer_state.updating() if self.optimizer_state else nullcontext()
 
+    def making_state(self) -> AbstractContextManager[None]:
+        """Wraps an update once the gradients are set. A parameter's first update creates state that stays."""
+        first = [t for t in self.trainables if not t.was_updated and t.parameter.grad is not None]
+        for trainable in first:
+            trainable.was_updated = True
+        return self.device.lasting_memory() if first else nullcontext()
+
     @property
     def has_own_optimizer(self) -> bool:
         """Whether an update runs the user's code, other than a scheduler."""
@@ -101,12 +111,21 @@ class LayerState:
         """All of the state that a forward pass can read."""
         return self._weights() | (self.extra_state.state() if self.extra_state else {})
 
+    def constants(self) -> State:
+        """The frozen parameters and buffers that may be filled byte by byte, and then be passed to `load` as they are.
+
+        A worker has no room for a second copy of them. It has for a trained one, as long as it has no gradient sums.
+        """
+        trained = {trainable.name for trainable in self.trainables}
+        return {name: tensor for name, tensor in self._weights().items() if name not in trained and is_block(tensor)}
+
     def load_weights(self, state: State) -> None:
         trained = {trainable.name for trainable in self.trainables}
         for name, tensor in self._weights().items():
-            # A constant usually has the right value already, and may be an expanded or read-only tensor.
-            if name in trained or tensor_digest(tensor) != tensor_digest(state[name]):
+            if name in trained:
                 tensor.copy_(state[name])
+            else:
+                overwrite(tensor, state[name])
         if self.extra_state:
             self.extra_state.load(state)
 
@@ -116,7 +135,8 @@ class LayerState:
         for trainable, value in zip(self.trainables, record[_SCALES], strict=True):
             trainable.scale = value
         if self.optimizer_state:
-            self.optimizer_state.restore(record, state)
+            with self.device.lasting_memory():
+                self.optimizer_state.restore(record, state)
         if self.scheduler:
             self.scheduler.restore(record["scheduler"], state, self.trainables[0].parameter.device)
 

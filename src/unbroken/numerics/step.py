@@ -210,7 +210,7 @@ class Step:
                 with model.calls(f"the update of {describe_state(name)}", where, "update", self.number, name):
                     for group in layer_state.optimizer.param_groups if rate is not None else ():
                         group["lr"] = rate
-                    with layer_state.updating():
+                    with layer_state.making_state(), layer_state.updating():
                         layer_state.optimizer.step()
                 model.step_scheduler(layer_state, self.number)
             for trainable in layer_state.trainables:

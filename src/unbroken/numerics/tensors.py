@@ -19,6 +19,12 @@ def is_dense(shape: Sequence[int], strides: Sequence[int]) -> bool:
     return True
 
 
+def is_block(tensor: Tensor) -> bool:
+    """Whether one block of memory holds just the tensor's elements, as they are."""
+    plain = type(tensor) is Tensor and not (tensor.is_conj() or tensor.is_neg())
+    return plain and is_dense(tensor.shape, tensor.stride())
+
+
 def dense(tensor: Tensor) -> Tensor:
     """The tensor, detached, in one block of memory with the same order of dimensions, as a socket would deliver it."""
     tensor = tensor.detach()

@@ -98,11 +98,21 @@ class Costs:
     def loading_memory(self, held: Iterable[str], missing: Collection[str]) -> int:
         """The peak memory of a worker that keeps the `held` layer states while it receives the `missing` ones.
 
-        All state may arrive before any is loaded, beside the newly built weights and two copies of one layer state.
+        They come one at a time, and building or loading one may take as much again.
         """
         size = self._profile.state_bytes
-        largest = max(size([name]) for name in missing)
-        return self._footprint + _BUFFER_BYTES + size(held) + 3 * size(missing) // 2 + 2 * largest
+        largest = max((size([name]) for name in missing), default=0)
+        return self._footprint + _BUFFER_BYTES + size(held) + size(missing) + largest
+
+    def must_free(self, layout: Layout, worker: str, sent: Collection[str], memory: int) -> bool:
+        """Whether a worker lacks the room for its place in a new layout beside the layer states that it has `sent`."""
+        if worker not in layout.workers:
+            return False
+        needed = self._profile.layer_states(layout.layers_of(stage := layout.stage_of(worker)))
+        if not (surplus := [name for name in sent if name not in needed]):
+            return False
+        free = self.memory_budget(layout, stage, memory, repairs=True).free_bytes
+        return self._profile.state_bytes(surplus) > free or self.loading_memory(surplus, needed) > memory
 
     def repair_memory(self, layout: Layout, stage: int) -> int:
         """The extra memory that lets a step be resumed after a failure.

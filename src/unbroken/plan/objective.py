@@ -24,7 +24,7 @@ _CHUNK_PENALTY = 0.02
 SINGLE_REPLICA_PENALTY = 0.25
 """For a data-parallel group of one, whose failure sends the run back to its last checkpoint."""
 _LAST_COPY_PENALTY = 1.0
-"""For making a layer state's last holder free it. Any interruption then sends the run back to its last checkpoint."""
+"""For making a layer state's last holder free it. Workers then wait for each other, and keep no spare copy."""
 
 
 class Objective:

@@ -8,6 +8,8 @@ Start with train_step.py, which shows one step from data to commit.
     router.py       sends each pass's output to the worker that needs it
     replica.py      the worker's parameters and optimizer state, and their hashes
     loading.py      fetches the layers that a new layout assigns to the worker
+    hand_over.py    moves layer states between the workers of a new layout, as each has room for them
+    snapshots.py    cuts a layer state into pieces for the network, and loads it from them
     catch_up.py     brings a worker that is behind up to date, from a peer replica
     protocol.py     turns the coordinator's commands into tasks, and the results into reports; it has no I/O
     trainer.py      runs those tasks, on the training thread

@@ -9,7 +9,6 @@ have the hash that the run agreed on. Two kinds of worker catch up like this:
 
 from collections.abc import Sequence
 
-import msgspec
 import torch
 
 from unbroken.comm import messages as m
@@ -17,26 +16,28 @@ from unbroken.comm.transport import Message, Transport
 from unbroken.errors import UnbrokenError
 from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import StepResult
+from unbroken.worker import snapshots
+from unbroken.worker.attempt import copies_to_send
 from unbroken.worker.replica import Replica
 from unbroken.worker.updates import decode_update, encode_update
 
-_TENSOR_NAMES = msgspec.msgpack.Decoder(list[str])
 _BLOCK_BYTES = 16 << 20
 """Memory is warmed up in blocks of this size, which malloc keeps for reuse when they are freed."""
 
 
 class StateTransfer:
-    """Sends and receives snapshots and updates, within one generation."""
+    """Sends and receives updates, and learners' snapshots, within one generation."""
 
     def __init__(self, replica: Replica, transport: Transport, generation: int) -> None:
         self._replica, self._model = replica, replica.model
         self._transport, self._generation = transport, generation
 
-    def send_snapshot(self, name: str, receiver: str, copy: bool = False) -> None:
-        """Pass `copy` if the layer state may be updated before the receiver has it."""
-        state = self._model.layer_states[name].state()
-        tensors = tuple(tensor.clone() if copy else tensor for tensor in state.values())
-        self._transport.send(self._generation, receiver, ("state", name), tensors, msgspec.msgpack.encode(list(state)))
+    def send_snapshot(self, name: str, receiver: str) -> None:
+        """Sends a copy, since the layer state may be updated before the receiver has it."""
+        for number, piece in enumerate(snapshots.cut(self._model.layer_states[name].state())):
+            self._transport.yield_to_heartbeat()
+            tensors = copies_to_send(piece.tensors)
+            self._transport.send(self._generation, receiver, ("state", name, number), tensors, piece.note)
 
     def send_update(self, name: str, receiver: str, step: int, update: Message) -> None:
         self._transport.send(self._generation, receiver, ("update", step, name), update.tensors, update.note)
@@ -45,14 +46,13 @@ class StateTransfer:
         """Sends a new learner a snapshot, and any other the update that was just applied."""
         self._transport.introduce(learner.id, learner.address)
         if learner.needs_snapshot:
-            self.send_snapshot(name, learner.id, copy=True)
+            self.send_snapshot(name, learner.id)
         elif step := self._replica.last_step:
             self.send_update(name, learner.id, step.number, encode_update(step, name))
 
     def receive_snapshot(self, name: str) -> None:
-        message = self._transport.take(self._generation, ("state", name), torch.device("cpu"))
-        named = zip(_TENSOR_NAMES.decode(message.note), message.tensors, strict=True)
-        self._model.layer_states[name].load({key: tensor for key, tensor in named if tensor is not None})
+        take, cpu = self._transport.take, torch.device("cpu")
+        snapshots.load(self._model.layer_states[name], lambda n: take(self._generation, ("state", name, n), cpu))
 
     def replay(self, names: Sequence[str], results: Sequence[StepResult], agreed: m.StateHashes) -> None:
         """Receives and applies the updates of the steps in `results`, and then checks the hashes."""
@@ -84,7 +84,8 @@ def become_learner(command: m.Learn, replica: Replica, transport: Transport) -> 
     model.keep(replica.profile.layer_states(command.layers))  # Their state is outdated, but they need no rebuilding.
     for index in command.layers:
         if index not in model.layers:
-            model.build(index, at_start=False)
+            with model.device.lasting_memory():
+                model.build(index, at_start=False)
     # On a virtual machine the first use of a page is so slow that the learner's first step would hold up everyone.
     blocks = []
     for _ in range(command.activations // _BLOCK_BYTES):

@@ -1,9 +1,9 @@
 """Carries out the state transfers of a new layout: a worker sends, drops, builds and fetches layer states."""
 
 import time
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Mapping
 from contextlib import closing
-from functools import partial
+from functools import cached_property
 
 from unbroken.checkpoint.catalog import read_manifest, saved_steps
 from unbroken.checkpoint.shards import read_layer_states
@@ -17,6 +17,7 @@ from unbroken.errors import Damaged
 from unbroken.numerics.state import State
 from unbroken.plan.costs import Costs
 from unbroken.worker.catch_up import StateTransfer
+from unbroken.worker.hand_over import HandOver
 from unbroken.worker.replica import Replica
 from unbroken.worker.trace import Trace
 
@@ -32,11 +33,13 @@ class CheckpointReader:
     def __init__(self, store: Store, deadline: float, system: System = REAL_SYSTEM) -> None:
         self._store, self._readers, self._timeout = store, ReadThreads(system), max(2 * deadline, _MIN_READ_TIMEOUT)
 
-    def read(self, step: int, names: list[str], check: Callable[[], None]) -> Generator[tuple[str, State], None, None]:
-        """Yields the layer states one at a time. `check` is called while it waits, and cancels the read by raising."""
+    def read(
+        self, step: int, constants: Mapping[str, State], check: Callable[[], None]
+    ) -> Generator[tuple[str, State], None, None]:
+        """Like `read_layer_states`. `check` is called while it waits, and cancels the read by raising."""
         with closing(CancellableStore(self._store, self._readers, self._timeout, check)) as store:
             try:
-                yield from read_layer_states(store, read_manifest(store, step), names)
+                yield from read_layer_states(store, read_manifest(store, step), constants.keys(), constants)
             except StoreError:
                 self._readers.system.sleep(_RETRY_SECONDS)
                 raise
@@ -49,8 +52,9 @@ class CheckpointReader:
 class LayoutLoader:
     """One worker's part in one `Assign` command."""
 
-    def __init__(self, command: m.Assign, replica: Replica, transport: Transport) -> None:
+    def __init__(self, command: m.Assign, replica: Replica, transport: Transport, memory: int) -> None:
         self._command, self._replica, self._transport = command, replica, transport
+        self._costs, self._memory = Costs(replica.profile), memory
         self._transfer = StateTransfer(replica, transport, command.seq.generation)
         self._agreed = m.StateHashes(command.step, command.digests)
         layout, me = command.layout, transport.me
@@ -62,29 +66,27 @@ class LayoutLoader:
         self._outdated = [name for name, transfer in self._incoming.items() if transfer.updates]
         """The layer states that this worker holds, except for their last few updates."""
         self.peers = {*(t.sender for t in self._incoming.values()), *(t.receiver for t in self._outgoing)}
+        snapshots = [transfer for transfer in self._outgoing if not transfer.updates]
+        self._hand_over = HandOver(replica, transport, command.seq.generation, snapshots)
+        self._is_tight = self._costs.must_free(layout, me, {t.layer_state for t in snapshots}, memory)
+        """Whether this worker has no room to keep the layer states that it has handed over."""
 
-    def run(self, reader: CheckpointReader, writer: Writer, memory: int, trace: Trace) -> None:
+    def run(self, reader: CheckpointReader, writer: Writer, trace: Trace) -> None:
         """Each layer state counts as soon as it has arrived, so that an interrupted load need not start over."""
-        command, replica, model = self._command, self._replica, self._replica.model
+        command, replica = self._command, self._replica
         held = self._keep_current_state()
         missing = [name for name in self._needed if name not in held and name not in self._outdated]
-        # A worker that reads from the checkpoint for its peer replicas forwards each layer state as it arrives.
-        forwarded = [t for t in self._outgoing if command.digests and t.layer_state in missing and not t.updates]
         self._transport.connect(command.seq.generation, command.addresses, self.peers)
         began = time.time()
         try:
-            self._send([t for t in self._outgoing if t.layer_state in held])
+            self._send_updates()
             if missing:
+                replica.update_log.fit(self._memory - self._costs.loading_memory(held, missing))
                 writer.make_room()
-                self._make_room(missing, memory)
-            for index in self.layers:
-                if index not in model.layers:
-                    model.build(index, at_start=not command.digests)
-            self._send([t for t in self._outgoing if t.layer_state not in held and t not in forwarded])
-            for name in self._fetch(missing, reader):
-                replica.accept(name, self._agreed)
-                replica.model.device.release_memory(replica.profile.state_bytes([name]))
-                self._send([t for t in forwarded if t.layer_state == name])
+                self._load(missing, reader)
+            self._hand_over.serve_until(lambda: not self._hand_over.owed)
+            if self._is_tight:  # The gradient sums need the room.
+                self._drop_handed_over()
             missed = max((t.updates for t in self._incoming.values()), default=0)  # All missed the same steps.
             self._transfer.replay(self._outdated, command.results[len(command.results) - missed :], self._agreed)
             replica.model.device.release_memory(replica.profile.state_bytes([*missing, *self._outdated]))
@@ -92,7 +94,7 @@ class LayoutLoader:
                 source = "peers" if self._incoming else "the checkpoint"
                 trace.add("load", f"{size} bytes from {source}", began, time.time() - began)
         finally:
-            model.keep(replica.state_hashes.digests)
+            replica.model.keep(replica.state_hashes.digests)
 
     def _keep_current_state(self) -> set[str]:
         """Drops what is outdated or unneeded. State that is sent away stays for now, in case its receiver dies."""
@@ -105,36 +107,80 @@ class LayoutLoader:
         replica.state_hashes = m.StateHashes(agreed.step, replica.state_hashes.digests)
         return set(replica.state_hashes.digests)
 
-    def _send(self, transfers: list[m.Transfer]) -> None:
+    def _send_updates(self) -> None:
         last, log = self._command.step, self._replica.update_log
-        for transfer in transfers:
-            name = transfer.layer_state
-            if not transfer.updates:
-                self._transfer.send_snapshot(name, transfer.receiver)
+        for transfer in self._outgoing:
             for step in range(last - transfer.updates + 1, last + 1):
+                name = transfer.layer_state
                 self._transfer.send_update(name, transfer.receiver, step, log.updates[step, name])
 
-    def _make_room(self, missing: list[str], memory: int) -> None:
-        """If old and new state do not fit together, drops the state that was sent. A fault may then cost a restore."""
-        replica = self._replica
-        needed = Costs(replica.profile).loading_memory(replica.model.layer_states, missing) + replica.update_log.size
-        if needed > memory:
-            replica.keep([name for name in replica.state_hashes.digests if name in self._needed], self._outdated)
-
-    def _fetch(self, missing: list[str], reader: CheckpointReader) -> Iterator[str]:
-        """Loads each layer state from a peer, or else from the checkpoint, and yields its name."""
-        for name in missing:
-            if name in self._incoming:
-                self._transfer.receive_snapshot(name)
-                yield name
+    def _load(self, missing: list[str], reader: CheckpointReader) -> None:
+        """What peers hold comes first, since a peer that is short of memory waits until it is rid of it."""
+        from_peers = [self._incoming[name] for name in missing if name in self._incoming]
         rest = [name for name in missing if name not in self._incoming]
-        if not (rest and self._agreed.digests):
-            yield from rest  # Before step 1, a layer's state is what its builder made.
-            return
-        check = partial(self._transport.check, self._command.seq.generation)
-        with closing(reader.read(self._agreed.step, rest, check)) as states:
+        if not self._agreed.digests:  # Before step 1, a layer's state is what its builder made.
+            for index in self.layers:
+                self._build(index)
+            for name in rest:
+                self._replica.accept(name, self._agreed)
+        for transfer in sorted(from_peers, key=lambda transfer: transfer.forwarded):
+            self._prepare(transfer.layer_state)
+            self._hand_over.fetch(transfer.layer_state, transfer.sender, self._agreed)
+        if rest and self._agreed.digests:
+            for name in rest:
+                self._prepare(name)
+            self._read(rest, reader)
+
+    def _read(self, names: list[str], reader: CheckpointReader) -> None:
+        """Peer replicas may be waiting for these layer states, and are served meanwhile."""
+        layer_states = self._replica.model.layer_states
+        constants = {name: layer_states[name].constants() for name in names}
+        with closing(reader.read(self._agreed.step, constants, self._hand_over.serve)) as states:
             for name, state in states:
-                check()
-                self._replica.model.layer_states[name].load(state)
+                self._hand_over.serve()
+                layer_states[name].load(state)
                 state.clear()  # Frees the tensors before the next ones are read.
-                yield name
+                self._replica.accept(name, self._agreed)
+                self._replica.model.device.release_memory(self._replica.profile.state_bytes([name]))
+
+    def _prepare(self, name: str) -> None:
+        """Waits until there is room for a layer state, and builds the layer that it belongs to."""
+        self._hand_over.serve()
+        if self._is_tight:
+            self._hand_over.serve_until(lambda: self._may_add(name))
+            self._drop_handed_over()
+        if name not in self._replica.model.layer_states:
+            self._build(next(index for index in self.layers if name in self._replica.profile.layer_states((index,))))
+
+    def _build(self, index: int) -> None:
+        model = self._replica.model
+        if index not in model.layers:
+            with model.device.lasting_memory():
+                model.build(index, at_start=not self._agreed.digests)
+
+    def _may_add(self, name: str) -> bool:
+        """Whether to take on a layer state now, or first to wait until more of the old ones have been handed over.
+
+        Workers that trade in a ring could wait for each other for ever. But between them they receive at least what
+        they give, so one of them has no more left to give than to receive. That one goes ahead.
+        """
+        size, model = self._replica.profile.state_bytes, self._replica.model
+        to_give = [other for other in self._hand_over.owed if other not in self._needed]
+        present = [other for other in self._needed if other in model.layer_states and other != name]
+        if not to_give or self._costs.loading_memory([*to_give, *present], [name]) <= self._memory:
+            return True
+        to_receive = [other for other in self._needed if other not in self._replica.state_hashes.digests]
+        return self._is_in_a_ring and size(to_give) <= size(to_receive)
+
+    @cached_property
+    def _is_in_a_ring(self) -> bool:
+        """Whether a chain of transfers leads from this worker back to it."""
+        reached, latest = set[str](), {self._transport.me}
+        while latest := {t.receiver for t in self._command.transfers if t.sender in latest} - reached:
+            reached |= latest
+        return self._transport.me in reached
+
+    def _drop_handed_over(self) -> None:
+        replica = self._replica
+        valid = [name for name in replica.state_hashes.digests if name in self._needed or name in self._hand_over.owed]
+        replica.keep(valid, [name for name in self._needed if name not in valid])

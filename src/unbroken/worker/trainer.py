@@ -201,8 +201,8 @@ class Trainer:
             replica.attempt.generation = generation
         else:
             replica.attempt = None
-        loader = LayoutLoader(command, replica, transport)
-        loader.run(self.reader, self.writer, self.settings.memory, self.trace)
+        loader = LayoutLoader(command, replica, transport, self.settings.memory)
+        loader.run(self.reader, self.writer, self.trace)
         if command.force_zeromq or not loader.layers:
             self.backend.release()
         if loader.layers:

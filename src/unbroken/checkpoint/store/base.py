@@ -1,10 +1,16 @@
 """The interface that every store implements, and the validation of paths that the backends share."""
 
+import mmap
+from collections.abc import Iterator
 from typing import NamedTuple, Protocol
 
 from unbroken.errors import Damaged, UnbrokenError
 
 OWNER_BYTES = 4096
+PIECE_BYTES = 16 << 20
+"""A larger object is read, hashed and written this many bytes at a time."""
+
+Data = bytes | memoryview
 
 
 class StoreError(UnbrokenError):
@@ -35,7 +41,10 @@ class Store(Protocol):
     def get(self, path: str, limit: int | None = None) -> bytes | None:
         """Reads an object. None only if it is certainly absent. Raises `Damaged` if it exceeds `limit` bytes."""
 
-    def put(self, path: str, data: bytes) -> bool | None:
+    def get_part(self, path: str, size: int, start: int, stop: int) -> bytes | None:
+        """Like `get`, for the bytes from `start` up to `stop`. Raises `Damaged` unless the object has `size` bytes."""
+
+    def put(self, path: str, data: Data) -> bool | None:
         """Writes or replaces an object atomically. It is durable on return.
 
         Returns True if the request had to be repeated. The first one may then still arrive, and undo a later `put`.
@@ -69,3 +78,20 @@ def folder_parts(prefix: str, location: str) -> list[str]:
 def check_size(path: str, location: str, size: int, limit: int | None) -> None:
     if limit is not None and size > limit:
         raise Damaged(f"{path} in {location} has {size} bytes, but should have at most {limit}.")
+
+
+def check_exact_size(path: str, location: str, size: int, expected: int) -> None:
+    if size != expected:
+        raise Damaged(
+            f"{path} in {location} has {size} bytes instead of {expected}. Put the file back, or go back to an older "
+            "checkpoint on purpose with --from-save STEP."
+        )
+
+
+def in_pieces(data: Data) -> Iterator[memoryview]:
+    """If the data is a mapped file, the pages of each piece leave this process's memory again."""
+    view = memoryview(data)
+    for start in range(0, len(view), PIECE_BYTES):
+        yield view[start : start + PIECE_BYTES]
+        if isinstance(view.obj, mmap.mmap):
+            view.obj.madvise(mmap.MADV_DONTNEED)

@@ -6,12 +6,22 @@ Each call opens the root and walks down by file descriptor, so it follows no sym
 import errno
 import os
 import stat
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from unbroken.checkpoint.store import temp_files
-from unbroken.checkpoint.store.base import OWNER_BYTES, NoRoom, Owner, StoreError, check_size, folder_parts, path_parts
+from unbroken.checkpoint.store.base import (
+    OWNER_BYTES,
+    Data,
+    NoRoom,
+    Owner,
+    StoreError,
+    check_exact_size,
+    check_size,
+    folder_parts,
+    path_parts,
+)
 from unbroken.errors import Damaged
 
 # A write is retried if another process's clean-up removes a folder that the write was about to use.
@@ -40,18 +50,12 @@ class DirectoryStore:
             raise StoreError(f"Cannot make {root}: {error.strerror}; choose another directory.") from error
 
     def get(self, path: str, limit: int | None = None) -> bytes | None:
-        *folders, name = path_parts(path, self._root)
-        with self._in_root("read", path) as (stack, root):
-            try:
-                descriptor = self._open_file(stack, _descend(stack, root, folders)[-1], name, path)
-            except FileNotFoundError:
-                return None
-            size = os.fstat(descriptor).st_size
-            check_size(path, self._root, size, limit)
-            with open(descriptor, "rb", closefd=False) as file:
-                return file.read(size)
+        return self._read(path, lambda size: check_size(path, self._root, size, limit))
 
-    def put(self, path: str, data: bytes) -> None:
+    def get_part(self, path: str, size: int, start: int, stop: int) -> bytes | None:
+        return self._read(path, lambda found: check_exact_size(path, self._root, found, size), start, stop)
+
+    def put(self, path: str, data: Data) -> None:
         self._write(path, data, replace=True)
 
     def create(self, path: str, data: bytes) -> bool:
@@ -74,7 +78,20 @@ class DirectoryStore:
             _sync(chain[-1:])
             _remove_leftovers(stack, chain, folders)
 
-    def _write(self, path: str, data: bytes, *, replace: bool) -> bool:
+    def _read(self, path: str, check: Callable[[int], None], start: int = 0, stop: int | None = None) -> bytes | None:
+        """`check` is given the file's size before anything is read."""
+        *folders, name = path_parts(path, self._root)
+        with self._in_root("read", path) as (stack, root):
+            try:
+                descriptor = self._open_file(stack, _descend(stack, root, folders)[-1], name, path)
+            except FileNotFoundError:
+                return None
+            check(size := os.fstat(descriptor).st_size)
+            with open(descriptor, "rb", closefd=False) as file:
+                file.seek(start)
+                return file.read((size if stop is None else stop) - start)
+
+    def _write(self, path: str, data: Data, *, replace: bool) -> bool:
         *folders, name = path_parts(path, self._root)
         for _ in range(_ATTEMPTS):
             with self._in_root("write", path) as (stack, root), suppress(FileNotFoundError):

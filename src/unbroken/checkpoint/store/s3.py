@@ -11,7 +11,17 @@ from typing import TYPE_CHECKING
 import obstore.store
 from obstore.exceptions import AlreadyExistsError, BaseError, NotModifiedError
 
-from unbroken.checkpoint.store.base import OWNER_BYTES, NoRoom, Owner, StoreError, check_size, folder_parts, path_parts
+from unbroken.checkpoint.store.base import (
+    OWNER_BYTES,
+    Data,
+    NoRoom,
+    Owner,
+    StoreError,
+    check_exact_size,
+    check_size,
+    folder_parts,
+    path_parts,
+)
 from unbroken.errors import Refused
 
 if TYPE_CHECKING:
@@ -55,7 +65,20 @@ class S3Store:
             check_size(path, self._location, found.meta["size"], limit)
             return bytes(found.bytes())
 
-    def put(self, path: str, data: bytes) -> bool:
+    def get_part(self, path: str, size: int, start: int, stop: int) -> bytes | None:
+        with self._request("read", path):
+            try:
+                found = self._client().get(path, options={"range": (start, stop)})
+            except (BaseError, FileNotFoundError) as error:
+                if _code(error) == "NoSuchKey":
+                    return None
+                if _code(error) == "InvalidRange":  # The object ends before `start`.
+                    check_exact_size(path, self._location, self._client().head(path)["size"], size)
+                raise
+            check_exact_size(path, self._location, found.meta["size"], size)
+            return bytes(found.bytes())
+
+    def put(self, path: str, data: Data) -> bool:
         with self._request("write", path):
             multipart, began = len(data) > _MULTIPART_ABOVE, time.monotonic()
             if not multipart:
@@ -68,7 +91,7 @@ class S3Store:
             self._client(len(data)).put(path, data, use_multipart=multipart)
             return True
 
-    def _put_once(self, path: str, data: bytes) -> None:
+    def _put_once(self, path: str, data: Data) -> None:
         """A log's segment replaces only its previous version, so a gateway that repeats the request undoes nothing."""
         client = self._client(len(data), retries=0)
         if not (self._takes_if_match and (segment := _SEGMENT.fullmatch(path))):

@@ -8,13 +8,15 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
+from unbroken.checkpoint.store.base import Data, in_pieces
+
 FOLDER = ".drafts"
 # Some shared file systems keep locks local to a machine, so another host's file is removed only at this age.
 _FOREIGN_SECONDS = 600
 
 
 @contextmanager
-def write(folder: int, data: bytes) -> Iterator[str]:
+def write(folder: int, data: Data) -> Iterator[str]:
     """Writes and syncs `data` in the open `folder`, and yields the file's name. The name is unlinked afterwards."""
     name = f"{secrets.token_hex(12)}@{socket.gethostname()}"
     descriptor = os.open(name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666, dir_fd=folder)
@@ -23,7 +25,7 @@ def write(folder: int, data: bytes) -> Iterator[str]:
             # The lock dies with its holder, which is how `sweep` tells a killed writer from a slow one.
             with suppress(OSError):
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            file.write(data)
+            file.writelines(in_pieces(data))
             file.flush()
             os.fsync(file)
             yield name

@@ -118,6 +118,9 @@ class CancellableStore:
     def get(self, path: str, limit: int | None = None) -> bytes | None:
         return self._await(lambda: self._store.get(path, limit))
 
+    def get_part(self, path: str, size: int, start: int, stop: int) -> bytes | None:
+        return self._await(lambda: self._store.get_part(path, size, start, stop))
+
     def list(self, prefix: str) -> list[str]:
         return self._await(lambda: self._store.list(prefix))
 

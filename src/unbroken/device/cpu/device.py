@@ -1,9 +1,10 @@
 """The CPU as a `Device`. All of its work is synchronous, and its memory is the host's."""
 
 import ctypes
+import os
 import time
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psutil
@@ -17,6 +18,9 @@ from unbroken.torch_private import forbid_eager_fallback, raise_recompile_limit
 
 _WORTH_TRIMMING = 32 << 20
 """Bytes. The planner allows for smaller holes, and a trim also drops the pages of the next step's activations."""
+_WORTH_MAPPING = 256 << 10
+"""Bytes. A mapping is rounded up to whole pages, and a process may have only so many."""
+_LIBC, _M_MMAP_THRESHOLD = ctypes.CDLL(None), -3
 
 
 class CpuDevice(Device):
@@ -80,4 +84,23 @@ class CpuDevice(Device):
         # frames and ends up in large tensors, which malloc cannot put in the holes that the frames leave.
         if freed >= _WORTH_TRIMMING:
             with suppress(AttributeError):  # Only glibc has malloc_trim.
-                ctypes.CDLL(None).malloc_trim(ctypes.c_size_t(0))
+                _LIBC.malloc_trim(ctypes.c_size_t(0))
+
+    @contextmanager
+    def lasting_memory(self) -> Iterator[None]:
+        # In the heap, each tensor that stays would pin the hole that a temporary left before it. The next tensor of
+        # that size does not fit the hole, since malloc asks for more in order to align it. So each gets a mapping.
+        usual = os.environ.get("MALLOC_MMAP_THRESHOLD_", "")
+        if not usual.isdecimal():  # Then malloc adapts the threshold, which setting it would end for good.
+            yield
+            return
+        _set_mmap_threshold(min(int(usual), _WORTH_MAPPING))
+        try:
+            yield
+        finally:
+            _set_mmap_threshold(int(usual))
+
+
+def _set_mmap_threshold(size: int) -> None:
+    with suppress(AttributeError):  # Only glibc has mallopt.
+        _LIBC.mallopt(_M_MMAP_THRESHOLD, size)
