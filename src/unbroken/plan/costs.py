@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from unbroken.plan.layout import Layout
 from unbroken.plan.offload import offload_peers
-from unbroken.preflight.profile import JobProfile
+from unbroken.preflight.profile import Cost, JobProfile
 
 Table = NDArray[numpy.float64]
 """`table[start, stop]` is the value for the layers in `range(start, stop)`."""
@@ -18,6 +18,8 @@ _ACTIVATION_MARGIN = 1.25
 """Allows for fragmentation, and for micro-batches larger than the one that was profiled."""
 _BUFFER_BYTES = 80 << 20
 """Upper bound on the memory of messages in flight, a checkpoint shard being written, and holes in the heap."""
+_COPIES_IN_A_PASS = 10
+"""Of a tensor between two layers, as measured: the frames that arrive, the copies to send, and gradients under way."""
 _MIN_LOCAL_DEFERRABLE_SHARE = 0.2
 """On one machine waits are short, so splitting pays only for layers that can defer this share of a backward pass."""
 _SMALL_ACCUMULATOR_BYTES = 2 << 20
@@ -58,31 +60,45 @@ class Costs:
         """The gradient accumulators."""
         self.bulk = _range_sums(max(layer.cost.sum - _SMALL_ACCUMULATOR_BYTES, 0) for layer in layers)
         """The part of `sums` that is in large tensors, and so cheaper by the byte."""
-        scratch = [2 * layer.cost.gradient + layer.activations / 2 for layer in layers]
+        scratch = [_scratch(layer.cost, layer.activations) for layer in layers]
         for tie in profile.ties:
             holds_tie = _range_sums(index in tie.layers for index in range(len(layers))) > 0
             self.state += holds_tie * tie.cost.state
             self.sums += holds_tie * tie.cost.sum
             self.bulk += holds_tie * max(tie.cost.sum - _SMALL_ACCUMULATOR_BYTES, 0)
             for index in tie.layers:
-                scratch[index] += 2 * tie.cost.gradient
+                scratch[index] += _scratch(tie.cost, 0)
         self._footprint, self._scratch = profile.footprint, _range_maxima(scratch)
         self._bytes_at_cut = [0, *(layer.output for layer in layers)]
-        self._rows = numpy.stack([self.state + self.sums, self.activations, self._scratch, self.sums], axis=-1).tolist()
+        cuts = numpy.array(self._bytes_at_cut, dtype=numpy.float64)
+        self._with_messages = self.activations / _ACTIVATION_MARGIN + cuts[:, None] + cuts[None, :]
+        """For each micro-batch in flight: its bare activations, and the chunk's input and its output's gradient."""
+        self._recorded = _range_sums(cuts[:-1] + cuts[1:])
+        """A spot check's copies of each layer's input and of its output's gradient."""
+        self._widest = _range_maxima(numpy.maximum(cuts[:-1], cuts[1:]).tolist())
+        tables = [self.state + self.sums, self.activations, self._scratch, self.sums]
+        self._rows = numpy.stack([*tables, self._with_messages, self._recorded, self._widest], axis=-1).tolist()
 
     def worker_memory(self, chunks: Iterable[tuple[int, int, int]]) -> float:
-        """The least memory that a worker needs for these chunks, each given as (start, stop, in-flight limit)."""
-        total = scratch = sums = 0.0
-        for start, stop, in_flight_limit in chunks:
-            persistent, activations, chunk_scratch, chunk_sums = self._rows[start][stop]
-            total = total + persistent + in_flight_limit * activations
-            scratch, sums = max(scratch, chunk_scratch), sums + chunk_sums
-        return self._footprint + total + scratch + min(2 * sums, _BUFFER_BYTES)
+        """The least memory that a worker needs for these chunks, each given as (start, stop, in-flight limit).
+
+        The margins usually cover the copies of the tensors between layers. If those are large, they count `itemised`.
+        """
+        total = usual = itemised = scratch = sums = widest = 0.0
+        for start, stop, limit in chunks:
+            persistent, activations, own_scratch, own_sums, with_messages, recorded, width = self._rows[start][stop]
+            total, sums = total + persistent, sums + own_sums
+            usual, itemised = usual + limit * activations, itemised + limit * with_messages + recorded
+            scratch, widest = max(scratch, own_scratch), max(widest, width)
+        usual += scratch + min(2 * sums, _BUFFER_BYTES)
+        return self._footprint + total + max(usual, itemised + _COPIES_IN_A_PASS * widest)
 
     def memory(self, in_flight_limit: int) -> Table:
         """`worker_memory` for every possible single chunk."""
-        total: Table = self.state + self.sums + in_flight_limit * self.activations
-        return total + self._footprint + self._scratch + numpy.minimum(2 * self.sums, _BUFFER_BYTES)
+        usual = in_flight_limit * self.activations + (self._scratch + numpy.minimum(2 * self.sums, _BUFFER_BYTES))
+        itemised = in_flight_limit * self._with_messages + self._recorded + _COPIES_IN_A_PASS * self._widest
+        total: Table = self._footprint + (self.state + self.sums) + numpy.maximum(usual, itemised)
+        return total
 
     def stage_memory(self, layout: Layout, stage: int) -> int:
         """The least memory for a worker of this stage. With more, it also keeps copies for checkpoints and repairs."""
@@ -137,6 +153,11 @@ class Costs:
         messages = most_peers * max(self._bytes_at_cut[c.start] + self._bytes_at_cut[c.stop] for c in chunks) + 1
         offloads = min(max(free - running, 0) // 2 // messages, max(layout.quotas[stage]))
         return MemoryBudget(repairs, offloads, free - (running + offloads * messages if offloads else 0))
+
+
+def _scratch(cost: Cost, activations: int) -> float:
+    """What a layer needs for a moment, in its backward pass or in its update."""
+    return cost.gradient + max(cost.gradient + activations / 2, cost.update)
 
 
 def _range_sums(values: Iterable[float]) -> Table:

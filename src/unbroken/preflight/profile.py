@@ -25,6 +25,8 @@ class Cost(msgspec.Struct, frozen=True):
     """One gradient of each trainable parameter."""
     sum: int
     """The integer accumulator that sums the gradients."""
+    update: int = 0
+    """The optimizer's temporaries in an update."""
 
 
 class Tie(msgspec.Struct, frozen=True):

@@ -7,7 +7,7 @@ from typing import NamedTuple, Protocol
 from unbroken.errors import Damaged, UnbrokenError
 
 OWNER_BYTES = 4096
-PIECE_BYTES = 16 << 20
+PIECE_BYTES = 8 << 20
 """A larger object is read, hashed and written this many bytes at a time."""
 
 Data = bytes | memoryview

@@ -240,7 +240,17 @@ def _cost(state: LayerState) -> Cost:
         state=sum(tensor.nbytes for tensor in state.state().values()),
         gradient=sum(trainable.parameter.nbytes for trainable in state.trainables),
         sum=8 * sum(trainable.elements for trainable in state.trainables),
+        update=_update_bytes(state),
     )
+
+
+def _update_bytes(state: LayerState) -> int:
+    """Unless it is fused, an optimizer makes a temporary for each of a parameter's moments. Adam's two are the most."""
+    if state.optimizer is None or getattr(state.optimizer, "defaults", {}).get("fused"):
+        return 0
+    sizes = [trainable.parameter.nbytes for trainable in state.trainables]
+    moments = sum(t.nbytes for t in state.state().values()) - sum(t.nbytes for t in state.weights().values())
+    return min(moments // max(sum(sizes), 1), 2) * max(sizes, default=0)
 
 
 def _aliases(model: Model, index: int) -> dict[str, str]:

@@ -1,0 +1,60 @@
+"""Models that fill their workers, each with another kind of memory.
+
+While the file `gate` exists, a worker that builds a wide layer says so in a file beside it, and waits.
+"""
+
+import time
+from functools import partial
+from pathlib import Path
+
+import torch
+from torch import Tensor, nn
+from torch.utils.data import TensorDataset
+
+from unbroken import Job
+
+WIDTH = 1536
+
+
+class Table(nn.Module):
+    def __init__(self, mib: int, trained: bool) -> None:
+        super().__init__()
+        self.rows = nn.Parameter(torch.full((mib << 8, 1024), 0.01), requires_grad=trained)
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        return self.rows[inputs.argmax(1)]
+
+
+class Spread(nn.Module):
+    """Passes on 32 MiB for each micro-batch."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.factor = nn.Parameter(torch.ones(1))
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        return self.factor * (inputs if inputs.shape[1] > WIDTH else inputs[:, :1].repeat(1, 1 << 22))
+
+
+def job(kind: str, size: int, steps: int = 10**6, fused: bool = False, gate: str = "/nonexistent") -> Job:
+    """`size` is a table's MiB, or else the number of layers."""
+
+    def wide() -> nn.Module:
+        while Path(gate).exists():
+            Path(f"{gate}.waiting").touch()
+            time.sleep(0.01)
+        layer = nn.Linear(WIDTH, WIDTH)
+        layer.weight.requires_grad_(kind == "wide")
+        return layer
+
+    table = [partial(Table, size, trained=kind == "table"), partial(nn.Linear, 1024, 1)]
+    data = torch.randn(24, WIDTH, generator=torch.Generator().manual_seed(0))
+    return Job(
+        layers=table if "table" in kind else [Spread if kind == "activations" else wide] * size,
+        dataset=TensorDataset(data, data[:, 0]),
+        loss=lambda output, target: ((output.mean(1) - target).square().sum(), len(target)),
+        optimizer=lambda named: torch.optim.AdamW([parameter for _, parameter in named], fused=fused or None),
+        global_batch=6 if "wide" in kind else 24 if "table" in kind else 8,
+        micro_batch=2,
+        steps=steps,
+    )
