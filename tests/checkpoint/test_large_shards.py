@@ -15,6 +15,9 @@ import pytest
 import safetensors.torch
 import torch
 
+from tests.checkpoint.test_store import s3 as s3
+from tests.checkpoint.test_store import server as server
+from tests.checkpoint.test_store import store as store
 from tests.support.harness import PATIENCE
 from tests.worker.test_memory import write_all
 from unbroken.checkpoint.catalog import check_shard
@@ -26,11 +29,6 @@ from unbroken.device.host import tensor_digest
 from unbroken.errors import Damaged
 
 MIB, NAME = 1 << 20, "0.weight"
-
-
-@pytest.fixture(params=["tmp_path", "s3"], ids=["directory", "s3"])
-def store(request: pytest.FixtureRequest) -> Store:
-    return open_store(str(request.getfixturevalue(request.param)), make=True)
 
 
 def table() -> torch.Tensor:

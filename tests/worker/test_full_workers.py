@@ -1,19 +1,136 @@
 """Workers that have just the memory that `plan` asks for train, save, load and hand over within it."""
 
+import json
 import os
-import re
+import shutil
 import signal
 import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
 from tests.support.harness import Command, Event, sets, unbroken
 from tests.support.inprocess import path
+from tests.support.servers import EtcdCluster, eventually
 from tests.worker.test_memory import MIB, peak
+from unbroken.agent.etcd_server import etcd_binary
+from unbroken.chaos.network import VirtualNetwork, why_no_cuts
 
-FLAGS = ("--json", "--deadline", 60, "--dashboard", "off")
+LIMITED = ("prlimit", f"--data={1000 * MIB}", "--core=0")
+"""No flag names the memory. 60 frozen layers fill what follows from this limit."""
+
+
+@pytest.fixture
+def directory(tmp_path: Path) -> Iterator[Path]:
+    yield tmp_path / "run"
+    shutil.rmtree(tmp_path / "run", ignore_errors=True)  # It can hold gigabytes.
 
 
 def full(kind: str, size: int, **arguments: object) -> list[object]:
     return [path("full"), *sets(kind=kind, size=size, **arguments)]
+
+
+def start(directory: Path, *words: object, command: str = "run", prefix: tuple[str, ...] = ()) -> Command:
+    flags = ("--dir", directory, "--json", "--deadline", 60, "--save-every", 10**9, "--stop-timeout", 200)
+    return Command(command, *flags, *words, prefix=prefix, env={"UNBROKEN_TOKEN": "the secret of a test"})
+
+
+def just_enough(*words: object) -> int:
+    """One percent more than the figure of `plan`, which varies a little."""
+    stages = json.loads(unbroken("plan", *words, "--memory", "16GiB", "--json").output)["stages"]
+    return int(1.01 * max(stage["memory"] for stage in stages))
+
+
+def trains_on(run: Command, workers: int, since: int = 0) -> Event:
+    layout = run.wait_for("layout", lambda event: len(event["workers"]) == workers, since)
+    run.wait_for("step", since=run.events.index(layout))
+    return layout
+
+
+@pytest.mark.parametrize(
+    ("kind", "size", "layout"),
+    [
+        ("wide", 30, ("--workers", 3, "--max-stages", 1)),
+        ("table", 128, ("--workers", 1)),
+        ("activations", 2, ("--workers", 2, "--stages", 2, "--schedule", "1f1b")),
+    ],
+    ids=["holes in the heap", "an optimizer's temporaries", "tensors between stages"],
+)
+def test_training_keeps_to_the_plan(directory: Path, kind: str, size: int, layout: tuple[object, ...]) -> None:
+    memory = just_enough(*(job := full(kind, size)), *layout)
+    with start(directory, *job, *layout, "--memory", f"{memory >> 20}MiB") as run:
+        run.wait_for("step", lambda event: event["step"] == 3)
+        assert max(map(peak, run.all("layout")[-1]["workers"])) <= memory
+
+
+def test_a_tensor_that_fills_its_workers_is_saved_restored_and_passed_on(directory: Path) -> None:
+    memory = just_enough(*(job := full("frozen table", 256))) + 16 * MIB  # Otherwise the margin is within the noise.
+    flags = ("--workers", 2, "--max-stages", 1, "--memory", f"{memory >> 20}MiB", "--save-every", 2)
+    for resumed in (False, True):
+        with start(directory, *job, *flags) as run:
+            workers = trains_on(run, 2)["workers"]
+            run.wait_for("saved")
+            assert max(map(peak, workers)) <= memory and not run.all("evicted")
+            assert (run.wait_for("started")["from_step"] > 0) == resumed
+
+
+def test_a_worker_that_is_full_of_frozen_layers_rejoins_at_its_first_try(directory: Path) -> None:
+    with start(directory, *full("frozen wide", 60), "--workers", 2, "--max-stages", 1, prefix=LIMITED) as run:
+        os.kill(trains_on(run, 2)["workers"][0]["pid"], signal.SIGKILL)
+        trains_on(run, 2, since=run.events.index(run.wait_for("evicted")))
+        assert len(run.all("evicted")) == 1 and not run.all("restored")
+
+
+def test_a_host_that_is_full_of_frozen_layers_hands_them_over(directory: Path, tmp_path: Path) -> None:
+    with EtcdCluster(tmp_path / "etcd", 1) as etcd, ExitStack() as hosts:
+        words = (*full("frozen wide", 60), "--workers", 1, "--etcd", etcd.endpoints)
+        first = hosts.enter_context(start(directory, *words, command="join", prefix=LIMITED))
+        first.wait_for("step")
+        second = hosts.enter_context(start(directory, *words, command="join", prefix=LIMITED))
+        second.wait_for("step")
+        first.process.send_signal(signal.SIGTERM)
+        reached = first.wait(143).all("step")[-1]["step"]
+        second.wait_for("step", lambda event: event["step"] > reached + 1)
+        assert not second.all("restored")
+
+
+def test_the_coordinator_may_die_while_full_workers_trade_layers(directory: Path, tmp_path: Path) -> None:
+    job = full("wide", 24, fused=True, gate=str(gate := tmp_path / "gate"))
+    memory = just_enough(*job, "--workers", 3, "--stages", 3) + 20 * MIB
+    with start(directory, *job, "--workers", 4, "--memory", f"{memory >> 20}MiB", "--max-restarts", 0) as run:
+        layout = trains_on(run, 4)
+        gate.touch()
+        os.kill(layout["workers"][0]["pid"], signal.SIGTERM)
+        eventually(gate.with_suffix(".waiting").exists, "layers to change hands")
+        os.kill(layout["coordinator"]["pid"], signal.SIGKILL)
+        terms = directory / "history"
+        eventually(lambda: len({file.name.partition("-")[0] for file in terms.iterdir()}) > 1, "a successor")
+        gate.unlink()
+        workers = trains_on(run, 3)["workers"]
+        assert not run.all("restored") and max(map(peak, workers)) <= memory
+
+
+def test_one_worker_gives_its_state_to_many_over_a_slow_link(directory: Path, tmp_path: Path) -> None:
+    """The link takes 11 s for all copies. Each newcomer must hear something every 3 s meanwhile."""
+    if reason := why_no_cuts() or (not shutil.which("tc") and "tc is not installed"):
+        pytest.skip(reason)
+    with VirtualNetwork(2) as network, ExitStack() as stack:
+        shaping = "tc qdisc add dev eth0 root tbf rate 100mbit burst 64kb latency 100ms"
+        subprocess.run([*network.prefix(1), *shaping.split()], check=True)
+        urls = [f"--{kind}-client-urls=http://{network.address(0)}:2379" for kind in ("listen", "advertise")]
+        command = [*network.prefix(0), etcd_binary(), f"--data-dir={tmp_path / 'etcd'}", *urls]
+        stack.callback(stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)).kill)
+
+        def join(host: int, workers: int) -> Command:
+            flags = ("--etcd", f"{network.address(0)}:2379", "--workers", workers, "--max-stages", 1, "--deadline", 5)
+            words, prefix = (*full("frozen table", 8), *flags, "--memory", "1GiB"), tuple(network.prefix(host))
+            return stack.enter_context(start(directory, *words, command="join", prefix=prefix))
+
+        (leader := join(0, 0)).wait_for("started")
+        join(1, 1)
+        (giver,) = trains_on(leader, 1)["workers"]
+        join(0, 16)
+        leader.wait_for("layout", lambda event: len(event["workers"]) > 8)
+        assert not [e for e in leader.all("evicted") if e["worker"] == giver["id"] and "cut off" in e["reason"]]

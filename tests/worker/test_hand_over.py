@@ -10,6 +10,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 import torch
@@ -228,6 +229,6 @@ def test_the_run_waits_for_a_silent_worker_that_may_have_the_only_copy(memory: i
         for worker, names in held.items()
     }
     command = m.Assign(m.SequenceNumber(1, 1), m.RecentHistory(), new, {}, 1, {}, moves(old, new))
-    parts: Any = SimpleNamespace(profile=PROFILE, deadline=5, generation=1, live=live, decisions={}, usable=list)
+    parts = Mock(profile=PROFILE, deadline=5, generation=1, live=live, decisions={}, usable=list)
     current: Any = SimpleNamespace(command=command, members=set(held))
     assert Recovery(parts, parts, parts, parts, parts).can_do_without({"c"}, current, 1) == goes_on
