@@ -41,4 +41,4 @@ The preflight used to allow 150 s for all of a layer's passes together. It now a
 - The coordinator looked for stalled workers a hundred times a deadline, which seemed enough. With `--deadline 3600 --call-timeout 4`
   that is every 36 s, and the new test failed. The coordinator now looks at least about every 0.1 s.
 - The Llama run had two needless changes of layout, each just after a checkpoint began. The likely cause is `safetensors.torch.save`, which held the GIL
-  for 0.7 s on a tensor of 1 GiB, so that the worker was briefly silent and suspected. Nobody was evicted, but a far larger tensor could outlast the deadline. That is still open.
+  for 0.7 s on a tensor of 1 GiB, so that the worker was briefly silent and suspected. Nobody was evicted, but a far larger tensor could outlast the deadline. That is [fixed now](bugs/large-tensor-evicts-its-writer.md).

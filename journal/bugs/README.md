@@ -22,10 +22,13 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [A manifest that arrived after its checkpoint was pruned took the place of the old checkpoint](late-manifest-displaces-the-safe-save.md) | fixed |
 | [A new coordinator finished the run on a manifest that was never synced](unsynced-manifest-is-trusted.md) | fixed |
 | [A paused run that held every layer was stopped without a checkpoint](stop-in-a-pause-saves-nothing.md) | fixed |
+| [A quiesce while full workers traded layers sent the run back to its checkpoint, though no worker had died](quiesce-in-a-move-loses-the-state.md) | fixed |
 | [A resume believed a listing that lacked the newest checkpoint](short-listing-restores-an-older-save.md) | fixed |
 | [A run from before commit eed2d49 was refused by later versions](runs-of-early-commits.md) | fixed |
 | [A spot check that failed late left no checkpoint to go back to, or named one that was in doubt](late-finding-has-no-checkpoint.md) | fixed |
 | [A stop saved nothing if the step under way outlasted --stop-timeout](stop-in-a-long-step-saves-nothing.md) | fixed |
+| [A worker that gave its state to many newcomers over a slow link was evicted as cut off](giver-of-state-evicted-as-cut-off.md) | fixed |
+| [A worker that received frozen layers held them twice, and ran out of memory](frozen-layers-held-twice.md) | fixed |
 | [A write to S3 that arrived late took steps out of the history](late-s3-write-shortens-the-history.md) | fixed |
 | [After `add_param_group`, no checkpoint could be loaded](added-group-cannot-be-resumed.md) | fixed |
 | [After a loss of power, a host whose mount was late began a second run on its own disk](late-mount-begins-a-second-run.md) | fixed |
@@ -143,6 +146,7 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [One preemption in the preflight made every worker of a host crash](preemption-in-the-preflight.md) | fixed |
 | [One worker that reaches no peer gets each healthy one evicted in its place](unreachable-worker-bars-the-healthy.md) | fixed |
 | [Replicas were evicted as corrupt if the optimizer's groups were made from sets](groups-from-sets-look-corrupt.md) | fixed |
+| [Saving one large tensor got its healthy worker evicted, again and again](large-tensor-evicts-its-writer.md) | fixed |
 | [Some bad input gave a traceback and status 1, or a run that only paused](bad-input-gives-a-traceback.md) | fixed |
 
 ## Broken promise
@@ -188,3 +192,4 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [The export of a model with `checkpoint_wrapper` did not load into that model](export-of-wrapped-layers.md) | fixed |
 | [While the only worker of another machine was left out, the same layout was made again at every step](idle-worker-halts-every-step.md) | fixed |
 | [With --exchange torch, a worker's port stayed open for a moment after its link was in use](port-sealed-after-its-link-was-in-use.md) | fixed |
+| [With no fault, a worker used more memory than `plan` said, and than `--memory` allowed](worker-exceeds-the-plan.md) | fixed |
