@@ -114,11 +114,11 @@ class Costs:
     def loading_memory(self, held: Iterable[str], missing: Collection[str]) -> int:
         """The peak memory of a worker that keeps the `held` layer states while it receives the `missing` ones.
 
-        They come one at a time, and building or loading one may take as much again.
+        It allows for two copies of one layer state, and for builders' temporaries that the heap keeps.
         """
         size = self._profile.state_bytes
         largest = max((size([name]) for name in missing), default=0)
-        return self._footprint + _BUFFER_BYTES + size(held) + size(missing) + largest
+        return self._footprint + _BUFFER_BYTES + size(held) + 3 * size(missing) // 2 + 2 * largest
 
     def must_free(self, layout: Layout, worker: str, sent: Collection[str], memory: int) -> bool:
         """Whether a worker lacks the room for its place in a new layout beside the layer states that it has `sent`."""
