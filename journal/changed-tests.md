@@ -864,3 +864,9 @@ With one generator, a script in `test_known_issues.py` missed its own preconditi
 | The trap "giving-in-a-quiesce" is on `HandOver._send_pieces` | To be checked. `LayoutLoader._send` is gone. It still fires in a sender of a new layout, before its first piece. |
 | `send_snapshot` has lost its argument `copy`, and the simulation's stand-ins have three more methods | To be checked. No assertion changed. |
 | The six scripts of large state are now `test_full_workers.py`, `test_hand_over.py` and `test_large_shards.py` | To be checked. The tensor of 2 GiB with `--deadline 1` would fail on a busy machine, so one test measures how long another thread is kept from running, and another saves and restores 256 MiB in a real run. |
+
+## The scripts of the hosts that do not fit
+
+Seven scripts gave way to `tests/agent/test_newcomers.py` and `tests/simulation/relayed/test_newcomers.py`. The two with a firewall are now simulated, with the real agent's
+connections and client. `newcomer_unseats_a_living_coordinator.py` could not pass once the newcomer joins at once, as it says that it should: it then waited for one more layout.
+Its replacement asserts the same three things. `test_a_host_that_cannot_take_part_is_told_so_even_if_it_has_another_version` moved, lost its mark, and now also reads the refusal.

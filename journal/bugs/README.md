@@ -124,14 +124,20 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | bug | status |
 |---|---|
 | [A bad host still ends the run if nothing shows which host it is](bad-host-that-cannot-be-singled-out.md) | **open** |
-| [A host of another version is not refused](host-of-another-version-waits-in-silence.md) | **open** |
+| [A host from before the salted keys is not told why it cannot join](older-host-is-not-told.md) | **open** |
 | [Checkpoints stop while etcd is away and the coordinator's host lacks the store](no-checkpoints-without-etcd-and-the-coordinators-store.md) | **open** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
 | [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
 | [A deposed coordinator overwrote the status, even after the run had finished](deposed-coordinator-overwrites-the-status.md) | fixed |
+| [A firewall that rejects connections caused two elections a second](rejecting-firewall-makes-elections-endless.md) | fixed |
+| [A host of another version was not refused](host-of-another-version-waits-in-silence.md) | fixed |
 | [A host that woke after --from-save made the run fail with "the checkpoint is damaged"](old-host-fails-the-run-after-from-save.md) | fixed |
 | [A job that mapped one of its functions over spawned processes hung every command](spawned-pool-hangs.md) | fixed |
 | [A job that terminated a process of its own hung the start, or dismissed its worker](job-cannot-terminate-its-processes.md) | fixed |
+| [A malformed `--advertise` crashed the other hosts, and an interface in `--bind` hung in silence](bad-address-crashes-every-host.md) | fixed |
+| [A new host replaced a live coordinator whose lease had lapsed](newcomer-unseats-a-living-coordinator.md) | fixed |
+| [A new host that nobody could reach won an election and kept the leadership](unreachable-newcomer-keeps-the-leadership.md) | fixed |
+| [A new host with other flags won an election, and all other hosts exited without a checkpoint](newcomer-with-other-flags-ends-the-run.md) | fixed |
 | [A parameter with a `grad_dtype` of its own crashed the preflight](grad-dtype-crashes.md) | fixed |
 | [A restarted host could not rejoin once the checkpoint of its --from-save had been pruned](from-save-locks-a-restarted-host-out.md) | fixed |
 | [A run never ends if only workers that were left out as slow can write its last checkpoint](slow-worker-is-not-called-in-to-write.md) | fixed |

@@ -1,13 +1,13 @@
-# A host of another version is not refused
+# A host of another version was not refused
 
-Severity: crash or hang. Status: open.
+Severity: crash or hang. Status: fixed.
 
-**How it showed.** In a run that fae5830 began, a host of fae5830 beside one of today printed `started`, and then nothing, whichever of them came second. The first trained on. Between fae5830 and 31758e7, the older worker crashed the newer.
+**How it showed.** In a run that fae5830 began, a host of fae5830 beside a later one printed `started`, and then nothing, whichever of them came second. Between fae5830 and 31758e7, the older worker crashed the newer.
 
-**Cause.** Nothing compares the versions of the messages. The heartbeat has been renamed since fae5830, and a message that does not decode is dropped.
+**Cause.** Nothing compared the versions of the messages. The heartbeat has been renamed since fae5830, and a message that does not decode was dropped.
 
-**Fix.** None was attempted. The coordinator's claim could name a version of the protocol.
+**Fix.** The number `PROTOCOL` is among the flags that all hosts must share, so a host of this version is refused beside an older run [as for any other flag](newcomer-with-other-flags-ends-the-run.md). A coordinator answers any version's heartbeat, and the hosts replace an older one that wins an election. [A host from before the salted keys](older-host-is-not-told.md) cannot hear that answer.
 
-**Test.** `tests/coordinator/test_known_issues.py::test_a_host_that_cannot_take_part_is_told_so_even_if_it_has_another_version` is expected to fail.
+**Test.** `tests/agent/test_newcomers.py::test_a_host_that_cannot_take_part_is_told_so_even_if_it_has_another_version` and `tests/agent/test_newcomers.py::test_a_run_that_shows_life_after_a_while_refuses_other_flags`. Real hosts of fae5830 and af57592 were tried by hand, in both orders.
 
-**Cost.** Stop all hosts before you upgrade any.
+**Cost.** To upgrade, stop all hosts first. If they were killed instead, the first `join` waits 10 s.

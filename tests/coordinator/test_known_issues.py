@@ -1,16 +1,11 @@
 """Bugs in the coordinator's parts that are still open. Each has a line in the README's known issues."""
 
-from unittest.mock import MagicMock
-
-import msgspec
 import pytest
 
 from tests.simulation.test_findings import CoordinatorHarness, _state
 from unbroken import events
 from unbroken.agent.election_backoff import backoff
 from unbroken.comm import messages as m
-from unbroken.comm.sockets import encode
-from unbroken.coordinator.dispatcher import Dispatcher
 from unbroken.plan.layout import Chunk, Layout
 
 known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is a known issue.")
@@ -60,14 +55,3 @@ def test_a_large_run_evicts_no_worker_that_its_peers_hear_while_its_first_packet
 def test_a_large_run_elects_within_the_deadline_although_all_its_first_candidates_are_gone() -> None:
     delays = sorted(backoff(1000, host / 1000, True, _DEADLINE).candidacy_delay for host in range(1000))
     assert delays[10] < _DEADLINE
-
-
-@pytest.mark.parametrize("name", ["HostHeartbeat", pytest.param("Watch", marks=known_issue)])
-def test_a_host_that_cannot_take_part_is_told_so_even_if_it_has_another_version(name: str) -> None:
-    """Commit fae5830 called its heartbeat `Watch`. Without an answer, that host waits in silence for ever."""
-    fields = msgspec.to_builtins(m.HostHeartbeat("host", "flags", 9, 1, m.SequenceNumber(0, 0)))
-    listener = MagicMock(receive=lambda _: [(b"route", encode(fields | {"type": name}))])
-    listener.__contains__.return_value = True
-    candidacy = MagicMock(relays=(), hosts=0)
-    Dispatcher(candidacy, CoordinatorHarness().machine, MagicMock(), listener, "address").take_messages(0, 1)
-    assert listener.send.called

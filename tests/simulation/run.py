@@ -19,8 +19,9 @@ from tests.simulation.network import Network
 from tests.simulation.relayed.checks import RelayChecks
 from tests.simulation.relayed.faults import RelayFaultSchedule
 from tests.simulation.relayed.host import RelayedHost
+from tests.simulation.relayed.newcomers import NewcomerSchedule
 from tests.simulation.relayed.sockets import Router
-from tests.simulation.scenario import ENDLESS, EVALUATING, RELAYED, Scenario, scenario_for
+from tests.simulation.scenario import ENDLESS, EVALUATING, NEWCOMERS, RELAYED, Scenario, scenario_for
 from tests.simulation.spot_checks import SpotChecks
 from tests.simulation.store import Storage
 from tests.simulation.user import User
@@ -103,8 +104,13 @@ class RelayedRun(Run):
         return self.settling.settled or bool(self.checks.ending and not any(host.alive for host in self.hosts))
 
 
+class NewcomerRun(RelayedRun):
+    _faults = NewcomerSchedule
+
+
 def simulate(seed: int, verbose: bool = False) -> Result:
-    run, check, detail = (RelayedRun if seed in RELAYED else Run)(seed, verbose), "", ""
+    kind = NewcomerRun if seed in NEWCOMERS else RelayedRun if seed in RELAYED else Run
+    run, check, detail = kind(seed, verbose), "", ""
     try:
         run.play()
     except Violation as violation:

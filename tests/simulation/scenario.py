@@ -120,6 +120,9 @@ DEFECTS = (
     *("raises", "hangs", "crashes", "flips bits", "miscomputes", "missums"),
     *("is cut off from its peers", "loses the store", "hangs on the store"),
 )
+NEWCOMERS = range(45 * 10**9, 46 * 10**9)
+"""Runs in which a host with other flags, or one that nobody can reach, arrives around a failover."""
+_ARRIVALS = ("misfit_in_failover", "unreachable_in_failover")
 EVALUATING = 9 * 10**9
 """From this seed on, the job has a held-out set."""
 VARYING_SPEEDS = range(3005, min(TARGETED), 6)
@@ -165,6 +168,8 @@ def workers_for(seed: int) -> int:
         return 2 if seed % 3 == 0 else draw.choice((2, 3, 4))
     if seed in BAD_HOSTS:
         return draw.choice((5, 5, 6, 7))
+    if seed in NEWCOMERS:
+        return draw.choice((2, 3, 4, 6, 8))
     if seed in DEEP_TWO_WAY:
         return _deep_stages(seed) + draw.choice((0, 0, 1, 1, 2, 4))
     if seed % 10_000 == 9_999:
@@ -181,6 +186,8 @@ def scenario_for(seed: int, draw: random.Random) -> Scenario:
         return _with_findings(seed, scenario, draw)
     if seed in BAD_HOSTS:
         return _with_a_bad_host(DEFECTS[seed % len(DEFECTS)], scenario, draw)
+    if seed in NEWCOMERS:
+        return _with_newcomers(seed, scenario, draw)
     if seed in TWO_WAY:
         scenario = _with_varying_speeds(scenario, draw) if seed % 2 and sum(scenario.hosts) < 100 else scenario
         return replace(
@@ -235,6 +242,26 @@ def _with_a_bad_host(defect: str, steady: Scenario, draw: random.Random) -> Scen
         faults=draw.randint(1, 5),
         permanent=False,
         defect=defect,
+    )
+
+
+def _with_newcomers(seed: int, steady: Scenario, draw: random.Random) -> Scenario:
+    """Half of the runs have one arrival and nothing else. Mostly a newcomer could train alone, and so is not paused."""
+    workers, shape = sum(steady.hosts), steady.shape
+    work = shape.micro_batches * sum(layer.seconds for layer in shape.profile(1).layers)
+    several = (*_ARRIVALS, *_ARRIVALS, "misfit", "unreachable", "kill_coordinator", "freeze_coordinator", "empty_etcd")
+    return replace(
+        steady,
+        layout_config=LayoutConfig(draw.choice((1, 1, 1, 2)), None, "auto"),
+        cadence=Cadence(draw.choice((3, 50))),
+        steps=30,
+        memory=1 << 30,
+        time_scale=min(workers, shape.micro_batches) / work,
+        shortest_sleep=0.5,
+        kinds=(_ARRIVALS[seed // 2 % 2],) if seed % 2 else several,
+        faults=1 if seed % 2 else draw.randint(2, 5),
+        permanent=False,
+        fan_in=draw.choice((2, FAN_IN)),
     )
 
 

@@ -2,6 +2,7 @@
 
 A coordinator's *claim* is its entry in etcd. A host that hears nothing marks the claim as *doubted*, and a live
 coordinator clears the mark. A coordinator marks its own claim as *weak* if it is paused or has lost most workers.
+standing.py says when a host replaces a live coordinator whose claim is not weak.
 """
 
 import random
@@ -17,6 +18,7 @@ import zmq
 from unbroken.agent.connections import AgentConnections
 from unbroken.agent.election_backoff import ElectionBackoff, backoff
 from unbroken.agent.fork_client import CandidateRole, Child, ForkClient
+from unbroken.agent.standing import Standing
 from unbroken.agent.startup_checks import refuses_connections
 from unbroken.comm import messages as m
 from unbroken.comm import timings
@@ -24,17 +26,20 @@ from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.system import REAL_SYSTEM, Inbox
 from unbroken.coordinator.election import Candidacy, Claim, Election, Leadership
 from unbroken.errors import Refused, WentBack
-from unbroken.events import Event
+from unbroken.events import Event, LaidOut, Paused, workers_of
 
 # As multiples of the deadline.
 _WEAK_DOUBT_LIMIT = 0.7
 """After this much silence a weak claim is not doubted, since the coming challenge needs the entry unchanged."""
+_EARLY_CHALLENGE = 0.8
 _LOCAL_SILENCE_LIMIT = 0.6  # After this much silence, a coordinator on this same host is replaced.
 _BACKOFF_RESET = 12  # After this long without challenging a live coordinator, the challenge backoff resets.
+_UNREACHED = 3  # By now a coordinator that has never answered would have been replaced, if it were dead.
 
 _KEEPALIVE_SECONDS = 20
 """Between idle polls of etcd in a large run. On some networks, a path that is idle for 30 s takes seconds to reopen."""
 _CANDIDATE_INTERVAL = 0.5  # Seconds between two candidates of one host, which gives the first time to win.
+_INCUMBENT_SECONDS = 5.0  # At most so long, a starting host waits for a coordinator that has no claim.
 
 
 class CoordinatorClient:
@@ -57,10 +62,17 @@ class CoordinatorClient:
         self._candidacy = candidacy
         self._deadline = candidacy.settings.deadline
         self._connected_to = ""  # The address that last answered, until its connection closes.
+        self._answered = ""  # The same, but also after that.
+        self._incumbent = ""  # The address of a coordinator that may be alive without a claim.
+        self._misfit = ""  # The address of the last coordinator whose claim had other flags than this host.
+        self._refused_by = ""  # The same, once that coordinator has refused this host.
+        self._has_warned = False
+        self.standing = Standing()
         self._now = self._heard = self._lost_at = 0.0
         self._stand_at = self._challenge_at = 0.0
         """The earliest times at which this host may stand again: at all, and against a live but weak coordinator."""
         self._challenge_backoff = 0.0
+        self._challenged = 0  # The generation of the last claim that this host has set out to replace.
         self._doubted_revision, self._doubted_since = 0, 0.0
         self._lost = threading.Event()
         self._lost.set()
@@ -94,10 +106,18 @@ class CoordinatorClient:
         events = [event for address, message in connections.receive(now) for event in self._take(address, message)]
         if dropped := connections.dropped():
             self._connected_to = ""
+        for event in events:
+            if isinstance(event, LaidOut | Paused):
+                self.standing = Standing(self.seen.generation, workers_of(event))
         if connections.is_lost(now, dropped or self.silence > self._doubt_timeout) and not self._lost.is_set():
             self._lost_at = now
             self._lost.set()
         return events
+
+    def try_first(self, address: str) -> None:
+        """For a host that starts. A live coordinator's claim can lapse, and its own hosts would not notice that."""
+        if not self._refuses(address):
+            self._incumbent = address
 
     def mark_run_started(self) -> None:
         self._candidacy = msgspec.structs.replace(self._candidacy, started=None)
@@ -105,12 +125,18 @@ class CoordinatorClient:
     def _take(self, address: str, message: m.EventBatch | m.Refusal) -> tuple[Event, ...]:
         """Returns a batch's unseen events. A batch that does not follow on from the last one is ignored."""
         if isinstance(message, m.Refusal):
-            raise Refused(message.message)
+            if address != self._misfit or not self.standing.workers:
+                raise Refused(message.message)
+            self._refused_by = address  # The claim will show which of the two has the run's flags.
+            return ()
         if not self._is_on_this_timeline(message.after.generation):
             return ()
         if not self.connections.answered(address, message, self._now):
             return ()
-        self._heard, self._connected_to = self._now, address
+        self._heard, self._incumbent = self._now, ""
+        self._connected_to = address
+        if address == self.connections.coordinator:
+            self._answered = address
         self._record_hosts(message.hosts)
         self._lost.clear()
         if message.after != self.seen and not message.catching_up:
@@ -181,9 +207,14 @@ class CoordinatorClient:
         return self._backoff_elapsed and (self._has_died(leadership) or self._stays_in_doubt(leadership))
 
     def _has_died(self, leadership: Leadership) -> bool:
-        """Whether the coordinator's port refuses connections. An open connection spares this possibly slow probe."""
-        claim = leadership.claim
-        return claim is not None and claim.address != self._connected_to and self._refuses(claim.address)
+        """Whether the coordinator's port refuses connections. An open connection spares this possibly slow probe.
+
+        A firewall refuses them too. So this counts only for a port that has answered, or that is on this machine.
+        """
+        if (claim := leadership.claim) is None or claim.address == self._connected_to:
+            return False
+        is_local = claim.address.rpartition(":")[0] == self._candidacy.settings.advertise
+        return (is_local or claim.address == self._answered) and self._refuses(claim.address)
 
     def _refuses(self, address: str) -> bool:
         """A method, so that the simulation can answer it without a network."""
@@ -194,7 +225,7 @@ class CoordinatorClient:
         claim = leadership.claim
         if claim is None or claim.address != self.connections.coordinator or self.silence < self._doubt_timeout:
             return False
-        if claim.weak and not claim.doubted and self.silence > _WEAK_DOUBT_LIMIT * self._deadline:
+        if self._may_challenge(claim) and not claim.doubted and self.silence > _WEAK_DOUBT_LIMIT * self._deadline:
             return False
         if not claim.doubted:
             self._election.doubt(claim, leadership.revision)
@@ -204,6 +235,16 @@ class CoordinatorClient:
             self._doubted_since = self._now
         return self._now - self._doubted_since > self._doubt_timeout
 
+    def _may_challenge(self, claim: Claim) -> bool:
+        if claim.flags != self._candidacy.flags:
+            return self.standing.outranks_misfit(claim)
+        brings_nothing = not (self.standing.workers or self._candidacy.settings.workers)
+        return (claim.weak and not (brings_nothing and claim.workers)) or self.standing.outranks(claim)
+
+    def _patience_with(self, claim: Claim) -> float:
+        """Seconds of silence before a challenge."""
+        return self._deadline * (_EARLY_CHALLENGE if self.standing.goes_first(claim) else 1)
+
     def _consider(self, leadership: Leadership, dead: bool) -> None:
         """Connects to the coordinator that etcd names, or stands for election against it."""
         if not self._lost.is_set():
@@ -211,8 +252,12 @@ class CoordinatorClient:
         claim = leadership.claim
         if claim is not None and not self._is_on_this_timeline(claim.generation):
             return self._stand(leadership.revision)
+        if claim is None and self._incumbent and self.silence < min(self._deadline, _INCUMBENT_SECONDS):
+            return self._connect(self._incumbent)
         if claim is not None:
             self._record_term(claim)
+            self._incumbent = ""
+            self._misfit = "" if claim.flags == self._candidacy.flags else claim.address
             if not self.connections.route:
                 self._record_hosts(claim.hosts)
             if not dead and claim.address != self.connections.coordinator:
@@ -220,14 +265,31 @@ class CoordinatorClient:
         frozen = self.connections.coordinating and self.silence > _LOCAL_SILENCE_LIMIT * self._deadline
         if claim is None or dead or frozen:
             self._stand(leadership.revision)
-        elif claim.weak and self.silence > self._deadline and self._now >= self._challenge_at:
-            # Back off, or two hosts that cannot reach each other would keep taking the leadership from each other.
+        elif not self._may_challenge(claim):
+            self._give_way(claim)
+        elif claim.address == self._refused_by or self.silence > self._patience_with(claim):
+            self._challenge(claim, leadership.revision)
+        return None
+
+    def _challenge(self, claim: Claim, revision: int) -> None:
+        """Backs off, or two hosts that cannot reach each other would keep taking the leadership from each other."""
+        if claim.generation != self._challenged and self._now >= self._challenge_at:
             reset = self._now - self._challenge_at > _BACKOFF_RESET * self._deadline
             doubled = 0.0 if reset else 2 * self._challenge_backoff
             self._challenge_backoff = min(max(doubled, self._deadline), 4 * self._deadline)
-            self._challenge_at = self._now + self._challenge_backoff
-            self._stand(leadership.revision)
-        return None
+            self._challenged, self._challenge_at = claim.generation, self._now + self._challenge_backoff
+        if claim.generation == self._challenged:  # An attempt fails if another host's doubt changes the entry.
+            self._stand(revision)
+
+    def _give_way(self, claim: Claim) -> None:
+        """The coordinator keeps its place. This host exits if it has other flags, and otherwise waits for an answer."""
+        is_unreached = self.silence > _UNREACHED * self._deadline and not claim.doubted
+        if claim.address == self._misfit and claim.workers is not None:
+            if is_unreached or claim.address == self._refused_by:  # One of an older version may not answer at all.
+                raise Refused(claim.flags.refusal_of(self._candidacy.flags))
+        elif is_unreached and not self.connections.route and not self._has_warned:
+            self._has_warned = True
+            self._warn(f"This host cannot reach the coordinator at {claim.address}. Check the firewall and the routes.")
 
     def _stand(self, revision: int) -> None:
         """Starts a candidate process, which tries to replace the etcd entry at `revision`."""
@@ -240,6 +302,7 @@ class CoordinatorClient:
             vacancy=self.silence,
             relays=self.connections.relays,
             made=time.monotonic(),
+            was_member=self.standing.workers > 0,
         )
         self.candidates.append(self._fork_client.start(CandidateRole(candidacy)))
 
@@ -261,5 +324,7 @@ class CoordinatorClient:
 
     def _connect(self, address: str) -> None:
         if address != self.connections.coordinator:
-            self.connections.connect(address)
+            with suppress(zmq.ZMQError):  # An older version may advertise anything. It then counts as unreachable.
+                self.connections.connect(address)
             self._connected_to, self._heard, self._lost_at = "", self._now, self._now
+            self._refused_by = ""

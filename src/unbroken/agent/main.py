@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from unbroken import events
 from unbroken.agent import going_back
 from unbroken.agent import startup_checks as checks
+from unbroken.agent.addresses import check_addresses, with_addresses
 from unbroken.agent.connections import AgentConnections
 from unbroken.agent.coordinator_client import CoordinatorClient
 from unbroken.agent.etcd_server import EtcdServer
@@ -44,6 +45,7 @@ from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.etcd import Etcd, EtcdAway
 from unbroken.comm.messages import Finding, first_term, term_of
 from unbroken.comm.settings import Credentials, Settings
+from unbroken.comm.shared_flags import shared_flags
 from unbroken.comm.sockets import Keys, Network
 from unbroken.comm.system import set_urgent
 from unbroken.coordinator.binding import Binding
@@ -68,7 +70,7 @@ def run_agent(
     """Returns the exit status. With no `settings.etcd` this is `run`, which starts its own etcd on loopback."""
     signals, local = StopSignals(settings.stop_timeout), not settings.etcd
     with ExitStack() as stack:
-        settings = replace(settings, folder=_socket_folder(stack))
+        settings = replace(check_addresses(settings), folder=_socket_folder(stack))
         adopt_orphans()
         allow_many_descriptors()
         fork_client = fork_client_type(settings.job.arithmetic)
@@ -124,11 +126,14 @@ def run_agent(
         keys = Keys(token, run.id)
         election, binding = Election(etcd, run.id, keys), Binding(etcd, run.id, keys)
         finish = FinishWatcher(store, settings, preflight.profile.steps)
-        bind = partial(checks.bind, store, binding, settings)
+        bind, status = partial(checks.bind, store, binding, settings), partial(checks.last_status, store, settings)
+        flags = shared_flags(settings, preflight.profile.steps)
+        same_flags = partial(checks.refuse_other_flags, flags, election, status, feed.warn)
         if local:
             binding.renew(salt := checks.own_salt(settings))
         else:
             retry(lambda: finish.run_unless_finished(lambda: checks.refuse_wrong_token(election, settings.deadline)))
+            retry(lambda: finish.run_unless_finished(same_flags))
             salt = retry(lambda: finish.run_unless_finished(bind)) or ""
             retry(lambda: finish.run_unless_finished(deliver_findings))
             register = partial(checks.register, store, registration, Registered(run.id, provisional=is_new), settings)
@@ -137,12 +142,13 @@ def run_agent(
                 retry(lambda: _announce(started, flag, store, feed))
                 feed.put(finish.event)
                 return 0
-            settings = retry(lambda: _with_addresses(settings))
+            settings = retry(lambda: with_addresses(settings))
         checks.check_ports(settings)
         set_urgent(True)
         credentials = Credentials(run.id, token, salt)
         network = Network(Keys(token, run.id, salt), settings)
         network.listen(zmq.PULL)[0].close()  # Refuses a bad --bind once, rather than in each worker.
+        may_stand = local or retry(lambda: checks.can_coordinate(network, election, unchecked.append))
         # Only a host that has passed every check may take the run back.
         go_back = partial(going_back.go_back, store, started, settings.timeline)
         start = None if settings.from_save is None else retry(go_back)
@@ -155,11 +161,15 @@ def run_agent(
         _warn_of_risks(settings, etcd, feed, local)
         term = retry(lambda: _highest_term(store, timeline))
         candidacy = _candidacy(settings, credentials, preflight.profile, term, started, local)
-        candidacy = replace(candidacy, timeline=timeline)
+        last = None if local else retry(status)
+        candidacy = replace(candidacy, timeline=timeline, stopped=last.generation if last and not last.live else 0)
         workers = WorkerProcesses(settings, fork_client, partial(WorkerRole, settings, credentials, preflight))
         start_relay = partial(RelayProcess, fork_client, RelayRole(settings, credentials))
         connections = AgentConnections(workers.name, random.random(), network, settings, feed.warn, start_relay)
         client = CoordinatorClient(connections, election, fork_client, candidacy, feed.warn)
+        client.may_stand = may_stand
+        if last and last.live:
+            client.try_first(last.coordinator)
         checkers = CheckDispatcher(partial(fork_client.start, checker), connections.poller, settings, feed.warn)
         finish = FinishWatcher(store, settings, preflight.profile.steps)
         if not local:
@@ -236,7 +246,7 @@ def _highest_term(store: Store, timeline: int) -> int:
 def _candidacy(
     settings: Settings, credentials: Credentials, profile: JobProfile, term: int, started: events.Started, local: bool
 ) -> Candidacy:
-    common = f"{settings.deadline} {settings.exchange}"  # The coordinator refuses a host that differs in these.
+    common = shared_flags(settings, profile.steps).job
     settle = 0 if local else _SETTLE_SECONDS
     return Candidacy(
         settings, credentials, profile, common, revision=0, term=term, started=started, settle=settle, owns_etcd=local
@@ -257,14 +267,6 @@ def _as_the_run_began(
 
     file, preflight = with_early_revision(settings.job, preflight, bits, again)
     return replace(settings, job=file), preflight
-
-
-def _with_addresses(settings: Settings) -> Settings:
-    """Fills in whichever of --bind and --advertise was left out."""
-    if settings.advertise:
-        return replace(settings, bind=settings.bind or "0.0.0.0")
-    address = settings.bind if settings.bind not in ("", "0.0.0.0") else checks.find_address(settings.etcd)
-    return replace(settings, bind=settings.bind or address, advertise=address)
 
 
 def _warn_of_risks(settings: Settings, etcd: Etcd, feed: EventFeed, local: bool) -> None:

@@ -2,7 +2,6 @@
 
 import errno
 import fcntl
-import ipaddress
 import os
 import resource
 import socket
@@ -15,6 +14,7 @@ from typing import TypeVar
 import msgspec
 import psutil
 
+from unbroken.agent.addresses import Unreachable, describe_unreachable
 from unbroken.agent.fork_client import Answer, DataCheckRole, DataFinding, ForkClient, PreflightRole
 from unbroken.checkpoint.catalog import has_reached, last_confirmed, saved_steps
 from unbroken.checkpoint.notes import Notes
@@ -23,11 +23,12 @@ from unbroken.checkpoint.records.run import Status, open_registered, read_run, r
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.etcd import Etcd, EtcdAway, EtcdDenies
 from unbroken.comm.settings import Credentials, Settings
-from unbroken.comm.sockets import Keys
+from unbroken.comm.shared_flags import SharedFlags
+from unbroken.comm.sockets import Keys, Network
 from unbroken.coordinator.binding import Binding, ClusterNotes
 from unbroken.coordinator.election import Election, is_coordinated, lease_seconds
 from unbroken.coordinator.registration import Registered, Registration
-from unbroken.errors import Damaged, Refused, UnbrokenError
+from unbroken.errors import Damaged, Refused
 from unbroken.numerics.digests import digest
 from unbroken.preflight.fingerprint import PreflightResult
 
@@ -36,6 +37,7 @@ T = TypeVar("T")
 _STARTUP_DEADLINES = 12  # How many deadlines a starting agent waits for etcd or the store.
 _STATUS_SECONDS = 3.0  # A live coordinator rewrites its status within this time.
 _EXPIRY_SECONDS = 1.5  # How long etcd may take to remove an entry whose lease has expired.
+_FAILOVER_SECONDS = 10.0  # How long a host with other flags waits for a run that seems live to show that it is.
 
 
 def memory_share(workers: int) -> int:
@@ -86,7 +88,7 @@ def retry_until_available(attempt: Callable[[], T], deadline: float, warn: Calla
     while True:
         try:
             return attempt()
-        except (EtcdAway, StoreError) as error:
+        except (EtcdAway, StoreError, Unreachable) as error:
             if time.monotonic() > end or isinstance(error, EtcdDenies):
                 raise Refused(str(error)) from None
             if not warned:
@@ -250,6 +252,52 @@ def places_for_findings(etcd: Etcd | None, credentials: Credentials, directory: 
     return [own, ClusterNotes(etcd, run, Keys(credentials.token, run))] if etcd else [own]
 
 
+def last_status(store: Store, settings: Settings) -> Status | None:
+    """The status, if this cluster wrote it. A copy of a live run's directory has the original's."""
+    status = read_status(store)
+    return status if status and _endpoints(status.etcd) & _endpoints(settings.etcd) else None
+
+
+def _endpoints(etcd: str) -> set[str]:
+    return {endpoint.strip() for endpoint in etcd.split(",")}
+
+
+def refuse_other_flags(
+    own: SharedFlags, election: Election, status: Callable[[], Status | None], warn: Callable[[str], None]
+) -> None:
+    """Refuses to start beside a live run with other flags or another version, even while that has no coordinator.
+
+    What a killed run has left in etcd and in the store looks the same, but does not change. This waits to see which.
+    """
+
+    def signs() -> dict[float, str]:
+        """For the claim and the status, if they have other flags: a number that a live run changes, and the refusal."""
+        claim, last = election.look().claim, status()
+        found: dict[float, SharedFlags] = {claim.generation: claim.flags} if claim else {}
+        if last and last.live and not (claim and claim.flags == own):
+            found[last.time] = SharedFlags(last.job, last.steps)
+        return {number: flags.refusal_of(own) for number, flags in found.items() if flags != own}
+
+    def has_ended() -> bool:
+        now = signs()
+        for number in now.keys() - first.keys():
+            raise Refused(now[number])
+        return not now
+
+    if (first := signs()) and not _wait_until(has_ended, _STATUS_SECONDS):
+        warn("The run had other flags or another version, and was not stopped. Waiting to see if it is still live.")
+        _wait_until(has_ended, _FAILOVER_SECONDS - _STATUS_SECONDS)
+
+
+def can_coordinate(network: Network, election: Election, warn: Callable[[str], None]) -> bool:
+    """Whether this host reaches its own address. If not, others may, as through NAT, so it can still join a run."""
+    if problem := describe_unreachable(network):
+        if election.look().claim is None:
+            raise Unreachable(problem)
+        warn(f"{problem} It will leave the elections to other hosts.")
+    return not problem
+
+
 def _wait_until(condition: Callable[[], object], seconds: float) -> bool:
     end = time.monotonic() + seconds
     while not (met := bool(condition())) and time.monotonic() <= end:
@@ -284,22 +332,6 @@ def refuses_connections(address: str) -> bool:
     except (OSError, ValueError, OverflowError) as error:
         return isinstance(error, ConnectionRefusedError)
     return False
-
-
-def find_address(endpoints: str) -> str:
-    """This host's address on its route to etcd, which all hosts reach. It is loopback only if --etcd says so."""
-    found = []
-    for endpoint in endpoints.split(","):
-        with suppress(EtcdAway, UnbrokenError):
-            found.append(Etcd(endpoint).local_address())
-    if not found:
-        raise EtcdAway(f"There is no route to etcd at {endpoints}. Check --etcd.")
-    names = (endpoint.strip().removeprefix("https://") for endpoint in endpoints.split(","))
-    if not all(name.startswith(("127.", "localhost")) for name in names):
-        # Debian resolves a machine's own name to loopback, so the route may use loopback although etcd is public.
-        for interface in psutil.net_if_addrs().values():
-            found += [entry.address for entry in interface if entry.family == socket.AF_INET]
-    return next((address for address in found if not ipaddress.ip_address(address).is_loopback), found[0])
 
 
 def _in_use(directory: str) -> Refused:

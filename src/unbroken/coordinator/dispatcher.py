@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.listener import Listener, RoutingId
+from unbroken.comm.shared_flags import SharedFlags
 from unbroken.coordinator.connections import Connections
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.election import Candidacy
@@ -12,6 +13,7 @@ from unbroken.coordinator.lease import Lease
 from unbroken.coordinator.liveness import Reason
 from unbroken.coordinator.relays import Relays
 from unbroken.coordinator.subscribers import Subscribers
+from unbroken.events import workers_of
 
 CHECK_SECONDS = 1.0
 """Between two calls of `check_connections`."""
@@ -34,6 +36,7 @@ class Dispatcher:
         self._serials: dict[str, int] = {}
         self._last_sent: dict[RoutingId, tuple[m.ToWorker, float]] = {}
         self._heard_at: dict[RoutingId, float] = {}
+        self._predecessor = 0
 
     def take_messages(self, now: float, most: int) -> int:
         """Handles up to `most` waiting messages, and returns their number."""
@@ -60,6 +63,9 @@ class Dispatcher:
         if not self._coordinator.ended:
             self.subscribers.review_relays(self._membership.now)
         self._coordinator.expect(self.subscribers.workers)
+        if self._lease.workers is not None or self._membership.now > self._coordinator.config.deadline:
+            present = self._coordinator.commit.paused or self._coordinator.commit.laid_out
+            self._lease.workers = workers_of(present) if present else len(self._membership.live)
 
     def take_closed(self, now: float, unsure: bool) -> int:
         """Handles closed connections. If a rival coordinator has taken those workers, returns its term, and else 0.
@@ -104,6 +110,8 @@ class Dispatcher:
         coordinator, deadline = self._coordinator, self._coordinator.config.deadline
         if report.stamp and report.stamp.generation != coordinator.config.generation:
             report = replace(report, stamp=None)
+        if self._predecessor < report.seq.generation < coordinator.config.generation:
+            self._lease.predecessor = self._predecessor = report.seq.generation
         coordinator.hear(report)
         unstamped = report.stamp is None or self._membership.now - report.stamp.time > _MAX_STAMP_AGE * deadline
         if unstamped or report.coordinator_silence > _MAX_DEAF * deadline:
@@ -116,14 +124,9 @@ class Dispatcher:
         self._last_sent.pop(route, None)
 
     def _take_heartbeat(self, route: RoutingId, heartbeat: m.HostHeartbeat) -> None:
-        coordinator, steps = self._coordinator, self._candidacy.profile.steps
-        if heartbeat.steps != steps:
-            refusal = m.Refusal(f"steps is {steps} in the live run and {heartbeat.steps} here. Stop it first.")
-            self._connections.send(route, refusal)
-        elif heartbeat.job != self._candidacy.job:
-            refusal = m.Refusal("--deadline or --exchange is not that of the live run. Use the same.")
-            self._connections.send(route, refusal)
-        elif message := self._membership.turned_away.get(heartbeat.host):
+        coordinator, own = self._coordinator, SharedFlags(self._candidacy.job, self._candidacy.profile.steps)
+        misfit = own.refusal_of(SharedFlags(heartbeat.job, heartbeat.steps))
+        if message := misfit or self._membership.turned_away.get(heartbeat.host):
             self._connections.send(route, m.Refusal(message))
         else:
             present = tuple(filter(None, (coordinator.commit.paused or coordinator.commit.laid_out, coordinator.ended)))

@@ -8,6 +8,7 @@ import msgspec
 
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.settings import Credentials, Settings
+from unbroken.comm.shared_flags import SharedFlags
 from unbroken.comm.sockets import Keys
 from unbroken.events import Started
 from unbroken.numerics.digests import digest
@@ -44,6 +45,18 @@ class Candidacy(msgspec.Struct, frozen=True):
     """When the agent created this candidacy, by the machine's monotonic clock."""
     timeline: int = 0
     """The timeline on which the host started. It never takes part in another."""
+    was_member: bool = False
+    """Whether the host has been part of a run with workers, which will need some time to find this candidate."""
+    stopped: int = 0
+    """If the run had been stopped or had ended when the host started, the first generation of its last coordinator."""
+
+    @property
+    def flags(self) -> SharedFlags:
+        return SharedFlags(self.job, self.profile.steps)
+
+    def claim(self, generation: int, address: str) -> "Claim":
+        workers = None if self.was_member else 0
+        return Claim(generation, address, flags=self.flags, workers=workers, stopped=self.stopped)
 
 
 class Claim(msgspec.Struct, frozen=True):
@@ -61,6 +74,13 @@ class Claim(msgspec.Struct, frozen=True):
     """The `directory_tag` of the run's --dir. It tells a new host that finds no run there that there should be one."""
     refusal: str = ""
     """Never set in etcd. With this, a coordinator that resigns tells its own agent why the host must leave the run."""
+    flags: SharedFlags = SharedFlags("", 0)
+    workers: int | None = 0
+    """How many workers it leads. None while those of its host's last coordinator are still arriving."""
+    predecessor: int = 0
+    """The last generation of an earlier coordinator that any of its workers has taken part in."""
+    stopped: int = 0
+    """As in `Candidacy`."""
 
 
 @dataclass(frozen=True)

@@ -16,6 +16,8 @@ from unbroken.coordinator.election import Claim, Election, lease_seconds
 class Lease:
     def __init__(self, election: Election, claim: Claim, deadline: float) -> None:
         self.weak, self.hosts = False, 0
+        self.workers: int | None = 0
+        self.predecessor = 0
         """Published in the claim. See `Claim`."""
         self.yielding = False
         """Set when losing touch with most workers. A host that doubts the claim is then probably right, and may win."""
@@ -31,7 +33,7 @@ class Lease:
         self._lease = 0
 
     def win(self, revision: int) -> bool:
-        self.contested = revision == 0
+        self.contested, self.workers = revision == 0, self._claim.workers
         try:
             self._lease = self._election.etcd.grant(self._seconds)
             return self._election.take(self._claim, revision, self._lease)
@@ -63,6 +65,7 @@ class Lease:
             self.lapsed |= lapsed
             self.contested |= self.lapsed
             own = msgspec.structs.replace(self._claim, weak=self.weak, hosts=self.hosts - self.hosts % 50)
+            own = msgspec.structs.replace(own, workers=self.workers, predecessor=self.predecessor)
             # A large run that starts can keep etcd busy for seconds, and any host would replace an expired claim.
             seconds = self._seconds * (2 if timeout_scale(self.hosts) > 1 else 1)
             if seconds != self._granted or not self._election.etcd.renew(self._lease):

@@ -68,7 +68,7 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
         agent.send(encode(Claim(generation, address="")))
         return
     election = Election(Etcd(settings.etcd, timeout=max(1.0, settings.deadline / 5)), credentials.run, keys)
-    claim = Claim(generation, address, directory=directory_tag(settings.directory))
+    claim = replace(candidacy.claim(generation, address), directory=directory_tag(settings.directory))
     lease = Lease(election, claim, settings.deadline)
     if lease.win(candidacy.revision):
         agent.send(encode(Claim(generation, address)))
@@ -260,4 +260,4 @@ class _Server:
 
     def _status(self, stopped: bool = False) -> Status:
         table, etcd = self._dispatcher.relays.table, self._candidacy.settings.etcd
-        return describe(self._coordinator, time.time(), table, etcd, stopped)
+        return replace(describe(self._coordinator, time.time(), table, etcd, stopped), job=self._candidacy.job)

@@ -17,12 +17,14 @@ from unbroken.agent.connections import AgentConnections
 from unbroken.agent.coordinator_client import CoordinatorClient
 from unbroken.agent.fork_client import CandidateRole
 from unbroken.agent.relay import Relay
+from unbroken.agent.standing import Standing
 from unbroken.checkpoint.records.logs import highest_term
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm import messages as m
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.timings import Stopwatch
 from unbroken.coordinator.election import Candidacy
+from unbroken.errors import Refused
 from unbroken.events import Event, Failed, Finished
 
 if TYPE_CHECKING:
@@ -135,19 +137,25 @@ class _CoordinatorClient(CoordinatorClient):
 class RelayedHost(Host):
     _worker = RelayedWorker
 
-    def __init__(self, run: "RelayedRun", name: str, workers: int) -> None:
+    def __init__(self, run: "RelayedRun", name: str, workers: int, job: str = "") -> None:
         super().__init__(run, name, workers)
+        self.job, self.refusal, self.rejects = job, "", False
         self.thread: RelayThread | None = None
         self.ended = self.forgets_terms = False
         self.warn = partial(self.world.say, name)
         self._sockets = Sockets(run, self, self._poll_once)
-        settings = SimpleNamespace(deadline=DEADLINE, workers=workers, fan_in=run.scenario.fan_in)
+        settings = SimpleNamespace(deadline=DEADLINE, workers=workers, fan_in=run.scenario.fan_in, advertise=name)
         self.connections = AgentConnections(
             name, self.world.random.random(), self._sockets, settings, self.warn, self._start_relay
         )
-        self._coordinator_client = _CoordinatorClient(self, Candidacy(settings, None, run.profile, "", 0, 0, None, 0.5))
+        candidacy = Candidacy(settings, None, run.profile, job, 0, 0, None, 0.5)
+        self._coordinator_client = _CoordinatorClient(self, candidacy)
         self._clock, self._heartbeat_due = Stopwatch(DEADLINE), 0.0
         self._life = self._live()
+
+    @property
+    def standing(self) -> Standing:
+        return self._coordinator_client.standing
 
     def freeze(self) -> None:
         super().freeze()
@@ -181,7 +189,18 @@ class RelayedHost(Host):
             self._tend(slot)
         self._poll_once()
 
+    def _refuses(self, leader: RelayedLeader) -> bool:
+        return super()._refuses(leader) or (leader.home is not self and (self.rejects or leader.home.rejects))
+
     def _poll_once(self) -> None:
+        try:
+            self._loop_once()
+        except Refused as error:
+            self.refusal = str(error)
+            self.world.note(self.name, "host refused")
+            self.kill()
+
+    def _loop_once(self) -> None:
         now, coordinator_client, connections = (
             self._clock.advance(self.world.now),
             self._coordinator_client,
@@ -198,7 +217,10 @@ class RelayedHost(Host):
         if now >= self._heartbeat_due or connections.heartbeat_due:
             self._heartbeat_due = now + _HEARTBEAT
             connections.send(
-                m.HostHeartbeat(self.name, "", self.run.profile.steps, len(self.workers), coordinator_client.seen), now
+                m.HostHeartbeat(
+                    self.name, self.job, self.run.profile.steps, len(self.workers), coordinator_client.seen
+                ),
+                now,
             )
         if next(self._life, True):
             self.world.note(self.name, "host exited")

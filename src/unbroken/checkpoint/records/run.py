@@ -56,6 +56,7 @@ class Status(msgspec.Struct, frozen=True):
     speeds: dict[str, tuple[float, ...]] = {}
     """For each host, its workers' speeds in the last step. A run that lost all its processes starts from these."""
     generation: int = 0  # The first of the coordinator that wrote this.
+    job: str = ""  # As in `SharedFlags`.
 
     @property
     def live(self) -> bool:

@@ -1,0 +1,158 @@
+"""A host that has other flags, or that nobody can reach, does not take a run away from the hosts that train it."""
+
+from collections import Counter
+from collections.abc import Callable
+
+import pytest
+from msgspec.structs import replace
+
+from tests.simulation.arithmetic import Shape
+from tests.simulation.relayed.host import RelayedHost
+from tests.simulation.relayed.newcomers import add_misfit, add_unreachable
+from tests.simulation.run import simulate
+from tests.simulation.scenario import NEWCOMERS
+from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.world import DEADLINE
+from unbroken import events
+from unbroken.agent.standing import Standing
+from unbroken.comm import messages as m
+from unbroken.comm.settings import Cadence
+from unbroken.coordinator.election import Claim
+from unbroken.plan.layout import LayoutConfig
+
+
+def _training(hosts: tuple[int, ...], seed: int, stages: int = 1) -> Script:
+    """A run that has made three steps and saved none."""
+    layout_config = LayoutConfig(stages, stages, "1f1b")
+    script = Script(scenario(hosts, Shape(3, False, 12), layout_config, cadence=Cadence(50)), seed, relayed=True)
+    script.declare("kill_coordinator", "partition")
+    script.until_event(events.Stepped, step=3)
+    return script
+
+
+def _let_win(script: Script, newcomer: RelayedHost) -> None:
+    script.leader.kill()
+    script.elect(newcomer)
+    assert script.leader.home is newcomer
+
+
+def _until_the_members_lead(script: Script, hosts: tuple[int, ...], within: float) -> None:
+    def is_back() -> bool:
+        layout = script.leader.machine.commit.laid_out
+        return (
+            script.leader.home in script.run.hosts[: len(hosts)] and bool(layout) and len(layout.workers) == sum(hosts)
+        )
+
+    script.until(is_back, within)
+    assert script.commands(m.Assign)[-1].step >= 3
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+@pytest.mark.parametrize("hosts", [(1,), (1, 1), (2, 2)], ids=str)
+def test_a_newcomer_with_other_flags_that_has_won_is_replaced_and_refused(hosts: tuple[int, ...], seed: int) -> None:
+    script = _training(hosts, seed)
+    _let_win(script, odd := add_misfit(script.run))
+    _until_the_members_lead(script, hosts, DEADLINE)
+    script.until(lambda: odd.refusal, 3 * DEADLINE)
+    assert "--deadline of" in odd.refusal
+    script.finish()
+    assert [host for host in script.run.hosts if host.refusal] == [odd] and not script.evicted()
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_host_that_slept_while_the_others_were_restarted_with_other_flags_is_the_one_refused(seed: int) -> None:
+    script = _training((1, 1, 1, 1), seed)
+    *others, sleeper = script.run.hosts
+    for process in (asleep := [sleeper, *sleeper.workers]):
+        process.freeze()
+    for host in others:
+        host.kill()
+    script.run.hosts += (restarted := [RelayedHost(script.run, f"h{4 + n}", 1, job="--deadline 9") for n in range(3)])
+    script.until_event(events.Stepped, step=1)
+    for process in asleep:
+        process.thaw()
+    script.until(lambda: sleeper.refusal, 4 * DEADLINE)
+    script.finish()
+    assert not any(host.refusal for host in restarted)
+
+
+def test_a_host_that_slept_through_a_stop_does_not_challenge_the_new_flags() -> None:
+    standing, claim = Standing(m.first_generation(3, 0), 512), Claim(m.first_generation(4, 0), "there", workers=1)
+    assert standing.outranks_misfit(claim)
+    assert not standing.outranks_misfit(replace(claim, stopped=standing.generation))
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+@pytest.mark.parametrize(("hosts", "own"), [((2, 2), 1), ((1, 1), 1), ((2, 2), 3), ((2, 2), 4)], ids=str)
+def test_a_newcomer_that_nobody_reaches_gives_way_each_time_it_wins(
+    hosts: tuple[int, ...], own: int, seed: int
+) -> None:
+    script = _training(hosts, seed)
+    newcomer = add_unreachable(script.run, own)
+    for _ in range(2 if own < sum(hosts) else 1):  # The second time, its workers have a layout of their own.
+        _let_win(script, newcomer)
+        script.until(lambda: script.leader.machine.commit.laid_out)
+        assert script.leader.home is newcomer and not script.leader.machine.weak
+        _until_the_members_lead(script, hosts, 2 * DEADLINE)
+        script.wait(DEADLINE)
+    last = script.leader
+    script.until_event(events.Finished)
+    assert script.leader is last
+
+
+def _cut_off_a_member(script: Script) -> None:
+    script.cut(["h3"], ["h0", "h1", "h2"])
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+@pytest.mark.parametrize(
+    "fault",
+    [lambda script: add_unreachable(script.run, rejects=True), _cut_off_a_member],
+    ids=["a newcomer behind a firewall that rejects", "a member that is cut off"],
+)
+def test_one_host_that_cannot_reach_a_live_coordinator_does_not_replace_it(
+    fault: Callable[[Script], object], seed: int
+) -> None:
+    script = _training((1, 1, 1, 1), seed)
+    fault(script)
+    for elections in (1, 2, 3):  # What that host remembers of the run grows ever older.
+        script.wait(1.5 * DEADLINE)
+        assert len(script.run.leaders) == elections
+        _let_win(script, script.run.hosts[elections % 3])
+    script.until_event(events.Finished)
+
+
+def test_a_newcomer_without_workers_does_not_replace_a_paused_coordinator_that_has_some() -> None:
+    script = _training((1, 1), 0, stages=2)
+    script.run.hosts[1].kill()
+    script.until_event(events.Paused)
+    add_unreachable(script.run, workers=0)
+    script.wait(4 * DEADLINE)
+    assert len(script.run.leaders) == 1
+
+
+def test_newcomers_that_are_paused_do_not_keep_the_leadership_among_themselves() -> None:
+    script = _training((2, 2), 0, stages=2)
+    members, (first, _) = script.run.hosts[:], [add_unreachable(script.run) for _ in range(2)]
+    _let_win(script, first)
+    for host in members:
+        host.may_stand = False
+    script.until(lambda: len(script.run.leaders) == 4)
+    for host in members:
+        host.may_stand = True
+    _until_the_members_lead(script, (2, 2), 2 * DEADLINE)
+
+
+def test_the_invariants_hold_in_random_runs_with_newcomers() -> None:
+    results = [simulate(seed) for seed in NEWCOMERS[:24]]
+    assert [str(result) for result in results if result.check] == []
+    paths = sum((result.paths for result in results), Counter[str]())
+    assert paths["a newcomer won"] and paths["host refused"]
+
+
+@pytest.mark.parametrize(("rule", "first"), [("outranks_misfit", 1), ("outranks", 3)])
+def test_those_runs_notice_if_a_newcomer_is_never_challenged(
+    rule: str, first: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Standing, rule, lambda *_: False)
+    assert "newcomer" in (simulate(seed).check for seed in NEWCOMERS[first:100:4])
