@@ -11,6 +11,7 @@ from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.comm import messages as m
+from unbroken.comm.settings import Cadence
 from unbroken.plan.layout import LayoutConfig
 
 _SHAPE = Shape(4, False, 6)
@@ -174,3 +175,37 @@ def test_a_job_that_always_raises_fails_although_the_coordinator_keeps_changing(
         script.wait(0.05)
         script.leader.kill()
     assert isinstance(script.run.checks.ending, events.Failed)
+
+
+@jitters
+def test_hosts_that_were_left_out_return_once_nobody_can_write(seed: int) -> None:
+    """Otherwise an outage that began in the middle of a checkpoint would leave the run small until its end."""
+    script = training(seed, (0, 1, 1, 1), stages=2, steps=200)
+    script.run.bad_host.spoil(lone_host(script), "loses the store")
+    script.until(lambda: len(placed(script)) == 2)
+    script.cut(["store"], ["h0", "h1", "h2", "h3"])
+    script.until(lambda: len(placed(script)) == 3, within=3 * DEADLINE)
+
+
+@jitters
+def test_the_last_healthy_host_saves_before_it_leaves_the_run_to_a_barred_one(seed: int) -> None:
+    script = Script(scenario((0, 1, 1), _SHAPE, LayoutConfig(1, 1), cadence=Cadence(1000), steps=200), seed)
+    script.until_event(events.Stepped)
+    script.run.bad_host.spoil("h1", "raises")
+    script.until(script.evicted)
+    script.until_event(events.Stepped)
+    script.run.checks._event = lambda *_: None  # The job then fails, as it has no other host.
+    script.run.hosts[2].stop()
+    script.until(lambda: not script.run.hosts[2].alive)
+    assert [saved.step for saved in script.events(events.Saved)][-1:] == [script.events(events.Stepped)[-1].step]
+
+
+def test_a_mended_host_gets_a_replica_although_a_stage_of_its_own_would_be_faster() -> None:
+    assert not (result := simulate(BAD_HOSTS[511])).check, str(result)
+
+
+def test_the_cuts_of_a_large_partition_do_not_crowd_out_other_faults() -> None:
+    recovery = training(0, (0, 1)).leader.machine.recovery
+    recovery.blame.note(m.Fault("h1-0-0", "wrong", 1, 1))
+    recovery.note_cuts([(f"a{n}-0-0", f"b{n}-0-0") for n in range(500)], 2)
+    assert recovery.blame.record(0).faults[0].kind == "wrong"
