@@ -38,6 +38,9 @@ class BadHost:
         run = self._run
         run.world.note(self.name, "a bad host was mended")
         run.storage.silent_to.discard(self.name)
+        for worker in run.workers.values():
+            if worker.host == self.name and self.defect == "hangs on the store":  # Its write would never return.
+                worker.kill()
         self.defect = ""
         run.errors.is_mended = True
         while self._cuts:

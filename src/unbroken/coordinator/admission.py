@@ -4,13 +4,14 @@ Joining needs a quiesce, which stops every worker, and in a large run one more w
 catch up in the background as learners where they can, and join in batches.
 """
 
-from collections.abc import Callable, Set
+from collections.abc import Set
 
 from unbroken.comm import messages as m
 from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.catch_up import CatchUpTracker
 from unbroken.coordinator.effects import EffectQueue
 from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.recovery import Recovery
 from unbroken.plan.costs import quiesce_seconds
 from unbroken.plan.layout import Layout
 from unbroken.preflight.profile import JobProfile
@@ -29,12 +30,11 @@ class Admission:
         balancer: Balancer,
         catch_up: CatchUpTracker,
         out: EffectQueue,
-        avoided: Callable[[Set[str]], Set[str]],
+        recovery: Recovery,
     ) -> None:
-        """`avoided` picks the workers that are left out for their faults."""
         self.learners_joining = False
         """Whether training is held so that the learners can apply their last updates and join."""
-        self._profile, self._out, self._avoided = profile, out, avoided
+        self._profile, self._out, self._recovery = profile, out, recovery
         self._membership, self._balancer, self._catch_up = membership, balancer, catch_up
         self._direct: set[str] = set()
         """Newcomers that cannot catch up as learners, or need not. The next quiesce takes them in directly."""
@@ -53,7 +53,9 @@ class Admission:
         held |= {w: frozenset(self._profile.layer_states(one.command.layers)) for w, one in catch_up.learners.items()}
         replayable = {worker: catch_up.replayable(live[worker].state_hashes, step) for worker in workers - held.keys()}
         states = replayable | {worker: names for worker, names in held.items() if worker in workers}
-        future = self._balancer.propose(states, members, step, has_learners=bool(catch_up.learners))
+        # A doubted worker needs a replica, which it gets by joining a stage that exists.
+        keep_shape = bool(self._recovery.blame.doubted(workers))
+        future = self._balancer.propose(states, members, step, bool(catch_up.learners), keep_shape)
         newcomers = set(future.workers) - held.keys()
         if len(workers) > 2 * len(members):  # Then waiting for them costs less than training without them.
             self._direct |= newcomers
@@ -92,7 +94,7 @@ class Admission:
 
     def _outsiders(self, members: Set[str]) -> set[str]:
         outsiders = self._membership.outsiders(members)
-        return outsiders and outsiders - self._avoided(outsiders | members)
+        return outsiders and outsiders - self._recovery.avoided(outsiders | members)
 
     def _batch_is_due(self, ready: Set[str], coming: Set[str], members: int) -> bool:
         """`ready` newcomers wait for those still `coming`, until that has cost as much as a quiesce of their own."""

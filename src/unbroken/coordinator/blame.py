@@ -7,6 +7,7 @@ failure_counter.py reads the same record, to decide when the job is to blame.
 """
 
 import math
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Set
 from typing import NamedTuple
 
@@ -105,11 +106,12 @@ class Blame:
         scopes += [scope for scope, bar in self._bars.items() if bar.kind == "wrong" and scope[0] != m.MACHINE]
         return {worker for scope in scopes for worker in within(scope, workers)}
 
-    def cuts(self, worker: str, present: Iterable[tuple[str, str]]) -> list[int]:
-        """How many hosts its host is or was lately cut off from, and how many workers it itself."""
+    def cuts(self, present: Iterable[tuple[str, str]]) -> Callable[[str], list[int]]:
+        """Counts how many hosts a worker's host is or was lately cut off from, and how many workers it itself."""
         pairs = [(fault.worker, fault.call) for fault in self.faults if fault.kind == "cut"]
         pairs += [pair for one, other in present for pair in ((one, other), (other, one))]
-        return [len({of(peer) for end, peer in pairs if of(end) == of(worker)}) for of in (m.host_of, m.slot_of)]
+        counts = Counter(end for of in (m.host_of, m.slot_of) for end, _ in {(of(a), of(b)) for a, b in pairs})
+        return lambda worker: [counts[m.host_of(worker)], counts[m.slot_of(worker)]]
 
     def _suspects(self) -> list[Scope]:
         """Those with the most open faults come first. So if the wrong one is left out, the two soon change places."""
@@ -146,9 +148,13 @@ class Blame:
                 bars.append((self._bar(scope, fault.kind, step), fault))
         return bars
 
-    def saved(self, unable: Iterable[str]) -> None:
-        """A checkpoint is committed. The `unable` workers still cannot write, and stay out until they can."""
-        slots = set(map(m.slot_of, unable))
+    @property
+    def has_unwritten(self) -> bool:
+        return any(fault.kind == "unwritten" and fault.status == m.OPEN for fault in self._faults.values())
+
+    def readmit_writers(self, but: Iterable[str] = ()) -> None:
+        """Ends the absence of the workers that had held up a checkpoint."""
+        slots = set(map(m.slot_of, but))
         self._close(lambda fault: fault.kind == "unwritten" and m.slot_of(fault.worker) not in slots)
 
     def lacks_witness(self, doubted: Iterable[str], step: int) -> None:

@@ -308,8 +308,11 @@ class CommitProtocol:
         return rival_is_ahead or bool(self.membership.leaving & members) or self.admission.wants_quiesce(members)
 
     def _stopping(self) -> bool:
-        leaving = self.membership.leaving
-        return self.closing or (bool(leaving) and not self.balancer.usable(self.membership.live.keys() - leaving))
+        """Whether no sound pipeline will be left. Hosts that are left out for their faults may never save the state."""
+        live, leaving, usable = self.membership.live.keys(), self.membership.leaving, self.balancer.usable
+        if self.closing or not leaving:
+            return self.closing
+        return not usable(live - leaving - self.recovery.blame.avoided(live, usable))
 
     def hurry_stop(self) -> None:
         """Abandons a step or an evaluation that keeps a stop waiting. The step before it is whole, and can be saved."""

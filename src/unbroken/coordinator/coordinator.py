@@ -4,6 +4,7 @@ It returns their effects for the server to carry out. It does no I/O itself, so 
 """
 
 from collections.abc import Iterable
+from functools import cache
 
 from unbroken import events
 from unbroken.checkpoint.manifest import Manifest, describe_beyond_the_end, manifest_path
@@ -57,8 +58,7 @@ class Coordinator:
         self.catch_up = CatchUpTracker(config.profile)
         self.balancer = Balancer(config, self.membership)
         self.recovery = Recovery(config, self.membership, self.balancer, self.log, out)
-        avoided = self.recovery.avoided
-        self.admission = Admission(config.profile, self.membership, self.balancer, self.catch_up, out, avoided)
+        self.admission = Admission(config.profile, self.membership, self.balancer, self.catch_up, out, self.recovery)
         self.checkpointing = Checkpointing(config, self.membership, out)
         self.open_checks = OpenCheckTracker(config.deadline, self.membership, out)
         parts = self.membership, self.rendezvous, self.admission, self.catch_up, self.balancer, self.recovery
@@ -134,6 +134,8 @@ class Coordinator:
         """Changes the layout if a checkpoint waits for a stage in which no worker can write."""
         checkpointing, command = self.checkpointing, self.command
         unable = checkpointing.check_progress(self.balancer.layout, self._idle)
+        if self.recovery.blame.has_unwritten and not self.recovery.can_do_without_writers(checkpointing.unable):
+            self.recovery.blame.readmit_writers()  # The store is away for the others too.
         blocking = checkpointing.blocking() if isinstance(command, m.Work) else set()
         if blocking and self.recovery.lay_out_without(blocking, checkpointing.unable, command.seq.generation):
             checkpointing.replace_writers()
@@ -150,11 +152,13 @@ class Coordinator:
             layout = self.command.layout if isinstance(self.command, m.Assign) else self.balancer.layout
             groups = layout.dp_groups if layout else ()
             placed = [worker for worker in (*self.round.members, *learners) if self.round.has_reached(worker, 1)]
+            cuts = cache(lambda: self.recovery.blame.cuts(membership.cuts))
 
+            @cache
             def rank(worker: str) -> list[int]:
                 """Either end of a cut may be at fault. It is likelier the one that has had cuts with others before."""
                 replicas = next((len(group) for group in groups if worker in group), len(placed))
-                return [*self.recovery.blame.cuts(worker, membership.cuts), replicas]
+                return [*cuts()(worker), replicas]
 
             if cut_off := membership.cut_off(placed, rank):
                 self.recovery.note_cuts(membership.cuts, self.command.seq.generation)
@@ -334,7 +338,7 @@ class Coordinator:
     def checkpoint_committed(self, manifest: Manifest, newest: int) -> None:
         """`newest` is the step of the store's newest checkpoint, which a rival may have written."""
         self.checkpointing.committed()
-        self.recovery.blame.saved(self.checkpointing.unable)
+        self.recovery.blame.readmit_writers(but=self.checkpointing.unable)
         if newest == manifest.step >= self.log.saved:
             self.out.emit(events.Saved(self.out.wall, newest, manifest_path(newest)))
             self.out.resolved("store fails", "store silent", "store slow")

@@ -8,6 +8,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 from functools import cache, partial
+from itertools import islice
 from typing import NamedTuple
 
 from unbroken import events
@@ -30,6 +31,8 @@ from unbroken.plan.layout import Layout
 
 _PAUSE_SECONDS = 1.0
 """The wait before the third and later attempts at a step that raises, so that a short outage of all hosts can end."""
+_NOTED_CUTS = 16
+"""A partition cuts thousands of links, which would crowd all other faults out of the record."""
 _SYMPTOMS = {"hung": "a timeout in ", "crashed": "a crash in "}
 _HISTORY_SECONDS = 2.0
 """A working store has an event this long after it happened, plus at most one deadline."""
@@ -228,13 +231,16 @@ class Recovery:
         return self.failures.incident(incident, self._log.progress, current)
 
     def note_cuts(self, cuts: Iterable[tuple[str, str]], generation: int) -> None:
-        for pair in cuts:
+        for pair in islice(cuts, _NOTED_CUTS):
             for worker, peer in (pair, pair[::-1]):
                 self.blame.note(m.Fault(worker, "cut", self._log.progress + 1, generation, peer))
 
+    def can_do_without_writers(self, unable: Set[str]) -> bool:
+        return bool(self._balancer.usable(self._membership.outsiders(unable) - self._membership.leaving))
+
     def lay_out_without(self, blocking: Set[str], unable: Set[str], generation: int) -> bool:
         """A checkpoint waits for the `blocking` workers. Returns whether those that can write are to take over."""
-        if not self._balancer.usable(self._membership.outsiders(unable) - self._membership.leaving):
+        if not self.can_do_without_writers(unable):
             return False
         for worker in sorted(blocking):
             self.blame.note(m.Fault(worker, "unwritten", self._log.progress, generation))

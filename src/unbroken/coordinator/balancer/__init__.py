@@ -182,13 +182,20 @@ class Balancer:
     def has_planned_for(self, workers: Set[str]) -> bool:
         return workers == self.planned_for and not self._plan_is_stale
 
-    def propose(self, held: Mapping[str, frozenset[str]], members: Set[str], step: int, has_learners: bool) -> Layout:
+    def propose(
+        self,
+        held: Mapping[str, frozenset[str]],
+        members: Set[str],
+        step: int,
+        has_learners: bool,
+        keep_shape: bool = False,
+    ) -> Layout:
         """Plans while the workers compute, and keeps the result as the `proposal` if it is worth switching to."""
         assert self.layout is not None
         self.planned_for, self._plan_is_stale = set(held), False
         self._rebalanced_at = [then for then in self._rebalanced_at if 0 <= step - then < _RECENT_STEPS]
         # A search among all layouts takes long in a large run, so usually the present layout is only adapted.
-        if search := self._has_shifted(self.layout):
+        if search := not keep_shape and self._has_shifted(self.layout):
             self._searched_at = self._capacities(self.layout)
         candidates = [self._candidate(worker, held[worker]) for worker in sorted(held)]
         plan = self.planner.plan(self.planner.usable(candidates), self.layout, keep_shape=not search)
