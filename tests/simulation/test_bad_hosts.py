@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from tests.simulation.arithmetic import Shape
+from tests.simulation.instrumented import InstrumentedTrainer
 from tests.simulation.run import simulate
 from tests.simulation.scenario import BAD_HOSTS, DEFECTS
 from tests.simulation.script import JITTERS, Script, scenario
@@ -209,3 +210,38 @@ def test_the_cuts_of_a_large_partition_do_not_crowd_out_other_faults() -> None:
     recovery.blame.note(m.Fault("h1-0-0", "wrong", 1, 1))
     recovery.note_cuts([(f"a{n}-0-0", f"b{n}-0-0") for n in range(500)], 2)
     assert recovery.blame.record(0).faults[0].kind == "wrong"
+
+
+@jitters
+@pytest.mark.parametrize("hosts", [(4,), (1, 1, 1, 1)])
+def test_a_job_whose_update_differs_on_every_worker_fails_although_the_last_has_no_replica(
+    seed: int, hosts: tuple[int, ...], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Only the first layer is affected, so the two sides of the tie are left out, and each stage has one worker."""
+
+    def after_update(trainer: InstrumentedTrainer) -> None:
+        if (layer := trainer.model.layer_states.get("0")) and trainer.replica.state_hashes.step == 5:
+            layer.weights ^= script.world.random.getrandbits(48)
+            trainer._miscomputed = True
+
+    script = training(seed, hosts, stages=2)
+    script.declare("miscompute")
+    script.run.checks._event = lambda *_: None
+    monkeypatch.setattr(InstrumentedTrainer, "after_update", after_update)
+    script.until(lambda: script.events(events.Failed) or script.events(events.Stepped)[-1].step > 5)
+    assert script.events(events.Stepped)[-1].step <= 5 and "again and again" in script.events(events.Failed)[0].message
+
+
+@jitters
+def test_the_workers_of_a_host_with_wrong_updates_never_outvote_the_others(seed: int) -> None:
+    """They might all make the same mistake."""
+    script = training(seed, (0, 3, 1, 1), steps=100)
+    script.run.bad_host.spoil("h1", "miscomputes")
+    script.until(lambda: any("keep recurring on h1," in warning.message for warning in script.events(events.Warned)))
+    script.run.bad_host.mend()
+    since = len(script.events(events.LaidOut))
+    script.wait(12 * DEADLINE)
+    shares = [
+        [worker.host for worker in layout.workers].count("h1") for layout in script.events(events.LaidOut)[since:]
+    ]
+    assert max(shares) == 2

@@ -152,6 +152,7 @@ Scope = tuple[int, str]
 """Workers that may share a fault: those of a machine, those of one `run` or `join` on it, or one and its restarts."""
 MACHINE, HOST, SLOT = range(3)
 FaultKind = Literal["raised", "hung", "crashed", "corrupt", "wrong", "unread", "unwritten", "cut"]
+ResultKind = Literal["update", "sum"]
 OPEN, CLOSED, CLEARED = range(3)
 """A fault is closed once the run has got past it, and cleared if its worker turns out to have been right."""
 
@@ -160,6 +161,7 @@ class DisputedResult(msgspec.Struct, frozen=True, array_like=True):
     """A worker's side of a dispute: the hash or the gradient's norm that it got for one layer state in one step."""
 
     step: int
+    of: ResultKind
     name: str
     value: str
 

@@ -106,6 +106,17 @@ class Blame:
         scopes += [scope for scope, bar in self._bars.items() if bar.kind == "wrong" and scope[0] != m.MACHINE]
         return {worker for scope in scopes for worker in within(scope, workers)}
 
+    def unwitnessed(self, dp_groups: Iterable[Collection[str]]) -> list[str]:
+        """The fewest doubted workers to leave out, so that none is alone and no barred host has a group's majority."""
+        groups = list(dp_groups)
+        alone = self.doubted([worker for group in groups if len(group) == 1 for worker in group])
+        found = sorted(alone)
+        for scope in (scope for scope, bar in self._bars.items() if bar.kind == "wrong" and scope[0] == m.HOST):
+            for group in groups:
+                own = sorted(within(scope, group) - alone)
+                found += own[len(group) - len(own) :]
+        return found
+
     def cuts(self, present: Iterable[tuple[str, str]]) -> Callable[[str], list[int]]:
         """Counts how many hosts a worker's host is or was lately cut off from, and how many workers it itself."""
         pairs = [(fault.worker, fault.call) for fault in self.faults if fault.kind == "cut"]
@@ -127,11 +138,16 @@ class Blame:
 
     # Getting past a fault.
 
-    def clear(self, step: int, result: Callable[[str], str]) -> None:
-        """The run has agreed on each layer state's `result` of `step`. That clears the side of a tie that had it."""
-        for key, fault in self._faults.items():
-            if fault.claim and fault.claim.step == step and result(fault.claim.name) == fault.claim.value:
-                self._faults[key], self._changed = replace(fault, status=m.CLEARED), True
+    def claims(self, step: int, of: m.ResultKind) -> dict[str, list[Fault]]:
+        """By layer state, the sides of the disputes about `step`, including those that were cleared."""
+        found: dict[str, list[Fault]] = {}
+        for fault in self._faults.values():
+            if fault.claim and (fault.claim.step, fault.claim.of) == (step, of):
+                found.setdefault(fault.claim.name, []).append(fault)
+        return found
+
+    def clear(self, fault: Fault) -> None:
+        self._faults[_key(fault)], self._changed = replace(fault, status=m.CLEARED), True
 
     def completed(self, step: int, placed: Collection[str]) -> list[tuple[m.Bar, Fault]]:
         """The `placed` workers have voted on `step`. Returns the new bars, widest first, each with its last fault."""
@@ -159,8 +175,8 @@ class Blame:
 
     def lacks_witness(self, doubted: Iterable[str], step: int) -> None:
         """No layout has a replica for these workers. They wait out a back-off before the next one is tried."""
-        for scope in sorted({scopes_of(worker)[m.SLOT] for worker in doubted}):
-            self._bar(scope, "wrong", step)
+        for worker in doubted:
+            self._bar(scopes_of(worker)[m.SLOT], "wrong", step)
 
     def _bar(self, scope: Scope, kind: FaultKind, step: int) -> m.Bar:
         rule, last = _RULES[kind], self._bars.get(scope)

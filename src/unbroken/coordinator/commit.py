@@ -40,7 +40,7 @@ from unbroken.coordinator.inputs import Difference, Disputes, describe_unhashed_
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.open_checks import OpenCheckTracker
-from unbroken.coordinator.recovery import Recovery, agree, disputed
+from unbroken.coordinator.recovery import Recovery, Results, agree, disputed
 from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
@@ -53,6 +53,10 @@ _SMALL_GROUP = 3
 """Up to this size, a data-parallel group may well lose all workers but one along with the coordinator."""
 _STOP_PATIENCE, _HAND_OVER_PATIENCE = 0.02, 0.25
 """The fractions of --stop-timeout for which a step may go on, if the run is stopping and if a member is leaving."""
+
+
+def _norms(votes: Mapping[str, m.Vote]) -> Results:
+    return {worker: {name: repr(norm) for name, norm in vote.stats.norms.items()} for worker, vote in votes.items()}
 
 
 @dataclass
@@ -192,9 +196,9 @@ class CommitProtocol:
         if (result := combine_step_stats(step, all_stats, self.config.profile.clip_norm)) is None:
             return self._rescale(command, step)
         if len({norm for stats in all_stats for norm in stats.norms.items()}) != len(self.state.digests):
-            norms = {w: {name: repr(norm) for name, norm in vote.stats.norms.items()} for w, vote in votes.items()}
-            return self._recompute("replicas got different sums of the gradient", disputed(step, norms))
-        self.recovery.blame.clear(step, lambda name: next(repr(s.norms[name]) for s in all_stats if name in s.norms))
+            return self._recompute("replicas got different sums of the gradient", disputed(step, "sum", _norms(votes)))
+        if message := self.recovery.settle(step, "sum", lambda: _norms(votes)):
+            raise JobFailed(message)
         if not self._warned_of_range and (warning := max(stats.beyond_range for stats in all_stats)):
             self._warned_of_range = True
             self.out.warn("range", warning)
@@ -264,13 +268,19 @@ class CommitProtocol:
         except Diverged as error:
             self.end(events.Failed(self.out.wall, str(error), error.status, rejected=state.step))
             return
+        if message := self.recovery.settle(state.step, "update", lambda: self._hashes_at(state.step)):
+            self.fail(JobFailed(message))
+            return
         self.state = state
         self.checkpointing.agreed(state)
-        self.recovery.blame.clear(state.step, lambda name: state.digests[name].state)
         for event in self.log.publish(state, self.out.wall):
             if event.evaluated:
                 self.out.emit(event.evaluated)
             self.out.emit(event)
+
+    def _hashes_at(self, step: int) -> Results:
+        held = {worker: own.digests for worker, own in self.round.state_hashes().items() if own.step == step}
+        return {worker: {name: one.state for name, one in own.items()} for worker, own in held.items()}
 
     def _rescale(self, command: m.Work, step: int) -> None:
         """A gradient did not fit the accumulator's scale. Computes the step once more, with scales made for it."""
@@ -540,8 +550,7 @@ class CommitProtocol:
         self.recovery.discard_state(dissenters, reported, self.state)
         self.recovery.condemn(dict.fromkeys(sorted(self.recovery.corrupt), self.round.command.seq.generation))
         for step in sorted({reported[worker].step for worker in dissenters}):
-            held = {worker: hashes.digests for worker, hashes in reported.items() if hashes.step == step}
-            claims |= disputed(step, {w: {name: one.state for name, one in own.items()} for w, own in held.items()})
+            claims |= disputed(step, "update", self._hashes_at(step))
         for worker in dissenters:
             self.membership.evictions.announce(worker, Eviction(Reason.CORRUPT, why))
         self._recompute(why, {worker: claims.get(worker) for worker in dissenters})

@@ -18,6 +18,15 @@ _ANY_HOST = 30
 """After this many attempts, the others evidently cannot take over from the one host that keeps failing."""
 
 
+def describe_corruption(faults: Sequence[m.Fault], step: int) -> str:
+    workers = ", ".join(sorted({fault.worker for fault in faults if fault.worker})[:4])
+    return (
+        f"The job failed at step {step}: {faults[-1].summary}, again and again. A layer may not change its own "
+        "parameters or buffers, and an optimizer must give the same result on every worker."
+        + (f" If the job is sound, a machine is faulty. The workers were {workers}." if workers else "")
+    )
+
+
 class FailureCounter:
     """`replaceable` says whether the workers outside a scope could hold a pipeline."""
 
@@ -77,14 +86,7 @@ class FailureCounter:
     def corruption(self, latest: m.Fault, step: int) -> str | None:
         """Returns the error message if there have been too many corruptions since `step`, the furthest reached."""
         alike = [f for f in self._blame.faults if f.kind in ("corrupt", "wrong") and f.step >= latest.step]
-        if not self._blames_job(alike, _LIMIT + 1):
-            return None
-        workers = ", ".join(sorted({fault.worker for fault in alike if fault.worker})[:4])
-        return (
-            f"The job failed at step {step + 1}: {latest.summary}, again and again. A layer may not change its own "
-            "parameters or buffers, and an optimizer must give the same result on every worker."
-            + (f" If the job is sound, a machine is faulty. The workers were {workers}." if workers else "")
-        )
+        return describe_corruption(alike, step + 1) if self._blames_job(alike, _LIMIT + 1) else None
 
     def _blames_job(self, alike: Sequence[m.Fault], limit: int) -> bool:
         """Whether `limit` attempts have failed, whichever host is excused of those that the run can do without."""

@@ -18,7 +18,7 @@ from unbroken.coordinator.blame import Blame, attempts, within
 from unbroken.coordinator.catch_up import up_to_date
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.effects import EffectQueue
-from unbroken.coordinator.failure_counter import FailureCounter
+from unbroken.coordinator.failure_counter import FailureCounter, describe_corruption
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.repair import RepairPlan, plan_repair
@@ -36,6 +36,9 @@ _NOTED_CUTS = 16
 _SYMPTOMS = {"hung": "a timeout in ", "crashed": "a crash in "}
 _HISTORY_SECONDS = 2.0
 """A working store has an event this long after it happened, plus at most one deadline."""
+
+Results = Mapping[str, Mapping[str, str]]
+"""By worker and layer state, the hash after an update or the norm of a summed gradient."""
 
 
 class Agreement(NamedTuple):
@@ -65,16 +68,16 @@ def agree(names: Sequence[str], reported: Mapping[str, m.StateHashes], known: m.
     return Agreement(None if latest is None else m.StateHashes(latest, agreed[latest]), tuple(sorted(dissenters)))
 
 
-def disputed(step: int, results: Mapping[str, Mapping[str, str]]) -> dict[str, m.DisputedResult]:
+def disputed(step: int, of: m.ResultKind, results: Results) -> dict[str, m.DisputedResult]:
     """The workers whose result for some layer state is not that of most of its holders, each with one such result."""
     votes: dict[str, Counter[str]] = defaultdict(Counter)
     for own in results.values():
         for name, value in own.items():
             votes[name][value] += 1
     return {
-        worker: m.DisputedResult(step, name, value)
+        worker: m.DisputedResult(step, of, name, value)
         for worker, own in results.items()
-        for name, value in own.items()
+        for name, value in sorted(own.items())
         if 2 * votes[name][value] <= votes[name].total()
     }
 
@@ -175,6 +178,23 @@ class Recovery:
             fault = m.Fault(worker, "wrong" if claim else "corrupt", step, generation, summary=what, claim=claim)
             self.blame.note(fault)
         return self.failures.corruption(fault, self._log.progress)
+
+    def settle(self, step: int, of: m.ResultKind, results: Callable[[], Results]) -> str | None:
+        """Clears the side of a dispute that had the agreed result.
+
+        Returns the error message if a third worker, with no replica to confirm it, has got yet another result.
+        """
+        for name, sides in self.blame.claims(step, of).items():
+            agreed = {worker: own[name] for worker, own in results().items() if name in own}
+            right = [fault for fault in sides if fault.claim and fault.claim.value in agreed.values()]
+            for fault in right:
+                self.blame.clear(fault)
+            hosts = {m.host_of(fault.worker) for fault in sides}
+            on_another_host = len(hosts) == 1 and hosts.isdisjoint(map(m.host_of, agreed))
+            is_tie = len({m.slot_of(fault.worker) for fault in sides}) > 1 and attempts(sides) > 1
+            if is_tie and len(agreed) == 1 and not (right or on_another_host):
+                return describe_corruption(sides, step)
+        return None
 
     def unchecked(self, reported: Mapping[str, m.StateHashes], step: int) -> tuple[str, ...]:
         """The doubted workers that have updated a layer state to `step`, and have lost the replica to check that."""
@@ -287,8 +307,7 @@ class Recovery:
     ) -> tuple[Layout, m.Repair | None] | None:
         """The layout that follows a quiesce. None if a doubted worker would have to train with no replica."""
         layout, repair = self._choose_layout(workers, reports, state)
-        doubted = self.blame.doubted(layout.workers)
-        if not (alone := [group[0] for group in layout.dp_groups if len(group) == 1 and group[0] in doubted]):
+        if not (alone := self.blame.unwitnessed(layout.dp_groups)):
             return layout, repair
         if not (rest := self._balancer.usable(set(workers) - set(alone))):
             why = "has computed wrong results repeatedly, and no replica is left to check it"
