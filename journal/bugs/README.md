@@ -126,6 +126,7 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [A bad host still ends the run if nothing shows which host it is](bad-host-that-cannot-be-singled-out.md) | **open** |
 | [A host from before the salted keys is not told why it cannot join](older-host-is-not-told.md) | **open** |
 | [Checkpoints stop while etcd is away and the coordinator's host lacks the store](no-checkpoints-without-etcd-and-the-coordinators-store.md) | **open** |
+| [ZeroMQ can abort a worker that has closed a connection in mid-message](zeromq-aborts-after-a-hang-up.md) | **open** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
 | [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
 | [A deposed coordinator overwrote the status, even after the run had finished](deposed-coordinator-overwrites-the-status.md) | fixed |
@@ -143,13 +144,17 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [A run never ends if only workers that were left out as slow can write its last checkpoint](slow-worker-is-not-called-in-to-write.md) | fixed |
 | [A stop took twice --stop-timeout, or never ended if nobody read the output](stop-overruns-its-timeout.md) | fixed |
 | [A temporary folder that was missing, cleaned or read-only crashed the host](temporary-folder-crashes-the-host.md) | fixed |
+| [A training thread that stalled outside a timed call was never evicted](stall-between-calls.md) | fixed |
+| [A worker that hung while it loaded the job was never replaced](worker-hangs-as-it-starts.md) | fixed |
 | [An input's gradient that was sparse, or zeros without memory, crashed the preflight](sparse-or-zero-input-gradient.md) | fixed |
 | [An optimizer that copied a tied weight saw another initial value on a later stage](tied-weight-wrong-start.md) | fixed |
 | [If a spot check's `failed` event was lost, the mended run had to repeat the wrong results](steps-in-doubt-bind-the-mended-run.md) | fixed |
+| [If only a host's main process froze, the whole run waited for 20 s](frozen-agent-stalls-everyone.md) | fixed |
 | [One bad host fails the job if another has two transient errors in the same step](bad-host-and-two-transient-errors.md) | fixed |
 | [One host that keeps hanging, crashing or flipping bits ends the run, and the job is blamed](one-bad-host-fails-the-job.md) | fixed |
 | [One host with wrong updates ties with the same replica again and again, until the job is blamed](wrong-updates-of-one-host-fail-the-job.md) | fixed |
 | [One preemption in the preflight made every worker of a host crash](preemption-in-the-preflight.md) | fixed |
+| [One request to the store that never returned stopped a restore, or all checkpoints](one-hung-request-to-the-store.md) | fixed |
 | [One worker that reaches no peer gets each healthy one evicted in its place](unreachable-worker-bars-the-healthy.md) | fixed |
 | [Replicas were evicted as corrupt if the optimizer's groups were made from sets](groups-from-sets-look-corrupt.md) | fixed |
 | [Saving one large tensor got its healthy worker evicted, again and again](large-tensor-evicts-its-writer.md) | fixed |
@@ -171,10 +176,10 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [A worker's death is not reported after two unfinished layouts without it](worker-left-out-by-two-unfinished-layouts.md) | **open** |
 | [If etcd is away in a failover, evictions are late or false](evictions-need-etcd-in-a-failover.md) | **open** |
 | [In a large run, a failover can evict healthy workers or start a deadline late](failover-in-a-large-run.md) | **open** |
-| [`status` says `dead` of a run that trains while no host reaches the store](status-calls-a-training-run-dead.md) | **open** |
 | [A data set that kept a file open was refused](open-file-refused.md) | fixed |
 | [A deleted timeline record was reported as too many elections](deleted-timeline-record-is-misnamed.md) | fixed |
 | [A finding that is marked after the new timeline's coordinator has read the history can stop the run once](late-finding-stops-the-recomputation-once.md) | fixed |
+| [A hang for which a worker was evicted raised the timeout of its next one](stall-raises-its-own-timeout.md) | fixed |
 | [A host that joined a live run with --from-save reported a going back that never happened](joining-host-reports-a-false-going-back.md) | fixed |
 | [A layer whose spot checks always raised got no warning if another stage on its host passed](layer-that-always-raises-in-checks.md) | fixed |
 | [A process id or a host's name in a batch's own dictionaries or tensors was taken for other data](process-id-outside-an-object.md) | fixed |
@@ -194,8 +199,10 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [One worker's hiccups make the run wait for any frozen worker until its eviction](hiccups-switch-off-suspicion.md) | fixed |
 | [Processes that a job started outlived the run](job-processes-outlive-the-run.md) | fixed |
 | [The coordinator sometimes stepped down just as the store came back for everyone](needless-failover-when-an-outage-ends.md) | fixed |
+| [The coordinator stepped down if the whole store vanished just as a checkpoint began](needless-failover-when-an-outage-begins.md) | fixed |
 | [The documented alert never fired for a run that had never saved](no-alert-before-the-first-save.md) | fixed |
 | [The export of a model with `checkpoint_wrapper` did not load into that model](export-of-wrapped-layers.md) | fixed |
 | [While the only worker of another machine was left out, the same layout was made again at every step](idle-worker-halts-every-step.md) | fixed |
 | [With --exchange torch, a worker's port stayed open for a moment after its link was in use](port-sealed-after-its-link-was-in-use.md) | fixed |
 | [With no fault, a worker used more memory than `plan` said, and than `--memory` allowed](worker-exceeds-the-plan.md) | fixed |
+| [`status` said `dead` of a run that trained while no host reached the store](status-calls-a-training-run-dead.md) | fixed |

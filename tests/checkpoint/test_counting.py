@@ -208,3 +208,22 @@ def test_a_coordinator_makes_room_for_the_end_of_its_commit(no_room_for: str, mo
     finally:
         storage.close(PATIENCE)
     assert files.get(_HINT) == b"270\n" and len(catalog.saved_steps(files)) == KEPT
+
+
+def test_no_late_request_of_a_commit_takes_the_manifest_that_replaced_another_runs() -> None:
+    save(files := _store_of("ours"), 10)
+    files.put(manifest_path(20), replace(written(Files(), 20, OLD), run="theirs").encode())
+    manifest, late = replace(written(files, 20, NEW), run="ours"), []
+
+    class Repeating:
+        def __getattr__(self, method: str) -> object:
+            def request(*arguments: object) -> object:
+                late.append((method, arguments))
+                return getattr(files, method)(*arguments)
+
+            return request
+
+    assert catalog.commit(Repeating(), manifest) == 20
+    for method, arguments in late:
+        getattr(files, method)(*arguments)
+        assert newest(files) == 20

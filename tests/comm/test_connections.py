@@ -1,8 +1,11 @@
 """A worker's connections to its peers cost little, close when they should, and do not hold each other up."""
 
 import socket
+import subprocess
+import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 import psutil
 import pytest
@@ -115,6 +118,25 @@ def test_a_peer_may_die_just_after_a_message_of_many_tensors_outlasted_the_linge
         assert frozen.poll(60_000) and len(frozen.recv_multipart()) == 2
         catch_up()
         transport._disconnect("peer")
+
+
+def _hang_up_within_a_header() -> None:
+    """A real header is short, and is seldom where the connection is stuck. These are long, so that one is."""
+    with network_of(KEYS) as network:
+        transport = Transport(network, "me", deadline=0)
+        with frozen_peer(network) as (frozen, address, catch_up):
+            transport.introduce("peer", address)
+            for _ in range(64):
+                transport.send(0, "peer", ("state",), (torch.zeros(1),), note=bytes(1 << 20))
+            assert frozen.poll(60_000)
+            catch_up()
+            transport._disconnect("peer")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/zeromq-aborts-after-a-hang-up.md")
+def test_a_peer_may_die_just_after_a_header_outlasted_the_linger() -> None:
+    play = f"import {__name__} as tests; tests._hang_up_within_a_header()"
+    assert subprocess.run([sys.executable, "-c", play], cwd=Path(__file__).parents[2]).returncode == 0
 
 
 def test_a_ping_that_a_message_has_overtaken_is_no_sign_of_a_loss(network: Network) -> None:

@@ -64,6 +64,8 @@ def _offload_entry(_: object, __: object, one: Any, attempt: Any) -> tuple[objec
 
 
 PHASES = {
+    "length": Point("torch.utils.data:TensorDataset", "__len__"),
+    "waiting": Point("unbroken.comm.transport:Transport", "wait"),
     "forward": Point("torch.nn:Linear", "forward"),
     "example": Point("torch.utils.data:TensorDataset", "__getitem__"),
     "last-forward": _last("FORWARD", chunk=1),

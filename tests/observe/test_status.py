@@ -1,15 +1,23 @@
 """`status` never shows a step without its loss, and does not call a run dead while its workers train."""
 
 import socket
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from tests.support.checkpoint_runs import run
+from tests.support.harness import PATIENCE
+from tests.support.servers import eventually
+from unbroken.agent.etcd_server import EtcdServer
+from unbroken.agent.startup_checks import retry_until_available
 from unbroken.checkpoint.records.logs import evidence_log, read_evidence
-from unbroken.checkpoint.records.run import read_status, write_status
+from unbroken.checkpoint.records.run import read_status, stored_run, write_status
 from unbroken.checkpoint.store import open_store
+from unbroken.comm.etcd import Etcd
+from unbroken.comm.sockets import Keys
+from unbroken.coordinator.election import Claim, Election
 from unbroken.observe.status import status
 
 
@@ -61,7 +69,6 @@ def test_a_run_is_live_if_only_its_coordinator_cannot_write(tmp_path: Path, monk
     assert (report.state, report.live) == ("training", True) and "out of date" in report.detail
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="`status` asks only the store.")
 def test_a_run_that_trains_without_its_store_is_not_called_dead(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -75,3 +82,23 @@ def test_a_run_that_trains_without_its_store_is_not_called_dead(
         write_status(store, replace(written, state="training", coordinator=address))
         if status(str(tmp_path)).state == "dead":
             pytest.fail("It is called dead.")
+        assert (report := status(str(tmp_path))).state == "unknown" and "cannot reach the store" in report.detail
+
+
+def test_a_successor_that_never_reached_the_store_is_found_in_etcd(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    run(tmp_path, steps=2)
+    written, run_id = read_status(store := open_store(str(tmp_path))), stored_run(store)
+    assert written is not None and run_id is not None
+    monkeypatch.setattr("unbroken.observe.status._WAIT_SECONDS", 0.2)
+    with ExitStack() as stack:
+        stack.callback((server := EtcdServer()).stop)
+        write_status(store, replace(written, state="training", coordinator="", etcd=server.endpoint))
+        election = Election(etcd := Etcd(server.endpoint, PATIENCE), run_id, Keys("token", run_id))
+        lease = retry_until_available(lambda: etcd.grant(600), PATIENCE, print)
+        assert election.reserve(600) and status(str(tmp_path)).state == "dead"
+        assert election.take(Claim(1, "elsewhere:1"), 0, lease)
+        eventually(lambda: status(str(tmp_path)).state == "unknown", "etcd's answer")
+        etcd.revoke(lease)
+        assert status(str(tmp_path)).state == "dead"

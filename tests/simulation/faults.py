@@ -11,7 +11,7 @@ from tests.simulation.etcd import ElectionClient
 from tests.simulation.host import Host
 from tests.simulation.network import Cut
 from tests.simulation.store import Files
-from tests.simulation.store_faults import LATE_PATHS, start_without_mount
+from tests.simulation.store_faults import HUNG_KINDS, LATE_PATHS, start_without_mount
 from tests.simulation.user_errors import CALLS
 from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE, Process
@@ -499,6 +499,14 @@ class FaultInjector:
             self._world.after(self._random_duration(), None, arrive)
 
         self._run.storage.faults.late.append((self._draw.choice(LATE_PATHS), schedule))
+
+    def hang_request(self) -> None:
+        """This is never healed."""
+        self._run.storage.faults.hanging.append(self._draw.choice(HUNG_KINDS))
+
+    def hang_shard_read(self) -> None:
+        self._run.storage.faults.hanging.append(("get", ".safetensors"))
+        self.kill_stage()
 
     def wake_when_deposed(self) -> None:
         """A coordinator freezes just before a write, and makes it when its successor may be checkpoints ahead."""

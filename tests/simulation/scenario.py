@@ -67,6 +67,8 @@ GOING_BACK = 40 * 10**9
 """The first seed in which the user goes back with --from-save, while hosts of the earlier run sleep or are cut off."""
 UNTRUSTED_STORE = 41 * 10**9
 """The first seed with a late mount, short listings, late writes, and coordinators that wake in a commit."""
+HUNG_REQUESTS = range(44 * 10**9, 45 * 10**9)
+"""Runs in which single requests to the store hang, for ever or until much later, while all others are answered."""
 TARGETED = {
     10**9: ("deafen", "slow_worker", "kill_coordinator"),
     2 * 10**9: ("lose_store", "lose_store", "slow_worker", "hiccup"),
@@ -89,6 +91,7 @@ TARGETED = {
         *("go_back_past_a_host", "go_back_past_a_coordinator", "go_back_past_a_write", "go_back_past_a_write"),
         *("go_back_past_a_partition", "repeat_from_save", "kill_coordinator", "slow_store", "flaky_store"),
     ),
+    HUNG_REQUESTS.start: (*["hang_request"] * 5, "hang_shard_read", "kill_stage", "kill_coordinator", "slow_store"),
     UNTRUSTED_STORE: (
         *("late_mount", "short_listing", "short_listing", "late_write", "late_write", "late_write"),
         *("wake_when_deposed", "wake_when_deposed", "partition", "kill_stage"),

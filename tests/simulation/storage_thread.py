@@ -5,13 +5,16 @@ from contextlib import suppress
 from functools import partial
 from typing import TYPE_CHECKING, TypeVar
 
+from tests.simulation.scenario import HUNG_REQUESTS
 from tests.simulation.store import Client
+from tests.simulation.system import SimulatedSystem
 from tests.simulation.world import DEADLINE, Thread
 from unbroken.checkpoint import attempts, catalog, timelines
 from unbroken.checkpoint.manifest import Manifest, claim_path
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import history_log, read_recorded_results
 from unbroken.checkpoint.store import Store, StoreError
+from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, request_seconds
 from unbroken.comm.messages import SequenceNumber, timeline_of
 from unbroken.comm.settings import KEPT
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, MarkInDoubt
@@ -32,7 +35,8 @@ class StorageThread:
     def __init__(self, leader: "Leader") -> None:
         self.closing = False
         self._leader, self._machine, self._storage = leader, leader.machine, leader.run.storage
-        self._fence = partial(timelines.Fenced, timeline=timeline_of(leader.machine.config.generation))
+        self._timeline = timeline_of(leader.machine.config.generation)
+        self._threads = ReadThreads(SimulatedSystem(leader))
         self._log = history_log(self._fence(Client(self._storage, leader)), leader.machine.config.generation)
         self._events: list[Event] = []
         self._requests: list[FindCheckpoint | CommitCheckpoint] = []
@@ -61,7 +65,7 @@ class StorageThread:
         """The status itself is not simulated, only that writing it shows whether the run has gone back."""
         with suppress(StoreError):
             try:
-                self._fence(Client(self._storage, self._leader)).check()
+                timelines.Fenced(Client(self._storage, self._leader), self._timeline).check()
             except WentBack:
                 self._leader.post(self._machine.went_back)
 
@@ -69,6 +73,14 @@ class StorageThread:
         self.closing = True
         self._wake()
         self._leader.world.after(DEADLINE, self._leader, self._exit)
+
+    def _fence(self, store: Store) -> timelines.Fenced:
+        """A thread for each request is slow, so only runs in which a request can hang have them."""
+        leader = self._leader
+        if leader.world.seed in HUNG_REQUESTS:
+            on_overdue = partial(leader.post, self._machine.store_silent)
+            store = RepeatingStore(store, request_seconds(DEADLINE), on_overdue, self._threads)
+        return timelines.Fenced(store, self._timeline)
 
     def _exit(self) -> None:
         self._leader.lease.give_up()

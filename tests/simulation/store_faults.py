@@ -5,7 +5,9 @@ from functools import cache
 from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any
 
-from tests.simulation.world import Process, Violation, World
+from greenlet import getcurrent
+
+from tests.simulation.world import DEADLINE, Process, Violation, World
 from unbroken.agent import startup_checks
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm.etcd import Entry
@@ -17,6 +19,12 @@ if TYPE_CHECKING:
 _WRITES = ("put", "create", "delete")
 LATE_PATHS = ("manifest.json", "receipts/", "history/", "claims/", "newest-save", "")
 """A late write is the coordinator's next one to a path that contains one of these."""
+HUNG_KINDS = (
+    *(("put", path) for path in (".safetensors", ".safetensors", "evidence/", "history/", "receipts/", "newest-save")),
+    *(("create", "manifest.json"), ("create", "claims/"), ("delete", "saves/"), ("delete", ""), ("list", "")),
+    *(("get", "manifest.json"), ("get", "history/")),
+)
+"""A hung request is the next one with such a method, and a path that contains such a part."""
 
 
 class StoreFaults:
@@ -31,11 +39,17 @@ class StoreFaults:
         """For each write that is to be late: part of its path, and what schedules its arrival."""
         self.before_write: list[tuple[int, Callable[[Process], None]]] = []
         """For each fault that waits for a coordinator's write: how many writes it lets pass, and the fault."""
+        self.hanging: list[tuple[str, str]] = []
+        """For each request that is to hang: its method, and part of its path."""
         self._world, self._files = world, files
         self._created: dict[str, tuple[float, str]] = {}
 
     def serve(self, client: Process, method: str, *arguments: Any) -> Any:
         path = arguments[0]
+        hang = next((hang for hang in self.hanging if hang[0] == method and hang[1] in path), None)
+        if hang and getcurrent() is not self._world.loop:  # Only a thread can wait.
+            self.hanging.remove(hang)
+            self._hang(client, method, *arguments)
         if method in _WRITES and client.name.startswith("c"):
             self._interrupt(client)
             if late := next((late for late in self.late if late[0] in path), None):
@@ -45,6 +59,18 @@ class StoreFaults:
             self._created[path] = self._world.now, client.host
         answer = getattr(self._files, method)(*arguments)
         return self._stale(answer, client.host) if method == "list" and self.stale_since is not None else answer
+
+    def _hang(self, client: Process, method: str, *arguments: Any) -> None:
+        """The request never returns, and may have had its effect. Or it goes on when it has long been repeated."""
+        world = self._world
+        world.note(client.name, "a request hung", f"{method} {arguments[0]}")
+        if world.chance(0.5):
+            world.sleep(world.random.uniform(1, 6) * DEADLINE)
+            return world.note(client.name, "a hung request went on", f"{method} {arguments[0]}")
+        if world.chance(0.3):
+            self.serve(client, method, *arguments)
+        while True:
+            world.thread.wait()
 
     def _interrupt(self, client: Process) -> None:
         due = [inject for left, inject in self.before_write if not left]
@@ -76,6 +102,8 @@ class StoreFaults:
 
 class _LastingEntries:
     """The part of etcd that a `Registration` uses."""
+
+    endpoints = "simulated"
 
     def __init__(self) -> None:
         self._entries: dict[str, Entry] = {}

@@ -19,6 +19,7 @@ from tests.simulation.scenario import (
     FAILED_CHECKS,
     FINDINGS,
     GOING_BACK,
+    HUNG_REQUESTS,
     KINDS,
     LATE_REPORTS,
     OFFLOADS,
@@ -31,6 +32,7 @@ from tests.simulation.scenario import (
     workers_for,
 )
 from unbroken.checkpoint.store import Store
+from unbroken.checkpoint.store.timeouts import RepeatingStore
 from unbroken.coordinator.membership import Membership
 from unbroken.plan.schedule import Schedule
 
@@ -129,6 +131,18 @@ def test_the_invariants_hold_in_a_store_that_cannot_be_taken_at_its_word() -> No
     assert [str(result) for result in results if result.check] == []
     required = ("a listing was short", "a write arrived late", "frozen just before a write", "fault: late_mount")
     assert [path for path in required if sum(path in result.paths for result in results) < 10] == []
+
+
+def test_runs_end_with_the_right_bits_although_single_requests_to_the_store_hang() -> None:
+    results = [simulate(seed) for seed in HUNG_REQUESTS[:60]]
+    assert [str(result) for result in results if result.check] == []
+    required = ("a request hung", "a hung request went on")
+    assert [path for path in required if sum(path in result.paths for result in results) < 10] == []
+
+
+def test_waiting_for_a_hung_request_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(RepeatingStore, "ask", lambda _, verb, path, request, size=0: (request(), False))
+    assert "liveness" in (simulate(seed).check for seed in HUNG_REQUESTS[:60])
 
 
 def _newest_listed(store: Store, *_: object) -> int:

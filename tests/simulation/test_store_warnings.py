@@ -3,12 +3,16 @@
 import pytest
 from msgspec.structs import replace
 
+from tests.simulation.arithmetic import Shape
+from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.test_findings import CoordinatorHarness, _checkpoint, _state, _working_dp_groups_of_two
+from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm import messages as m
 from unbroken.coordinator.checkpointing import Checkpoint
 from unbroken.coordinator.effects import Emit, Resign
+from unbroken.plan.layout import LayoutConfig
 
 FULL, SKEWED = StoreError("No space left on device."), StoreError("RequestTimeTooSkewed.")
 
@@ -84,3 +88,26 @@ def test_a_coordinator_gets_a_deadline_to_notice_that_an_outage_is_over(seconds:
     machine.checkpointing.hear("b", m.Writing(seq, asks=2), cannot_write=False)
     machine.store_failed(FULL)
     assert any(isinstance(effect, Resign) for effect in machine.effects()) == steps_down
+
+
+@pytest.mark.parametrize("everyone", [True, False])
+@pytest.mark.parametrize("seed", JITTERS)
+def test_only_a_coordinator_that_alone_loses_the_store_as_a_checkpoint_begins_steps_down(
+    everyone: bool, seed: int
+) -> None:
+    script = Script(scenario((1, 1, 1), Shape(3, False, 3, 0), LayoutConfig(1, 1, "auto")), seed)
+    script.declare("hang_store")
+    script.until_event(events.Saved)
+    leader, storage = script.leader, script.run.storage
+    script.until(lambda: (attempt := leader.machine.checkpointing.checkpoint) and not attempt.unready)
+    hosts = [host.name for host in script.run.hosts] if everyone else [leader.host]
+    heal, struck = script.cut(hosts, ["store"]), script.world.now
+    storage.silent_to.update(hosts)
+    if everyone:
+        script.wait(3 * DEADLINE)
+        storage.silent_to.clear()
+        heal()
+    script.until_event(events.Saved)
+    assert (script.leader is leader) == everyone
+    assert everyone or script.world.now - struck < 2 * DEADLINE
+    script.finish()

@@ -24,7 +24,7 @@ class World:
     """The event loop. Time jumps from one scheduled call to the next."""
 
     def __init__(self, seed: int, verbose: bool) -> None:
-        self.now = 0.0
+        self.now, self.seed = 0.0, seed
         self.random = random.Random(seed)
         self.verbose = verbose
         self.transcript: list[str] = []

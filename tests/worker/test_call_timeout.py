@@ -100,3 +100,34 @@ def test_the_default_follows_a_host_that_slows_down_and_a_given_timeout_does_not
     assert all(default.survives(LAYER, seconds) for seconds in slowing)
     assert [fixed.survives(LAYER, seconds) for seconds in slowing] == [True, True, True, False, False]
     assert fixed.timer.slowest is None
+
+
+def test_a_hang_does_not_raise_its_own_timeout() -> None:
+    calls = Calls(QUICK)
+    assert calls.survives(LAYER, 0.01) and not calls.survives(LAYER, 8.5)
+    for _ in range(2):
+        assert calls.survives(LAYER, 0.01)
+        calls.timer.begin_update()
+    assert calls.timer.slowest is None and not calls.survives(LAYER, 5)
+
+
+def test_a_call_that_has_become_slow_overruns_only_once() -> None:
+    calls = Calls(QUICK)
+    assert calls.survives(LAYER, 0.01) and not calls.survives(LAYER, 8.5)
+    for _ in range(5):
+        calls.timer.begin_update()
+        assert calls.survives(LAYER, 8.5)
+
+
+def test_a_second_hang_is_evicted_as_quickly_as_the_first(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--max-stages", 1) as trial:
+        run = trial.run(2)
+        settled(run, 2)
+        first = trial.arm("example", "sleep", 1.5 * DEADLINE).fired()
+        evicted_in_time(run, first.pid, first.time)
+        settled(run, 2)
+        step = run.all("step")[-1]["step"]
+        run.wait_for("step", lambda event: event["step"] > step + 3)
+        since, second = len(run.events), trial.arm("example", "sleep", 3600, only=first.pid).fired()
+        evicted_in_time(run, second.pid, second.time, since)
+        trial.finish(run)

@@ -31,6 +31,7 @@ from unbroken.errors import UnbrokenError
 from unbroken.numerics.split_backward import backward
 from unbroken.torch_private import forbid_eager_fallback
 from unbroken.worker.process import work
+from unbroken.worker.watchdog import CallWatchdog
 
 _CHECKER_SHARE = 0.05
 """The fraction of a worker's memory that a checker may use for layers. By default, workers leave 15% free."""
@@ -109,8 +110,9 @@ def run_role(role: Role, agent: socket.socket, descriptors: list[int]) -> None:
         case fork_client.DataCheckRole(settings):
             check_inputs(role, _call_timeout(settings), descriptors[0])
         case fork_client.WorkerRole():
-            settings = role.settings
-            job = open_profiled(settings.job, role.preflight, _call_timeout(settings), settings.memory, role.restarted)
+            settings, allow = role.settings, partial(CallWatchdog(descriptors[0]).write, 0, "")
+            timeout = _call_timeout(settings)
+            job = open_profiled(settings.job, role.preflight, timeout, settings.memory, role.restarted, allow)
             forbid_eager_fallback(stop=True)  # Otherwise a job could compile at every step, for ever.
             work(job, role.preflight, settings, role.credentials, role.name, role.restarted, agent, descriptors[0])
         case fork_client.CheckerRole(settings, profiled, sources):

@@ -42,6 +42,7 @@ from unbroken.checkpoint.records.run import (
     with_run_revision,
 )
 from unbroken.checkpoint.store import Store, StoreError, open_store
+from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.comm.etcd import Etcd, EtcdAway
 from unbroken.comm.messages import Finding, first_term, term_of
 from unbroken.comm.settings import Credentials, Settings
@@ -79,7 +80,7 @@ def run_agent(
             stack.callback(server.stop)
             settings = replace(settings, etcd=server.endpoint, bind="127.0.0.1", advertise="127.0.0.1")
         etcd = Etcd(settings.etcd, timeout=max(0.5, settings.deadline / 5))
-        store = open_store(settings.directory)
+        store = for_host(open_store(settings.directory), settings.deadline)
         feed = EventFeed(store, show)
         stack.callback(feed.close, partial(signals.has_waited, settings.stop_timeout))
         # Check the job, then the run directory.
@@ -118,7 +119,7 @@ def run_agent(
         changed_inputs = partial(checks.changed_inputs, fork_client, store, data_check, unchecked.append)
         is_new = retry(lambda: stored_run(store)) is None
         run = retry(lambda: register_run(store, preflight, settings.workers > 0, changed_inputs))
-        feed.store = store = open_registered(settings.directory, run.id)
+        feed.store = store = for_host(open_registered(settings.directory, run.id), settings.deadline)
         if hashing := retry(lambda: read_hashing(store)):
             preflight = replace(preflight, hashed=hashing.hashed, notes=hashing.notes)
         started = retry(lambda: _started_event(settings, preflight.profile.steps, store, dashboard))
@@ -163,7 +164,8 @@ def run_agent(
         candidacy = _candidacy(settings, credentials, preflight.profile, term, started, local)
         last = None if local else retry(status)
         candidacy = replace(candidacy, timeline=timeline, stopped=last.generation if last and not last.live else 0)
-        workers = WorkerProcesses(settings, fork_client, partial(WorkerRole, settings, credentials, preflight))
+        role = partial(WorkerRole, settings, credentials, preflight)
+        workers = WorkerProcesses(settings, fork_client, role, feed.warn)
         start_relay = partial(RelayProcess, fork_client, RelayRole(settings, credentials))
         connections = AgentConnections(workers.name, random.random(), network, settings, feed.warn, start_relay)
         client = CoordinatorClient(connections, election, fork_client, candidacy, feed.warn)

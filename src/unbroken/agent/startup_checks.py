@@ -21,6 +21,7 @@ from unbroken.checkpoint.notes import Notes
 from unbroken.checkpoint.records import unmarked
 from unbroken.checkpoint.records.run import Status, open_registered, read_run, read_status, stored_run
 from unbroken.checkpoint.store import Store, StoreError, open_store
+from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.comm.etcd import Etcd, EtcdAway, EtcdDenies
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.shared_flags import SharedFlags
@@ -100,7 +101,7 @@ def retry_until_available(attempt: Callable[[], T], deadline: float, warn: Calla
 def claim_directory(store: Store, directory: str, stack: ExitStack, alone: bool) -> None:
     """Creates the run directory if needed. With `alone` (`run` and `reference`), refuses one that is in use."""
     try:
-        open_store(directory, make=True)
+        for_host(store, deadline=0).ask("make", directory, lambda: open_store(directory, make=True))
         if alone:
             _lock(directory, stack)
             _refuse_if_live(store, directory)

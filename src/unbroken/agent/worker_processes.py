@@ -14,6 +14,7 @@ from unbroken.comm.messages import Incident, Route
 from unbroken.comm.settings import Settings
 from unbroken.comm.sockets import encode
 from unbroken.errors import OUT_OF_MEMORY
+from unbroken.numerics.names import BETWEEN_CALLS
 from unbroken.worker.watchdog import CallWatchdog
 
 _FIRST_BACKOFF, _MAX_BACKOFF = 0.1, 30.0
@@ -39,6 +40,7 @@ class _Slot:
     due: float = 0.0
     backoff: float = _FIRST_BACKOFF
     overrun: int = 0  # How many whole timeouts the worker's current call had taken at the last check.
+    start_timeouts: int = 1  # How many a start may take. It doubles with each that was killed, which may just be slow.
 
     def vacate(self, now: float) -> None:
         self.backoff = min(2 * self.backoff, _MAX_BACKOFF) if now - self.started < _SHORT_LIFE else _FIRST_BACKOFF
@@ -48,10 +50,16 @@ class _Slot:
 class WorkerProcesses:
     """All of a host's workers. `name` identifies the host, and is the prefix of their names."""
 
-    def __init__(self, settings: Settings, fork_client: ForkClient, role: Callable[[str], WorkerRole]) -> None:
+    def __init__(
+        self,
+        settings: Settings,
+        fork_client: ForkClient,
+        role: Callable[[str], WorkerRole],
+        warn: Callable[[str], None] = lambda _: None,
+    ) -> None:
         host = re.sub(r"\..*|[^A-Za-z0-9-]", "", socket.gethostname())[:40]  # Workers' names end up in file names.
         self.name = f"{host or 'host'}-{secrets.token_hex(3)}"
-        self._settings, self._fork_client, self._role = settings, fork_client, role
+        self._settings, self._fork_client, self._role, self._warn = settings, fork_client, role, warn
         self._slots = [_Slot(f"{self.name}-{index}") for index in range(settings.workers)]
         self._route: Route | None = None
         self._restarting = True
@@ -118,11 +126,25 @@ class WorkerProcesses:
             return [Incident(slot.name, culprit, call.generation, 0, not self._may_restart(slot))] if crashed else []
         overrun = watchdog.overrun(now)
         was, slot.overrun = slot.overrun, overrun
+        slot.start_timeouts = 1 if watchdog.has_started else slot.start_timeouts
         if overrun <= was:
             return []
         if child.frozen:  # The call is not to blame.
             watchdog.restart_clock()
             return []
+        if not watchdog.has_started:
+            self._end_slow_start(slot, child, now)
+            return []
         if overrun >= _HUNG_TIMEOUTS and (self._may_restart(slot) or not self._restarting):
             child.kill()
-        return [Incident(slot.name, call.name, call.generation, overrun)]
+        return [Incident(slot.name, call.name or BETWEEN_CALLS, call.generation, overrun)]
+
+    def _end_slow_start(self, slot: _Slot, child: Child, now: float) -> None:
+        if slot.overrun < slot.start_timeouts:
+            return
+        slot.start_timeouts *= 2
+        message = f"Worker {slot.name} has not loaded the job in {now - slot.started:.0f} s."
+        if self._may_restart(slot):
+            child.kill()
+            message += " It is started again, and gets twice as long."
+        self._warn(message)

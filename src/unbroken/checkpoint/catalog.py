@@ -158,8 +158,8 @@ def commit(store: Store, manifest: Manifest) -> int:
         if _move_aside(store, known, step):
             continue
         if _is_foreign(store, step):
-            store.delete(manifest_path(step))
-            continue
+            store.put(manifest_path(step), manifest.encode())  # A delete that arrived late would take this one.
+            break
         try:
             earlier = _read_checkpoint(store, step, known)
         except Damaged:

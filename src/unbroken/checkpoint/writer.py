@@ -15,7 +15,7 @@ from unbroken.checkpoint.shards import Contents, encode, join, write_shard
 from unbroken.checkpoint.spill import Payload, Spiller, free, read
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.base import Data
-from unbroken.checkpoint.store.timeouts import ReadThreads, StoreWatchdog
+from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, StoreWatchdog, request_seconds
 from unbroken.comm.messages import Permit, SequenceNumber, Shard, Writing
 from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.device.interface import get_device
@@ -24,6 +24,8 @@ from unbroken.numerics.state import State
 
 _EVIDENCE_SECONDS = 5.0
 _RETRY_SECONDS = 0.5
+_ASK_AGAIN = 0.25
+"""Deadlines between two requests for an attempt's first permit. Each shows that this host can still write."""
 
 
 @dataclass
@@ -52,9 +54,10 @@ class Writer:
         deadline: float,
         system: System = REAL_SYSTEM,
     ) -> None:
-        self._store, self._worker, self._report, self._system = store, worker, report, system
+        self._store = RepeatingStore(store, request_seconds(deadline), self._report_silence, ReadThreads(system))
+        self._worker, self._report, self._system = worker, report, system
         self.timeout_scale = 1.0  # Above 1 when hundreds of workers share the store, and so must write less often.
-        self._log = evidence_log(store, worker)
+        self._log = evidence_log(self._store, worker)
         self._changed = system.Condition()
         self._evidence: list[Evidence] = []
         self._traces: deque[StepTrace] = deque()
@@ -159,10 +162,10 @@ class Writer:
         """Asks for a permit and waits. False if it is refused, or if evidence falls due before it arrives."""
         share.asked += 1
         self._report(Writing(share.seq, trouble=share.trouble, asks=share.asked))
+        seconds = _EVIDENCE_SECONDS if share.granted else min(_EVIDENCE_SECONDS, _ASK_AGAIN * self._deadline)
         with self._changed:
             self._changed.wait_for(
-                lambda: share.granted == share.asked or share.aborted or self._closing,
-                _EVIDENCE_SECONDS * self.timeout_scale,
+                lambda: share.granted == share.asked or share.aborted or self._closing, seconds * self.timeout_scale
             )
             return share.granted == share.asked and not share.aborted
 

@@ -48,6 +48,8 @@ _IDLE = 4
 """A connection that has been unused for this long is closed."""
 _FIRST_CONTACT = 0.1
 """In a large run, the extra time for a new connection's handshake. The deadline leaves room for no more."""
+_LONGEST_SLEEP = 0.2
+"""A waiting training thread wakes up this often, which shows that it has not stalled."""
 _OVERDUE = 0.05
 """Training waits for the network thread if a round of pings is this late."""
 
@@ -98,6 +100,8 @@ class Transport:
         self._early: dict[tuple[str, int], tuple[_Piece, list[Any]]] = {}
         """By sender and number: pieces from shared memory that have overtaken earlier ones sent through ZeroMQ."""
         self.generation = 0
+        self.checks = 0
+        """Counts the calls of `check`. Every wait of the training thread makes them."""
         self.lost_from = ""
         """A peer from which a message of this generation was lost."""
         self.timeout_scale = 1.0
@@ -170,6 +174,7 @@ class Transport:
 
     def check(self, generation: int) -> None:
         """Raises `Abandoned` if that generation has ended."""
+        self.checks += 1
         if generation != self.generation:
             raise Abandoned
 
@@ -203,6 +208,7 @@ class Transport:
 
     def wait(self, generation: int, ready: Callable[[], T | None], every_ms: int | None = None) -> T:
         """Calls `ready` whenever a message arrives, and also `every_ms`, until it returns something other than None."""
+        seconds = min(every_ms / 1000 if every_ms else 1.0, _LONGEST_SLEEP * self._deadline)
         while True:
             with self._lock:
                 self._asleep = False
@@ -211,7 +217,7 @@ class Transport:
                 if (answer := ready()) is not None:
                     return answer
                 self._asleep = True
-            if self._wake_fd in dict(self._epoll.poll(every_ms and every_ms / 1000, _MAX_SOURCES)):
+            if self._wake_fd in dict(self._epoll.poll(seconds, _MAX_SOURCES)):
                 os.eventfd_read(self._wake_fd)
 
     def take(self, generation: int, key: Key, device: torch.device) -> Message:

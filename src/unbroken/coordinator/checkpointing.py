@@ -8,6 +8,7 @@ the hashes that the replicas agree on, the manifest is written, which commits th
 import math
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from unbroken.checkpoint.manifest import Manifest, is_complete
 from unbroken.comm.messages import Permit, Report, SequenceNumber, Shard, StateHashes, Writing
@@ -30,6 +31,16 @@ _WRITER_PATIENCE = 2
 """Before a stage that has no writer is given to other workers. It doubles until a checkpoint is committed."""
 _OUTAGE_START, _OUTAGE_END = 0.1, 0.4
 """A write this close to the start or the end of a silence proves nothing, since the whole store may have been down."""
+_KEPT_WRITING = 0.6
+"""A writer that keeps writing for this long, while the coordinator cannot, shows that the store itself is up."""
+
+
+class Streak(NamedTuple):
+    """A writer's requests for a permit since its last trouble. It writes to the store before each."""
+
+    first_at: float
+    last_at: float
+    asks: int
 
 
 @dataclass
@@ -51,6 +62,7 @@ class Checkpoint:
     """When more writers may be sought again."""
     asked_at: dict[str, float] = field(default_factory=dict)
     """When each writer first asked for a permit, which it does once it can write."""
+    streaks: dict[str, Streak] = field(default_factory=dict)
     cleaning: bool = False
     clean_up_at: float = 0.0
     opened_at: float | None = None
@@ -62,6 +74,18 @@ class Checkpoint:
     holders: tuple[tuple[str, ...], ...] = ()
     """For an attempt without a layout, the holders of each layer state. They can write each other's shards."""
 
+    def note_streak(self, worker: str, writing: Writing, now: float) -> None:
+        streak = self.streaks.get(worker)
+        if writing.asks > (streak.asks if streak else 0):
+            self.streaks[worker] = Streak(streak.first_at if streak else now, now, writing.asks)
+        elif writing.trouble and not writing.asks:
+            self.streaks.pop(worker, None)
+
+    def longest_streak(self, workers: Collection[str]) -> float:
+        """In seconds, since all writers were ready. One write proves nothing: the store may have gone just after it."""
+        streaks = (streak for worker, streak in self.streaks.items() if worker in workers)
+        return max((streak.last_at - max(streak.first_at, self.heard_at) for streak in streaks), default=0.0)
+
 
 def _unable(reports: Mapping[str, Report]) -> set[str]:
     """The workers that cannot write to the store. Each keeps trying, and so finds out when it can again."""
@@ -69,15 +93,13 @@ def _unable(reports: Mapping[str, Report]) -> set[str]:
 
 
 def _may_fare_better(others: Mapping[str, Report], attempt: Checkpoint) -> bool:
-    """Whether other hosts' workers have written for this attempt, or else have had no part in it and no trouble.
+    """Whether other hosts' workers have had no part in this attempt, and no trouble.
 
     An attempt that is being committed needs no more shards, so then one worker without trouble is enough.
     """
-    writings = [report.writing for report in others.values() if report.writing]
-    if any(writing.seq == attempt.seq and (writing.shards or writing.asks) for writing in writings):
-        return True
     if attempt.committing:
-        return bool(others.keys() - _unable(others))
+        writings = [report.writing for report in others.values() if report.writing]
+        return any(w.seq == attempt.seq and w.shards for w in writings) or bool(others.keys() - _unable(others))
     return bool(others) and attempt.writers.isdisjoint(others) and not _unable(others)
 
 
@@ -135,6 +157,7 @@ class Checkpointing:
         """Takes a worker's report on its writing. `cannot_write` says that the current command has it write nothing."""
         checkpoint, now = self.checkpoint, self._membership.now
         if checkpoint and writing.seq == checkpoint.seq and worker in checkpoint.writers:
+            checkpoint.note_streak(worker, writing, now)
             if writing.asks:
                 checkpoint.asked_at.setdefault(worker, now)
             if writing.asks and worker in checkpoint.unready:
@@ -297,7 +320,8 @@ class Checkpointing:
         if self._membership.now - max([attempt.progress_at, *attempt.asked_at.values()]) <= self._deadline:
             return False
         waits_for_coordinator = attempt.committing or (attempt.opened_at is None and not attempt.unready)
-        return waits_for_coordinator and _may_fare_better(others, attempt)
+        others_write = attempt.longest_streak(others) > _KEPT_WRITING * self._deadline
+        return waits_for_coordinator and (others_write or _may_fare_better(others, attempt))
 
     def hosts_that_wrote(self, seconds: float) -> set[str]:
         """The hosts whose workers wrote to the store well within the last `seconds`."""

@@ -147,6 +147,11 @@ def is_coordinated(etcd: Etcd, token: str, directory: str) -> bool:
     return any(claim and claim.directory == directory_tag(directory) for claim in claims)
 
 
+def has_claim(etcd: Etcd, run: str) -> bool:
+    """Whether some process holds a lease on the run's leadership. For a reader without the token."""
+    return any(not entry.key.endswith("/reserved") for entry in etcd.under(f"{_ROOT}{run}/"))
+
+
 def lease_seconds(deadline: float) -> int:
     """How long the claim of a frozen or cut-off coordinator lasts. etcd allows no less than about two."""
     return max(2, int(0.6 * deadline))

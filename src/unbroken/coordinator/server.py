@@ -19,6 +19,7 @@ from unbroken.checkpoint.catalog import has_reached
 from unbroken.checkpoint.records.logs import highest_term
 from unbroken.checkpoint.records.run import Status, open_registered, read_status, stored_run
 from unbroken.checkpoint.store import Store
+from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.etcd import Etcd
@@ -78,7 +79,8 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
         Binding(election.etcd, credentials.run, keys).keep(credentials.salt, settings.deadline / 5)
         if not candidacy.owns_etcd:
             registration = Registration(election.etcd, credentials.token, settings.directory)
-            stored = partial(stored_run, store), partial(has_reached, store)
+            limited = for_host(store, settings.deadline)
+            stored = partial(stored_run, limited), partial(has_reached, limited)
             registration.keep(server.registered, *stored, server.give_way, settings.deadline)
         server.run()
         lease.give_up()

@@ -14,7 +14,7 @@ from unbroken.checkpoint.records.results import unbound
 from unbroken.checkpoint.records.run import Status, read_status
 from unbroken.checkpoint.records.status_writer import StatusWriter
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
-from unbroken.checkpoint.store.timeouts import StoreWatchdog
+from unbroken.checkpoint.store.timeouts import RepeatingStore, StoreWatchdog, request_seconds
 from unbroken.comm.messages import OpenChecks, SequenceNumber, timeline_of
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, MarkInDoubt
@@ -37,7 +37,11 @@ class StorageThread:
         self.status: Status | None = None
         """Written with the next flush."""
         self._timeline = timeline_of(coordinator.config.generation)
-        self._store, self._unfenced = timelines.Fenced(store, self._timeline), store
+        seconds = request_seconds(coordinator.config.deadline)
+        self._unfenced = RepeatingStore(store, seconds, self._report_silence)
+        self._store = timelines.Fenced(self._unfenced, self._timeline)
+        self._clean_up_store = timelines.Fenced(RepeatingStore(store, seconds), self._timeline)
+        """Gives up on a request that keeps hanging, since checkpoints can go on without a clean-up."""
         self._coordinator, self._post, self._keep = coordinator, post, keep
         self._log = history_log(self._store, coordinator.config.generation)
         self._status_writer = StatusWriter(self._store)
@@ -55,9 +59,7 @@ class StorageThread:
         self._cleaning = threading.Lock()
         self._latest_clean_up = CleanUp(SequenceNumber(0, 0), 0)
         self._stored_checks: tuple[OpenChecks, ...] = ()
-        self._watchdog = StoreWatchdog(
-            store, coordinator.config.deadline, lambda *silence: post(partial(coordinator.store_silent, *silence))
-        )
+        self._watchdog = StoreWatchdog(store, coordinator.config.deadline, self._report_silence)
         self._thread = threading.Thread(target=vital, args=(self._run,), name="storage", daemon=True)
         self._thread.start()
         threading.Thread(target=vital, args=(self._run_clean_ups,), name="clean-up", daemon=True).start()
@@ -88,6 +90,9 @@ class StorageThread:
             self._closing = True
             self._changed.notify()
         self._thread.join(seconds)
+
+    def _report_silence(self, error: StoreError, seconds: float) -> None:
+        self._post(partial(self._coordinator.store_silent, error, seconds))
 
     def _run(self) -> None:
         while True:
@@ -232,17 +237,17 @@ class StorageThread:
             if not self._clean_up_due.is_set():
                 return
             self._clean_up_due.clear()
-            request = self._latest_clean_up
+            request, store = self._latest_clean_up, self._clean_up_store
             try:
                 if self._in_doubt:
                     return
                 # Before looking for a mark, so that whoever writes one too late for that sees these.
-                if request.open_checks != self._stored_checks and write_open_checks(self._store, request.open_checks):
+                if request.open_checks != self._stored_checks and write_open_checks(store, request.open_checks):
                     self._stored_checks = request.open_checks
-                if failure := in_doubt.marked(self._store):
+                if failure := in_doubt.marked(store):
                     self._post(partial(self._coordinator.found_doubt, failure))
                 else:
-                    attempts.clean_up(self._store, self._keep, request.seq, request.horizon)
+                    attempts.clean_up(store, self._keep, request.seq, request.horizon)
                     self._post(partial(self._coordinator.cleaned_up, request.seq, None))
             except WentBack:
                 self._post(self._coordinator.went_back)

@@ -14,6 +14,7 @@ from unbroken.job import Job
 from unbroken.numerics import new_memory
 from unbroken.numerics.data_order import DataOrder, HeldOut
 from unbroken.numerics.model import Model
+from unbroken.numerics.model import data_order as data_order
 from unbroken.numerics.names import COLLATE, DATA_SET, HELD_OUT_SET
 from unbroken.numerics.relations import UNRELATED, Relations, batch_relations
 from unbroken.torch_private import tree_map_only
@@ -37,10 +38,6 @@ class Batch:
     """Which inputs shared memory with each other or with the target, before they were copied."""
 
 
-def data_order(job: Job) -> DataOrder:
-    return DataOrder(len(job.dataset), job.global_batch, job.micro_batch, job.seed, bool(job.shuffle))
-
-
 def held_out(job: Job) -> HeldOut | None:
     return HeldOut(len(job.eval_dataset), job.micro_batch, job.eval_every) if job.eval_every else None
 
@@ -56,7 +53,7 @@ def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> B
 
 def load_held_out(model: Model, micro_batch: int, when: str) -> Batch:
     dataset, size = model.job.eval_dataset, model.job.micro_batch
-    indices = list(range(micro_batch * size, min((micro_batch + 1) * size, len(dataset))))
+    indices = list(range(micro_batch * size, min((micro_batch + 1) * size, model.held_out_size)))
     with _memory(model):
         examples = [_load(model, dataset, index, HELD_OUT_SET, when, "held-out example", index) for index in indices]
         return _collate(model, examples, indices, when, "held-out", micro_batch)

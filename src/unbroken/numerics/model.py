@@ -1,6 +1,7 @@
 """The layers that one process holds, and their state."""
 
 from collections.abc import Callable, Collection, Mapping
+from functools import cached_property
 
 import torch
 from torch import Tensor, nn
@@ -12,6 +13,7 @@ from unbroken.errors import JobFailed, Refused
 from unbroken.job import Job
 from unbroken.numerics.batch_hashes import BatchHasher
 from unbroken.numerics.calls import Calls
+from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.digests import Digests
 from unbroken.numerics.extra_state import ExtraState
 from unbroken.numerics.input_use import InputUses
@@ -35,6 +37,10 @@ def plain_names(job: Job) -> dict[str, str]:
     """For each tied weight's layer state, the name that `named_parameters` gives it: that in its earliest layer."""
     earliest = {f"{group[0][0]}.{group[0][1]}": min(group, key=lambda use: use[0]) for group in job.tied if group}
     return {tie: f"{index}.{name}" for tie, (index, name) in earliest.items()}
+
+
+def data_order(job: Job) -> DataOrder:
+    return DataOrder(len(job.dataset), job.global_batch, job.micro_batch, job.seed, bool(job.shuffle))
 
 
 class Model:
@@ -66,6 +72,15 @@ class Model:
         """See `OptimizerPlan`. The preflight adds those that it finds."""
         self._ties = tie_names(job)
         self._plain_names = plain_names(job) if device.revision >= 2 else {}
+
+    @cached_property
+    def order(self) -> DataOrder:
+        """Kept, like `held_out_size`, since a data set's `len` may be slow. A worker sets both from the preflight."""
+        return data_order(self.job)
+
+    @cached_property
+    def held_out_size(self) -> int:
+        return len(self.job.eval_dataset)
 
     def name(self, index: int) -> str:
         return layer_name(index, type(self.layers[index]).__name__)

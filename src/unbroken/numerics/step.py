@@ -19,7 +19,7 @@ from torch import Tensor
 from unbroken.device.interface import Mark
 from unbroken.numerics import fixed_point, split_backward
 from unbroken.numerics.accumulator import Bucket, ParameterView, UnexpectedlySparse
-from unbroken.numerics.batches import Batch, data_order, load_batch
+from unbroken.numerics.batches import Batch, load_batch
 from unbroken.numerics.digests import keyed
 from unbroken.numerics.model import Model, describe_state
 from unbroken.numerics.outputs import checked_loss, checked_outputs, sum_unless_finite
@@ -75,7 +75,7 @@ class Step:
         self.buckets = buckets
         self.sampler = sampler
         self._model, self._device = model, model.device
-        self._order = data_order(model.job)
+        self._order = model.order
         self._last = len(model.job.layers) - 1
         self._views = {id(view.trainable.parameter): view for bucket in buckets for view in bucket.views}
         self._layers = {index: _Layer(model, index, number, self._views) for index in model.layers}

@@ -1,7 +1,9 @@
-"""`unbroken status`: reads a run's current state. A run counts as live only if it is seen to write to its store."""
+"""`unbroken status`: reads a run's current state. A dead run neither writes to its store nor has a coordinator."""
 
+import socket
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 from datetime import timedelta
 from typing import Literal
 
@@ -11,18 +13,22 @@ from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.records.logs import last_evidence_segments, read_backwards
 from unbroken.checkpoint.records.run import RunState, Status, read_status
 from unbroken.checkpoint.store import Store
+from unbroken.comm.etcd import Etcd, EtcdAway
+from unbroken.coordinator.election import has_claim
+from unbroken.errors import UnbrokenError
 from unbroken.events import Evaluated, Failed, Finished, LaidOut, Started, Stepped
 from unbroken.observe.history import open_run
 
 _WAIT_SECONDS = 4.0  # How long to wait for a change. A live coordinator rewrites its status every second.
 _EVIDENCE_WAIT_SECONDS = 6.0  # How much longer to wait for other hosts' workers, which write evidence every 5 s.
 _WATCHED_HOSTS = 16
+_CONNECT_SECONDS = 1.0
 
 
 class StatusReport(msgspec.Struct, frozen=True):
     """The output of `unbroken status --json`."""
 
-    state: RunState | Literal["dead"]
+    state: RunState | Literal["dead", "unknown"]
     live: bool
     detail: str
     step: int
@@ -42,14 +48,20 @@ def status(directory: str) -> StatusReport:
     latest, dead = _watch(store)
     silence = f" for {timedelta(seconds=round(max(time.time() - latest.time, _WAIT_SECONDS)))}" if latest.time else ""
     why = f"No status update{silence}: the run was killed, or cannot reach its store. The same command resumes it."
+    unknown = dead and _has_coordinator(latest, run.id)
+    if unknown:
+        why = (
+            f"No status update{silence}, but a coordinator is still there: it cannot reach the store, or is frozen. "
+            "The run may be training without checkpoints. Look at a host's output."
+        )
     saved = max(saved_steps(store), default=0)
     if not latest.step:  # A coordinator that has just started writes a status before it has found the checkpoints.
         latest = msgspec.structs.replace(latest, step=saved, saved=saved)
     step, loss = _progress(store, latest, dead)
     evaluations = (event for event in _results_backwards(store) if isinstance(event, Evaluated))
     return StatusReport(
-        state="dead" if dead else latest.state,
-        live=latest.live and not dead,
+        state="unknown" if unknown else "dead" if dead else latest.state,
+        live=unknown or (latest.live and not dead),
         detail=why if dead else latest.detail,
         step=step,
         steps=latest.steps,
@@ -82,6 +94,18 @@ def _watch(store: Store) -> tuple[Status, bool]:
         detail = "Workers are training, but the coordinator is not updating this status, so it is out of date."
         return msgspec.structs.replace(latest, state="training", detail=detail), False
     return latest, silent
+
+
+def _has_coordinator(latest: Status, run: str) -> bool:
+    """Whether the status's writer still listens, or etcd knows of a successor, which could write no status either."""
+    host, _, port = latest.coordinator.rpartition(":")
+    with suppress(OSError, ValueError, OverflowError), socket.create_connection((host, int(port)), _CONNECT_SECONDS):
+        return True
+    # The store is not trusted with the user's login to etcd, which only https:// would send.
+    if plain := [member for member in latest.etcd.split(",") if member and "/" not in member]:
+        with suppress(EtcdAway, UnbrokenError):
+            return has_claim(Etcd(",".join(plain), _CONNECT_SECONDS), run)
+    return False
 
 
 def _wait_for_change(store: Store, first: Status, seconds: float) -> tuple[Status, bool]:

@@ -22,6 +22,8 @@ _MARGIN = 3
 """By default, a call may take this many times its longest measured time."""
 _FIRST_MARGIN = 10
 """The same factor for a first call, which only the preflight has measured, on an otherwise idle host."""
+_TRIAL_UPDATES = 2
+"""A call that overran its timeout gets longer only until this many updates have begun, unless it is slow again."""
 _COMPILING = 5
 """One call may spend this many first-call timeouts in a compiler. That time does not count against its own timeout."""
 _COMPILERS = re.compile(
@@ -60,6 +62,8 @@ class CallTimer:
         """The longest measured seconds of each call, leaving out first calls."""
         self._timeouts: dict[str, float] = {}
         """The timeout of each call that has run at least once."""
+        self._on_trial: dict[str, tuple[float, int]] = {}
+        """For each call that has just overrun, its timeout for now, and the updates for which that holds."""
         self._kinds: set[str] = set()
         """The names of the calls so far, without the numbers of their layers."""
         for name, times in preflight.items():
@@ -72,18 +76,19 @@ class CallTimer:
         Returns the seconds for which the new call may hold the GIL before the agent counts it as hung.
         """
         if (ended := self._call) and not ended.name.startswith(BUILDING):
-            if not ended.first and ended.seconds > self._longest.get(ended.name, 0):
-                self._measured(ended.name, ended.seconds)
-            longest = max(ended.seconds, self._longest.get(ended.name, 0))
-            self._timeouts[ended.name] = self._fixed or max(self._deadline, _MARGIN * longest)
+            self._learn_from(ended)
         if not name:
             self._call = None
-        elif timeout := self._timeouts.get(name):
-            self._call = _Call(name, timeout, first=False)
+            return self._generous
+        if timeout := self._timeouts.get(name):
+            self._call = _Call(name, max(timeout, self._on_trial.get(name, (0, 0))[0]), first=False)
         else:
             self._call = _Call(name, timeout := self._first_timeout(name), first=True)
             return max(timeout, self._deadline)
         return self._deadline
+
+    def begin_update(self) -> None:
+        self._on_trial = {name: (timeout, left - 1) for name, (timeout, left) in self._on_trial.items() if left > 1}
 
     @property
     def in_long_call(self) -> bool:
@@ -102,6 +107,18 @@ class CallTimer:
         else:
             call.seconds += elapsed
         return int(call.seconds / (_OVERRUN * call.timeout))
+
+    def _learn_from(self, ended: _Call) -> None:
+        """A call that overran is no measurement. If it is that slow by nature, its retry will be one."""
+        seconds = ended.seconds
+        if seconds >= _OVERRUN * ended.timeout:
+            if not self._fixed:
+                self._on_trial[ended.name] = _MARGIN * seconds, _TRIAL_UPDATES
+            seconds = 0.0
+        if not ended.first and seconds > self._longest.get(ended.name, 0):
+            self._measured(ended.name, seconds)
+        longest = max(seconds, self._longest.get(ended.name, 0))
+        self._timeouts[ended.name] = self._fixed or max(self._deadline, _MARGIN * longest)
 
     def _first_timeout(self, name: str) -> float:
         """First calls get longer. Not on a restarted worker, or a call that always hangs would take long to fail."""

@@ -36,20 +36,23 @@ from unbroken.errors import vital
 from unbroken.job import Job
 from unbroken.numerics.calls import Calls
 from unbroken.numerics.model import Model
-from unbroken.numerics.names import BUILDING, LOADING
+from unbroken.numerics.names import BETWEEN_CALLS, BUILDING, LOADING
 from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.worker.call_timer import CallTimer
 from unbroken.worker.coordinator_connection import CoordinatorConnection
 from unbroken.worker.loading import CheckpointReader
-from unbroken.worker.protocol import Task, WorkerProtocol
+from unbroken.worker.protocol import Apply, Task, WorkerProtocol
 from unbroken.worker.replica import Numerics, Replica
 from unbroken.worker.spot_checks import SpotChecks
+from unbroken.worker.stall_timer import StallTimer
 from unbroken.worker.trainer import LoadGivenUp, Trainer
 from unbroken.worker.watchdog import CallWatchdog
 
 _FROM_AGENT = msgspec.msgpack.Decoder(m.Route | SpotCheckResult)
 _TICKS, _TICKS_IN_LONG_CALL = 40, 100
 """The network thread's wake-ups per deadline, or per call timeout if that is shorter. Each takes the GIL."""
+_IDLE_WAKE_UPS = 5
+"""Per deadline, for a training thread without a task. They show that it has not stalled."""
 _GIVE_UP_LOAD = signal.SIGRTMIN
 
 
@@ -81,7 +84,8 @@ def work(
     model = Model(job, Calls(job.seed, device, training.announce_call), device)
     model.calls.retries_loads, model.allowed_uses = False, profile.allowed_uses
     model.hasher.hashed, model.hasher.notes, model.rates = preflight.hashed, preflight.notes, preflight.rates
-    model.sparse_dims = profile.sparse_dims
+    model.sparse_dims, model.order = profile.sparse_dims, profile.order
+    model.held_out_size = profile.held_out.size if profile.held_out else 0
     store = open_registered(settings.directory, credentials.run)
     writer = Writer(store, name, lambda writing: inbox.post(partial(protocol.wrote, writing)), deadline)
     spot_checks = SpotChecks(profile, transport, agent, inbox.post)
@@ -104,9 +108,15 @@ class _TrainingThread:
 
     def run(self, trainer: Trainer, protocol: WorkerProtocol, inbox: Inbox) -> NoReturn:
         while True:
-            task = self.tasks.get()
+            self.announce_call("")
+            try:
+                task = self.tasks.get(timeout=min(trainer.settings.deadline / _IDLE_WAKE_UPS, 1.0))
+            except queue.Empty:
+                continue
             self._generation = task.seq.generation
-            self._watchdog.write(self._generation, "")
+            self.announce_call("")
+            if isinstance(task, Apply):
+                self._timer.begin_update()
             inbox.post(partial(protocol.finished, task, trainer.perform(task)))
 
     def announce_call(self, call: str) -> None:
@@ -147,6 +157,7 @@ class _NetworkThread:
         self._agent, self._watchdog, self._timer = agent, watchdog, timer
         self._deadline = trainer.settings.deadline
         self._shortest_timeout = min(self._deadline, trainer.settings.call_timeout or math.inf)
+        self._stall_timer = StallTimer(max(self._deadline, trainer.settings.call_timeout or 0))
         self._signals, self.signal_pipe = os.pipe2(os.O_NONBLOCK)
         self._poller = zmq.Poller()
         self._coordinator = CoordinatorConnection(self._transport.me, network, self._poller, self._deadline)
@@ -157,7 +168,8 @@ class _NetworkThread:
         transport, coordinator = self._transport, self._coordinator
         clock, heartbeat_due, ping_due, reported = Stopwatch(self._deadline), 0.0, 0.0, None
         while True:
-            tick = self._shortest_timeout / (_TICKS_IN_LONG_CALL if self._timer.in_long_call else _TICKS)
+            is_late = self._timer.in_long_call or self._stall_timer.is_suspicious
+            tick = self._shortest_timeout / (_TICKS_IN_LONG_CALL if is_late else _TICKS)
             wake = min(_next_multiple(tick, clock.now), heartbeat_due, ping_due)
             ready = dict(self._poller.poll(math.ceil(1000 * (wake - clock.now))))
             now = clock.advance(time.monotonic())
@@ -215,14 +227,18 @@ class _NetworkThread:
         return answered
 
     def _hung_call(self, now: float) -> str:
-        """The name of the current call into the user's code if it has exceeded its timeout. The agent is told too."""
+        """What the training thread is stuck in, if it has exceeded a timeout. The agent is told too."""
         call, overrun = self._watchdog.read(), self._timer.overrun(now)
+        # A call has its own timeout, so any time in one counts as progress here.
+        overrun += self._stall_timer.overrun(now, now if call.name else (call.serial, self._transport.checks))
         self._watchdog.tick(call.serial, overrun)
         self._protocol.slow_call = self._timer.slowest
         if self._protocol.leaving and call.name in LOADING and self._timer.in_long_call:
             # The same SIGTERM may have ended a process of the job that the load waits for. The state must be saved.
             signal.pthread_kill(threading.main_thread().ident or 0, _GIVE_UP_LOAD)
-        return call.name if overrun else ""
+        if self._spot_checks.is_held_up(now, self._watchdog.polls, self._deadline):
+            return "a wait for its host's main process, which does not run"
+        return (call.name or BETWEEN_CALLS) if overrun else ""
 
     def _collect_problems(self) -> None:
         report, generation = self._protocol.report_problem, self._protocol.seq.generation

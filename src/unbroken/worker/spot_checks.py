@@ -52,6 +52,8 @@ _LAST_STEP_BYTES = 4 << 20
 """In the last step, further layers go to another host only while their state adds up to fewer bytes than this."""
 _COPIES = 5
 """A check takes this many times its sample's memory: the file, the layer as it is built, gradients, activations."""
+_HELD_UP = 0.9
+"""Deadlines for which a worker waits for an agent that does not run, before it counts as stalled."""
 _PIECE_BYTES = 4 << 20
 _REQUEST, _ANSWER = "spot check", "spot check answer"
 
@@ -96,7 +98,9 @@ class SpotChecks:
         self._arriving: dict[str, int] = {}
         """For each peer, the file of a sample that is still on its way."""
         self._answered = 0.0
-        self._given_up = False
+        self._given_up = self._is_waiting = False
+        self._agent_polls, self._free_at = 0, 0.0
+        """The agent's counter, and when the agent last ran or the training thread did not wait for it."""
         for kind in (_REQUEST, _ANSWER):
             transport.subscribe(kind, lambda *arguments: post(partial(self._take_message, *arguments)))
 
@@ -270,11 +274,18 @@ class SpotChecks:
             def over() -> bool | None:
                 return done() or time.monotonic() - max(began, self._answered) > CHECK_SECONDS or None
 
-            self._transport.wait(generation, over, every_ms=2)
+            self._is_waiting = True
+            try:
+                self._transport.wait(generation, over, every_ms=2)
+            finally:
+                self._is_waiting = False
             if not done():
-                self._given_up = True
-                self._tell_agent(Unchecked(f"a check has had no answer for {CHECK_SECONDS:g} s"))
+                self._give_up()
         return done()
+
+    def _give_up(self) -> None:
+        self._given_up = True
+        self._tell_agent(Unchecked(f"a check has had no answer for {CHECK_SECONDS:g} s"))
 
     def _tell_agent(self, message: PrioritizeChecks | Unchecked | UpdateKept | Finding) -> bool:
         with suppress(OSError):
@@ -282,6 +293,19 @@ class SpotChecks:
         return False
 
     # For the network thread.
+
+    def is_held_up(self, now: float, agent_polls: int, deadline: float) -> bool:
+        """Whether the training thread has waited too long for an agent that does not run. Call it at each tick.
+
+        The worker then counts as stalled, and the others go on without it, which leaves none of the work unchecked.
+        That lasts until the agent runs again, or until the worker would have gone on without an answer anyway.
+        """
+        limit = _HELD_UP * deadline
+        if agent_polls != self._agent_polls or self._given_up or not (self._is_waiting or now - self._free_at > limit):
+            self._agent_polls, self._free_at = agent_polls, now
+        elif now - self._free_at > CHECK_SECONDS + limit:
+            self._give_up()
+        return now - self._free_at > limit
 
     def pass_on(self, finding: Finding | None) -> None:
         """Gives a finding to the host's agent, which marks it in the store, and outlives this worker."""

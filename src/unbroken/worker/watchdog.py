@@ -12,6 +12,9 @@ _CALL = struct.Struct("QQd240p")
 """Written by the training thread."""
 _TICK = struct.Struct("QQQ")
 """Written by the network thread: a counter, a call's serial, and how many of its timeouts that call has lasted."""
+_POLLS = struct.Struct("Q")
+"""Written by the agent: a counter."""
+_SIZE = _TICK.size + _CALL.size + _POLLS.size
 _OVERRUN = 0.97
 """The fraction of `Call.may_block` at which a call that holds the GIL is reported."""
 
@@ -22,7 +25,7 @@ class Call(NamedTuple):
     may_block: float
     """Seconds for which the call may hold the GIL."""
     name: str
-    """Empty between calls."""
+    """Empty between calls, and while the worker starts. The agent times those stretches like calls."""
 
 
 class CallWatchdog:
@@ -30,8 +33,8 @@ class CallWatchdog:
 
     def __init__(self, descriptor: int | None = None) -> None:
         self.descriptor = os.memfd_create("unbroken-watchdog") if descriptor is None else descriptor
-        os.ftruncate(self.descriptor, _TICK.size + _CALL.size)
-        self._page = mmap.mmap(self.descriptor, _TICK.size + _CALL.size)
+        os.ftruncate(self.descriptor, _SIZE)
+        self._page = mmap.mmap(self.descriptor, _SIZE)
         self._written = 0
         self._seen = (0, 0)
         self._since = 0.0
@@ -50,12 +53,23 @@ class CallWatchdog:
         serial, generation, may_block, name = _CALL.unpack_from(self._page, _TICK.size)
         return Call(serial, generation, may_block, name.decode(errors="replace"))
 
+    @property
+    def has_started(self) -> bool:
+        """Whether the worker has loaded the job, and its network thread runs."""
+        return bool(_TICK.unpack_from(self._page)[0])
+
+    @property
+    def polls(self) -> int:
+        """Stands still while the agent does."""
+        return int(_POLLS.unpack_from(self._page, _SIZE - _POLLS.size)[0])
+
     def overrun(self, now: float) -> int:
         """How many timeouts the current call has lasted, or has held the GIL for. The agent polls this."""
+        _POLLS.pack_into(self._page, _SIZE - _POLLS.size, self.polls + 1)
         call, (ticks, serial, overrun) = self.read(), _TICK.unpack_from(self._page)
         if (call.serial, ticks) != self._seen:
             self._seen, self._since = (call.serial, ticks), now
-        if not (call.name and call.may_block):
+        if not call.may_block:
             return 0
         return int((now - self._since) / (_OVERRUN * call.may_block)) + (int(overrun) if serial == call.serial else 0)
 

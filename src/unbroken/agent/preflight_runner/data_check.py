@@ -18,6 +18,7 @@ from unbroken.checkpoint.records import fingerprints
 from unbroken.checkpoint.records.fingerprints import Hashing, HashList
 from unbroken.checkpoint.records.logs import read_backwards, read_recorded_results
 from unbroken.checkpoint.store import Store, StoreError, open_store
+from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.events import Failed, Stepped
 from unbroken.numerics.calls import open_job
@@ -48,7 +49,7 @@ def check_inputs(role: DataCheckRole, timeout: float, answer: int) -> None:
 
     settings = role.settings
     try:
-        store = open_store(settings.directory)
+        store = for_host(open_store(settings.directory), settings.deadline)
         check = InputCheck(store, settings.from_save, lambda text: report(DataFinding("warning", text)))
         check.check_rates(role.rates, role.live)
         check.check_data(BatchReader(open_job(settings.job), timeout), role.is_new)

@@ -7,7 +7,8 @@ than they do. plain_loop_check.py then checks that the layers compute in isolati
 import gc
 import math
 import resource
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
 from functools import partial
 from itertools import islice
@@ -29,6 +30,7 @@ from unbroken.numerics.batches import data_order, held_out
 from unbroken.numerics.calls import open_job
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, empty_model
+from unbroken.numerics.names import STARTING
 from unbroken.numerics.optimizer_plan import OptimizerPlan, ParameterSpec
 from unbroken.numerics.planned_optimizer import plan_of, with_plan
 from unbroken.numerics.rate_hashes import RateHashes
@@ -41,6 +43,7 @@ from unbroken.preflight.checks.layers import check_no_modes
 from unbroken.preflight.checks.lr_schedules import check_learning_rate, check_rate_after_passes, learning_rates
 from unbroken.preflight.checks.whole_optimizer import check_whole_optimizer
 from unbroken.preflight.fingerprint import PreflightResult, bits_differences, example_of, job_differences
+from unbroken.preflight.profile import CallTimes
 from unbroken.preflight.profiling.assembly import assemble, source_digest
 from unbroken.preflight.profiling.probe import LayerProbe, builder_signature, probe_layer
 
@@ -48,6 +51,7 @@ _RUNTIME_BYTES = 40 << 20  # What a worker's sockets, threads and kernels add to
 _RESERVED_BYTES = 96 << 20  # The same plus the threads' stacks, which are mapped but hardly touched.
 _MAX_GROWTH = 0.125  # A process that has grown by this fraction of a worker's memory probes no further layer.
 _RECHECK_ONE_IN = 8  # A restarted worker reloads one in this many of the examples that the preflight hashed.
+_LOAD_MARGIN = 10  # A worker may take this many times as long as the preflight to load the job, plus one timeout.
 _COUNTER_SECONDS, _COUNTER_PASSES = 20.0, 20  # Added up, the limit on a call while a layer's counters are tried.
 _WINDOW_DIVISOR = 3  # The plain loop holds as many layers at once as fit in a third of a worker's free memory.
 
@@ -61,7 +65,10 @@ class _Probed(msgspec.Struct, frozen=True):
 
 def preflight(file: JobFile, call_timeout: float, memory: int, saved_step: int = 0) -> PreflightResult:
     """Profiles and checks a job. `call_timeout` is in seconds, and `memory` is one worker's limit in bytes."""
-    return _preflight(open_job(file, threads=False), file, call_timeout, memory, saved_step)
+    began, job = time.monotonic(), open_job(file, threads=False)
+    loading = {STARTING: CallTimes(0.0, time.monotonic() - began)}
+    result = _preflight(job, file, call_timeout, memory, saved_step)
+    return msgspec.structs.replace(result, call_times=result.call_times | loading)
 
 
 def _preflight(job: Job, file: JobFile, call_timeout: float, memory: int, saved_step: int) -> PreflightResult:
@@ -220,15 +227,28 @@ def _private_bytes(process: psutil.Process) -> int:
     return int(used.rss - used.shared)
 
 
-def open_profiled(file: JobFile, profiled: PreflightResult, call_timeout: float, memory: int, restarted: bool) -> Job:
-    """Loads the job for a worker, and refuses it if it has changed. A worker may start weeks after the preflight."""
+def open_profiled(
+    file: JobFile,
+    profiled: PreflightResult,
+    call_timeout: float,
+    memory: int,
+    restarted: bool,
+    allow: Callable[[float], None] = lambda _: None,
+) -> Job:
+    """Loads the job for a worker, and refuses it if it has changed. A worker may start weeks after the preflight.
+
+    `allow` is told how many seconds may pass from then on. 0 means that the preflight times its own calls.
+    """
+    allow(seconds := call_timeout + _LOAD_MARGIN * profiled.call_times.get(STARTING, CallTimes(0, 0)).longest)
     if any(source_digest(path) != digest for path, digest in profiled.sources.items()):
+        allow(0)
         now = preflight(file, call_timeout, memory)
         differences = [*job_differences(profiled.job, now.job), *bits_differences(profiled.bits, now.bits)]
         if step := now.rates.first_difference(profiled.rates):
             differences.append(f"the learning rate of step {step} is another")
         if differences:
             raise Refused(f"A worker cannot start, because the job's files have changed: {differences[0]}.")
+        allow(seconds)
     job = with_plan(open_job(file), profiled.optimizers)
     if (data_order(job), held_out(job)) != (profiled.profile.order, profiled.profile.held_out):
         raise Refused("A worker cannot start, because the data set is no longer as long as it was.")

@@ -3,7 +3,7 @@
 base        the `Store` interface and its guarantees
 directory   the backend for a local or shared directory; `temp_files` has its unfinished writes
 s3          the backend for S3
-timeouts    detects a store that hangs, and lets a reader give up on it
+timeouts    detects a store that hangs, and repeats a request that does
 """
 
 from unbroken.checkpoint.store.base import NoRoom, Owner, Store, StoreError

@@ -1,54 +1,72 @@
-"""Tells a store that hangs from one that is only slow, and lets a reader give up on a hung one.
+"""Tells a store that hangs from one that is only slow, and gets past a request that hangs while others are answered.
 
 A store says nothing about a write until the write ends, and a hung mount has no timeout at all. So while a request is
-outstanding, a watchdog probes the store with small reads.
+outstanding, a watchdog probes the store with small reads. And a request that is late is sent again.
 """
 
-import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from contextlib import contextmanager, suppress
-from typing import TypeVar
+from functools import partial
+from typing import NoReturn, TypeVar
 
-from unbroken.checkpoint.store.base import Store, StoreError
+from unbroken.checkpoint.store.base import Data, Store, StoreError
 from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.errors import UnbrokenError
 
 T = TypeVar("T")
 
 MAX_READS = 32
+_SPARSE_SECONDS = 30.0
+"""The time between two further requests, once `MAX_READS` in a row have hung. It grows with their number."""
 _POLL_SECONDS = 0.02
 # As fractions of the watchdog's timeout.
 _CHECK_INTERVAL = 0.1
 _FIRST_PROBE = 0.3  # The silence before the first probe.
 _PROBE_INTERVAL = 0.15  # A hung probe may stay hung after the network is back, so more probes follow it.
+# The time limit of one request.
+_BYTES_PER_SECOND = 1 << 20
+_MARGIN = 3  # It is at least this many times what such requests have recently taken.
+_OVERDUE = 4  # After this many limits, the request and its first two repeats have all had their time.
+
+
+def request_seconds(deadline: float) -> float:
+    """How long a small request may take before it is sent again."""
+    return max(2 * deadline, 5.0)
 
 
 class ReadThreads:
-    """Runs reads that may never return on daemon threads. A hung read cannot be killed, so their number is bounded.
+    """Runs requests that may never return on daemon threads. Those cannot be killed, so few start while all hang.
 
     A ThreadPoolExecutor would not do, because Python waits for its threads before it exits.
     """
 
     def __init__(self, system: System = REAL_SYSTEM) -> None:
         self.system = system
-        self._free = threading.Semaphore(MAX_READS)
+        self.slowness: dict[tuple[str, bool], float] = {}
+        """The factor by which time limits are raised, for each kind of request and for whether it is large."""
+        self._unanswered, self._started_at = 0, 0.0
 
-    def start(self, read: Callable[[], T]) -> Future[T] | None:
-        """Starts `read`. Returns None and starts nothing if earlier reads occupy all the threads."""
-        if not self._free.acquire(blocking=False):
+    def start(self, request: Callable[[], T]) -> Future[T] | None:
+        """Starts `request`. Returns None and starts nothing if too many have hung since the last one returned."""
+        now, hung = self.system.monotonic(), self._unanswered / MAX_READS
+        if hung >= 1 and now - self._started_at < _SPARSE_SECONDS * hung**2:
             return None
-        answer = Future[T]()
+        self._unanswered, self._started_at, answer = self._unanswered + 1, now, Future[T]()
+        unstarted = [request]
 
         def run() -> None:
             try:
-                answer.set_result(read())
+                answer.set_result(unstarted.pop()())  # So that its data is freed before the caller goes on.
             except Exception as error:
                 answer.set_exception(error)
             finally:
-                self._free.release()
+                self._unanswered = 0
 
-        self.system.start("read", run)
+        try:
+            self.system.start("request", run)
+        except RuntimeError:  # The process may have no more threads.
+            run()
         return answer
 
 
@@ -101,8 +119,78 @@ class StoreWatchdog:
             self._heard = self._clock()
 
 
-class CancellableStore:
-    """Wraps a store so that a read raises after `timeout` seconds of silence, or when `check_cancelled` raises.
+def give_up(error: StoreError, _: float) -> NoReturn:
+    raise error
+
+
+class RepeatingStore:
+    """Wraps a store so that a request which is late is sent again, each time after twice as long.
+
+    The first answer counts, so a slow store loses no work. The other copies may still arrive at any time, as when a
+    gateway repeats a request, which the `Store` interface allows for. If the repeats are late too, `on_overdue` is
+    called again and again, with the seconds waited. It may raise, to end the wait.
+    """
+
+    def __init__(
+        self,
+        store: Store,
+        seconds: float,
+        on_overdue: Callable[[StoreError, float], None] = give_up,
+        threads: ReadThreads | None = None,
+    ) -> None:
+        """`seconds` is the time limit of a small request."""
+        self._store, self._seconds, self._on_overdue = store, seconds, on_overdue
+        self._threads, self._poll_seconds = threads or ReadThreads(), seconds / 20
+
+    def get(self, path: str, limit: int | None = None) -> bytes | None:
+        size = limit if limit and path.endswith(".safetensors") else 0  # Other files are far below their limits.
+        return self.ask("read", path, partial(self._store.get, path, limit), size)[0]
+
+    def get_part(self, path: str, size: int, start: int, stop: int) -> bytes | None:
+        return self.ask("read", path, partial(self._store.get_part, path, size, start, stop), stop - start)[0]
+
+    def put(self, path: str, data: Data) -> bool | None:
+        answer, repeated = self.ask("write", path, partial(self._store.put, path, data), len(data))
+        return repeated or answer
+
+    def create(self, path: str, data: bytes) -> bool:
+        return self.ask("write", path, partial(self._store.create, path, data), len(data))[0]
+
+    def delete(self, path: str) -> None:
+        self.ask("delete", path, partial(self._store.delete, path))
+
+    def ask(self, verb: str, path: str, request: Callable[[], T], size: int = 0) -> tuple[T, bool]:
+        """Returns the first answer to a `request` that moves `size` bytes, and whether it was repeated."""
+        threads, kind = self._threads, (verb, size > _BYTES_PER_SECOND)
+        usual, slowness = self._seconds + size / _BYTES_PER_SECOND, threads.slowness.get(kind, 1.0)
+        limit, done = usual * slowness, threads.system.Event()
+        sent: dict[Future[T], float] = {}
+        waited = due = 0.0  # Counted in polls, so that a freeze of this process is not held against the store.
+        while True:
+            if waited >= due and (copy := threads.start(request)):
+                sent[copy], due = waited, max(limit, 2 * waited)
+                copy.add_done_callback(lambda _: done.set())
+            if done.wait(self._poll_seconds):
+                break
+            waited += self._poll_seconds
+            self._while_waiting()
+            if waited > _OVERDUE * limit:
+                threads.slowness[kind] = 2 * slowness  # So a caller that gives up gets through a slow store at last.
+                message = f"The store has not answered a request to {verb} {path} for {waited:.0f} s, nor its repeats."
+                self._on_overdue(StoreError(message), waited)
+        answer = next(copy for copy in sent if copy.done())
+        threads.slowness[kind] = max(1.0, _MARGIN * (waited - sent[answer]) / usual, slowness / 2)
+        return answer.result(), len(sent) > 1
+
+    def _while_waiting(self) -> None:
+        pass
+
+    def list(self, prefix: str) -> list[str]:
+        return self.ask("list", prefix or ".", partial(self._store.list, prefix))[0]
+
+
+class CancellableStore(RepeatingStore):
+    """Also gives up after `timeout` seconds in which the store answers nothing, or when `check_cancelled` raises.
 
     Make one for each task. A process's tasks must share their `readers`, or each would leave more threads hanging.
     """
@@ -110,39 +198,28 @@ class CancellableStore:
     def __init__(
         self, store: Store, readers: ReadThreads, timeout: float, check_cancelled: Callable[[], None] = lambda: None
     ) -> None:
-        self.put, self.create, self.delete = store.put, store.create, store.delete
-        self._store, self._readers, self._check_cancelled = store, readers, check_cancelled
+        super().__init__(store, timeout, give_up, readers)
+        self._poll_seconds, self._check_cancelled = _POLL_SECONDS, check_cancelled
         self._silence: StoreError | None = None
-        self._watchdog = StoreWatchdog(store, timeout, self._give_up, readers)
+        self._watchdog = StoreWatchdog(store, timeout, self._note_silence, readers)
 
-    def get(self, path: str, limit: int | None = None) -> bytes | None:
-        return self._await(lambda: self._store.get(path, limit))
-
-    def get_part(self, path: str, size: int, start: int, stop: int) -> bytes | None:
-        return self._await(lambda: self._store.get_part(path, size, start, stop))
-
-    def list(self, prefix: str) -> list[str]:
-        return self._await(lambda: self._store.list(prefix))
+    def ask(self, verb: str, path: str, request: Callable[[], T], size: int = 0) -> tuple[T, bool]:
+        with self._watchdog.watching():
+            return super().ask(verb, path, request, size)
 
     def close(self) -> None:
         self._watchdog.close()
 
-    def _give_up(self, error: StoreError, _: float) -> None:
+    def _note_silence(self, error: StoreError, _: float) -> None:
         self.close()
         self._silence = error
 
-    def _await(self, read: Callable[[], T]) -> T:
-        done = self._readers.system.Event()
-        with self._watchdog.watching():
-            while (answer := self._readers.start(read)) is None:
-                self._readers.system.sleep(_POLL_SECONDS)
-                self._raise_if_cancelled()
-            answer.add_done_callback(lambda _: done.set())
-            while not done.wait(_POLL_SECONDS):
-                self._raise_if_cancelled()
-        return answer.result()
-
-    def _raise_if_cancelled(self) -> None:
+    def _while_waiting(self) -> None:
         self._check_cancelled()
         if self._silence:
             raise self._silence
+
+
+def for_host(store: Store, deadline: float) -> RepeatingStore:
+    """The store as a host's own processes use it. They are patient, since a host that gives up may have to exit."""
+    return RepeatingStore(store, 2 * request_seconds(deadline))
