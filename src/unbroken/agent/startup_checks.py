@@ -101,7 +101,7 @@ def retry_until_available(attempt: Callable[[], T], deadline: float, warn: Calla
 def claim_directory(store: Store, directory: str, stack: ExitStack, alone: bool) -> None:
     """Creates the run directory if needed. With `alone` (`run` and `reference`), refuses one that is in use."""
     try:
-        for_host(store, deadline=0).ask("make", directory, lambda: open_store(directory, make=True))
+        for_host(store).ask("make", directory, lambda: open_store(directory, make=True))
         if alone:
             _lock(directory, stack)
             _refuse_if_live(store, directory)
@@ -244,7 +244,7 @@ def deliver_findings(store: Store, etcd: Etcd | None, token: str, directory: str
     """Marks the failed spot checks that were only noted, since the run was stopped while its store was away."""
     if run := stored_run(store):
         for notes in places_for_findings(etcd, Credentials(run, token), directory):
-            unmarked.deliver(notes, open_registered(directory, run))
+            unmarked.deliver(notes, for_host(open_registered(directory, run)))
 
 
 def places_for_findings(etcd: Etcd | None, credentials: Credentials, directory: str) -> list[Notes]:

@@ -220,6 +220,6 @@ class CancellableStore(RepeatingStore):
             raise self._silence
 
 
-def for_host(store: Store, deadline: float) -> RepeatingStore:
+def for_host(store: Store, deadline: float = 0.0) -> RepeatingStore:
     """The store as a host's own processes use it. They are patient, since a host that gives up may have to exit."""
     return RepeatingStore(store, 2 * request_seconds(deadline))
