@@ -870,3 +870,24 @@ With one generator, a script in `test_known_issues.py` missed its own preconditi
 Seven scripts gave way to `tests/agent/test_newcomers.py` and `tests/simulation/relayed/test_newcomers.py`. The two with a firewall are now simulated, with the real agent's
 connections and client. `newcomer_unseats_a_living_coordinator.py` could not pass once the newcomer joins at once, as it says that it should: it then waited for one more layout.
 Its replacement asserts the same three things. `test_a_host_that_cannot_take_part_is_told_so_even_if_it_has_another_version` moved, lost its mark, and now also reads the refusal.
+
+## The expected failure for extra state
+
+Commit 1cc10ea made the case `locked` of `test_an_update_may_not_change_what_a_checkpoint_cannot_hold` pass, and moved the mark to a new case, `late`. A reader who did not write that change judged it **stricter, with one gap.**
+`locked` kept its job and its assertion, and became a plain test. `late` was a real wrong answer under the same strict mark. But the bug's file named two remainders, and the other, contents that cannot be read, had lost its only test.
+The case `opaque` now covers it. Both pass.
+
+## Marks in a batch, counts, rates and older runs
+
+| change | reason |
+|---|---|
+| `test_a_batch_may_have_any_mark_of_its_process` replaces the expected failure for a dictionary. | It has that case and four more, and also requires that an edit is refused. |
+| `test_the_data_beside_a_note_is_still_compared` expects no warning from the first host for a constant. | Nothing is left out there any more. The second host must still warn, and the edit must still be refused. |
+| `test_an_edit_of_data_that_is_too_slow_to_hash_is_refused` has lost its case for the held-out set. | The evaluation finds that edit, and not the starting host. `test_a_lone_host_refuses_an_edit_of_a_held_out_set_that_is_too_slow_to_hash_ahead` runs it with real processes. |
+| `voted_rates` combines and applies the votes. | The hash is now carried through the step's result. The assertions are the same, and the scheduler's case passes. |
+| `test_checking_an_evaluation_does_not_use_up_the_compiler_s_variants` is replaced by three tests. | It required that a checker compiles no evaluation, which was the bug. A checker has had no limit of variants since. The new tests require that training is compiled as before, and that a sound job gets no finding. |
+| An older run with "an injected loss" is refused, where a test expected a warning. | That was the bug. Injected sums must still resume with a warning. |
+| `test_a_run_of_the_first_revision_reports_no_loss_that_is_not_exact`, an expected failure, is gone. | It required a refusal, which would strand a sound run. `test_revision.py` now requires that no new held-out loss is reported. |
+| The trap "optimizer" of `late.py` counts by the length of a text. | The preflight now finds the set, which is the trap "set". The spot checks' test needs one that passes it. It acts at the same update. |
+| In `extras.py`, the forms `derived` and `object` no longer use the gain. | They stood for sound jobs, but used a gain that no checkpoint had. The preflight now rightly refuses that. |
+| The expected failures for a list's length, a set's size and `late` are plain tests. | They pass. New cases mark what is left: a hash of a count, a text, and `much-later`. |

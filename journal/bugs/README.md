@@ -50,16 +50,15 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | bug | status |
 |---|---|
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | **cannot be fixed** |
+| [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | **cannot be fixed** |
 | [A layer that acts on the clock or on a changing file, rarely or only later, is not exact and may go unnoticed](layer-reads-the-clock.md) | **cannot be fixed** |
 | [A wrong update is kept if everyone who saw the replicas' hashes differ dies before the store has that](tie-dies-with-all-who-knew.md) | **cannot be fixed** |
+| [An edit of a large data set goes unnoticed on a host that trains alone](large-data-set-on-a-host-alone.md) | **cannot be fixed** |
+| [An optimizer's count that the preflight cannot set is left to spot checks](optimizer-counts-out-of-reach.md) | **cannot be fixed** |
+| [Extra state that a checkpoint cannot hold was assumed constant, even if the optimizer changed it](extra-state-that-cannot-be-saved.md) | **cannot be fixed** |
 | [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **cannot be fixed** |
-| [A label in an object that is nearly always the same is not compared between hosts](rare-label-taken-for-a-note.md) | **open** |
-| [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | **open** |
-| [A run of revision 1 goes on with a weakened auxiliary loss, or with held-out losses that depend on the layout](older-run-goes-on-with-a-warning.md) | **open** |
-| [An edit of a large data set goes unnoticed on a host that trains alone](large-data-set-on-a-host-alone.md) | **open** |
-| [An optimizer's count that the preflight cannot set is left to spot checks](optimizer-counts-out-of-reach.md) | **open** |
-| [Beyond the table of rates, a resume compares only samples of an `lr_scheduler`'s rates](rates-beyond-the-table.md) | **open** |
-| [Extra state that a checkpoint cannot hold was assumed constant, even if the optimizer changed it](extra-state-that-cannot-be-saved.md) | **open** |
+| [A state hash does not cover the shape of an optimizer's tensor](shape-of-an-optimizer-s-tensor.md) | **not a bug** |
+| [Beyond the table of rates, a resume may compare only samples of the rates](rates-beyond-the-table.md) | **open** |
 | [A batch lost its `requires_grad`, so layers with reentrant checkpointing were never trained](batch-loses-requires-grad.md) | fixed |
 | [A checkpoint's own `lm_head` was replaced by the embedding if its configuration tied the two](huggingface-head-discarded.md) | fixed |
 | [A cluster that was restarted within 30 s did not check its data](quick-restart-skips-the-data-check.md) | fixed |
@@ -69,6 +68,7 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [A host that was frozen or cut off brought its steps in doubt back after --from-save](old-host-undoes-from-save.md) | fixed |
 | [A host whose copy of the data differed in one example changed the bits in silence](stale-copy-of-the-data.md) | fixed |
 | [A host with another copy of the held-out set changed the evaluations in silence](stale-held-out-set.md) | fixed |
+| [A label in an object that is nearly always the same was not compared between hosts](rare-label-taken-for-a-note.md) | fixed |
 | [A layer that acted on every 256th call trained on, with other bits after a resume](layer-acts-on-a-count.md) | fixed |
 | [A layer that kept a value in an attribute for its backward pass got wrong steps in a pipeline](value-kept-for-the-backward-pass.md) | fixed |
 | [A layer that refills the buffer it returns got wrong held-out losses, or ended the run on Gloo](reused-output-buffer.md) | fixed |
@@ -77,6 +77,7 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [A resume on other data was accepted if the data was within objects](data-within-objects-not-compared.md) | fixed |
 | [A resume was accepted although it changed the rates of steps that were already trained](resume-with-other-rates.md) | fixed |
 | [A run exited after a failed spot check without marking the store, so a plain resume was accepted](finding-never-reaches-the-store.md) | fixed |
+| [A run of revision 1 went on with a weakened auxiliary loss, or with held-out losses that depend on the layout](older-run-goes-on-with-a-warning.md) | fixed |
 | [A run whose directory was moved away saved into a new run at that path, which then loaded its weights](old-run-writes-into-a-new-run.md) | fixed |
 | [A sparse gradient that came from no `nn.Embedding` reached the optimizer dense, or as whole rows](sparse-gradient-made-dense.md) | fixed |
 | [A state that the replicas' hashes had rejected was adopted by the next coordinator](rejected-state-adopted-after-failover.md) | fixed |
@@ -90,6 +91,7 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [Optimizers that look across parameters were accepted, and then worked on each layer by itself](coupled-optimizers-accepted.md) | fixed |
 | [Sixteen refused resumes, or one damaged history file, turned off the check of recomputed steps](recorded-results-stop-binding.md) | fixed |
 | [Spot checks compared neither the loss's count nor any evaluation](spot-checks-ignore-count-and-evaluations.md) | fixed |
+| [Spot checks skipped the evaluations of compiled layers](compiled-evaluations-not-checked.md) | fixed |
 | [TensorBoard and the dashboard showed the losses of retracted steps for good](reports-keep-retracted-steps.md) | fixed |
 | [The first and the last stage loaded different batches, and the run trained on the mixture](last-stage-on-other-targets.md) | fixed |
 | [The last evaluation used a cached copy of the weights of the step before](last-evaluation-used-stale-weights.md) | fixed |
@@ -168,14 +170,13 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | **cannot be fixed** |
 | [After --from-save, a JSON reader that has only doubles rounds a layout's generation](generation-beyond-a-double.md) | **not a bug** |
 | [A --from-save that is still on the restart line is obeyed again if a later finding advises the same step](restart-line-lifts-a-finding.md) | **open** |
-| [A compiled layer that keeps coming to a worker uses up the compiler's variants, and stops a sound run](rebuilt-layers-use-up-variants.md) | **open** |
 | [A dead worker is reported twice if the coordinator dies just after the first report](dead-worker-reported-twice.md) | **open** |
 | [A new coordinator evicts an awaited worker at once in a large run, or before a restore](awaited-worker-evicted-at-once.md) | **open** |
-| [A rank, a folder or a random id that collate puts into a batch's own dictionary is taken for other data](other-mark-of-a-process-in-a-batch.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [A worker's death is not reported after two unfinished layouts without it](worker-left-out-by-two-unfinished-layouts.md) | **open** |
 | [If etcd is away in a failover, evictions are late or false](evictions-need-etcd-in-a-failover.md) | **open** |
 | [In a large run, a failover can evict healthy workers or start a deadline late](failover-in-a-large-run.md) | **open** |
+| [A compiled layer that kept coming to a worker used up the compiler's variants, and stopped a sound run](rebuilt-layers-use-up-variants.md) | fixed |
 | [A data set that kept a file open was refused](open-file-refused.md) | fixed |
 | [A deleted timeline record was reported as too many elections](deleted-timeline-record-is-misnamed.md) | fixed |
 | [A finding that is marked after the new timeline's coordinator has read the history can stop the run once](late-finding-stops-the-recomputation-once.md) | fixed |
@@ -183,6 +184,7 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [A host that joined a live run with --from-save reported a going back that never happened](joining-host-reports-a-false-going-back.md) | fixed |
 | [A layer whose spot checks always raised got no warning if another stage on its host passed](layer-that-always-raises-in-checks.md) | fixed |
 | [A process id or a host's name in a batch's own dictionaries or tensors was taken for other data](process-id-outside-an-object.md) | fixed |
+| [A rank, a folder or a random id that collate put into a batch's own dictionary was taken for other data](other-mark-of-a-process-in-a-batch.md) | fixed |
 | [A run whose `steps` was lowered to its saved step finished without evaluating it](lowering-steps-skips-the-last-evaluation.md) | fixed |
 | [A sound run of one host gives way to a host that has another run's checkpoints at the same path](lone-run-gives-way-to-a-leftover.md) | fixed |
 | [A worker that was slow for a few seconds stayed out for twelve deadlines](briefly-slow-worker-stays-out.md) | fixed |

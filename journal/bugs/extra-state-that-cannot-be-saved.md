@@ -1,15 +1,19 @@
 # Extra state that a checkpoint cannot hold was assumed constant, even if the optimizer changed it
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: cannot be fixed.
 
 **How it showed.** A layer whose `get_extra_state` returns an object with a gain, which the optimizer lowers at each step, passed the preflight. A resume puts the gain back to the builder's.
 
 **Cause.** What cannot be flattened is saved as nothing, so that sound layers with a constant object can train.
 
-**Fix.** Partial. The preflight makes an update, undoes it as a checkpoint would, and compares a hash of the object's contents. If it differs, the job is refused.
-That misses an object whose contents cannot be read, and a change that only a later update makes. Comparing at every step would stop sound jobs whose object fills a cache, and
-loading pickles from the store would let it run code.
+**Fix.** The preflight makes an update, undoes it as a checkpoint would, and compares a hash of the object's contents. It then makes 53 updates, resumes a new layer from them, and compares a pass of both.
+That needs no look into the object. If either differs, the job is refused.
 
-**Test.** `tests/numerics/test_extra_state.py::test_an_update_may_not_change_what_a_checkpoint_cannot_hold`, whose case `late` is expected to fail.
+A change that only a later update makes is left to the spot checks, which load a new layer as a resume does, in every step. They stop the run unless the change shows only in [micro-batches that they do not sample](sampling-misses-rare-faults.md).
+No preflight can wait for every update. Stopping at any change of the contents would stop sound jobs whose object is a log or a cache. Saving any object takes a pickle, and loading one would let the store run code.
+Saving only an object's plain attributes would miss other objects, and would make replicas' hashes differ over a cache.
 
-**Cost.** One more update in the preflight, for a kind of layer with such state and an optimizer of the user's.
+**Test.** `tests/numerics/test_extra_state.py::test_an_update_may_not_change_what_a_checkpoint_cannot_hold`, whose case `much-later` is expected to fail, and
+`tests/preflight/test_recompute.py::test_a_late_change_of_extra_state_that_no_checkpoint_holds_is_found`.
+
+**Cost.** Up to 1 s of updates, a build and two passes in the preflight, for a kind of layer with such state and an optimizer of the user's.

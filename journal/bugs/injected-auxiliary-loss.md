@@ -14,7 +14,7 @@ An independent audit found two faults in this. Noise anywhere in the layer hid a
 And an older run was stranded, even one whose loss was weighted for the sum on purpose, since the mended job has other layers. It now keeps its old arithmetic.
 
 A second audit showed that the same loss, added by `Tensor.register_hook`, still trained divided by the count. Each hook on an activation is now judged as a function is.
-And the older run went on without a word. It now gets a warning.
+And the older run went on without a word. It is now [refused if its loss was weakened](older-run-goes-on-with-a-warning.md).
 
 **Test.** `tests/preflight/test_hidden_state.py::test_each_is_refused_with_the_layer_and_the_reason`, `tests/preflight/test_hidden_state.py::test_their_sound_twins_are_accepted`
 

@@ -1,15 +1,16 @@
 # An optimizer's count that the preflight cannot set is left to spot checks
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: cannot be fixed.
 
-**How it showed.** An optimizer counts its updates by the size of a global set, and acts on the count only after more than a hundred updates. The preflight accepts it.
-Spot checks stop the run, unless the count acts only in isolated steps or only in layers that they leave out for their size.
+**How it showed.** An optimizer counts its updates by the size of a global set, and acts on the count only after more than a hundred updates. The preflight accepted it.
 
-**Cause.** No checkpoint has a global. The preflight finds a count by trying other values of each number that an update changes, and a length is no such number.
+**Cause.** No checkpoint has a global. The preflight finds a count by trying other values of each number that an update changes, and a length was no such number.
 
-**Fix.** None for this. Counts in globals, dictionaries, class attributes and objects' attributes are [refused](optimizer-attributes-lost.md), and spot checks now take a large layer too. Padding the list was considered and not built.
-`len` gives a plain integer, so the preflight cannot learn what the length is compared with, and would have to pad blindly with many false entries. A sound job that sends its list to a logging service when it is long would send those.
+**Fix.** The sizes of sets, dictionaries and deques are now [tried as a layer's are](count-that-no-trial-reaches.md), without putting false entries into them.
 
-**Test.** `tests/checkpoint/test_optimizer_state.py::test_a_count_by_the_size_of_a_global_set_is_refused_at_the_start`, which is expected to fail.
+A count can still be kept where no trial looks, as in the length of a text or in a file, and by the same argument no trial can find them all. Saving every global is no way out: workers hold different layers, and so have different globals.
+The spot checks repeat every such optimizer's update in a fresh process every 32 steps. They stop the run, unless the count acts only in isolated steps.
+
+**Test.** In `tests/checkpoint/test_optimizer_state.py`: `test_a_count_by_the_size_of_a_global_set_is_refused_at_the_start`. `test_a_count_in_a_global_text_is_refused_at_the_start` is expected to fail.
 
 **Cost.** None.

@@ -6,7 +6,7 @@ Severity: broken promise. Status: fixed.
 
 **Cause.** Only [the attributes of objects](process-id-in-a-batch.md) could be left out of a batch's hash.
 
-**Fix.** The first host also looks for places in the batch that, in every sample, have the id of its process or thread, its name, or a time within the last minute: as a number, a tensor, or a word in a short text. The run records these places, warns, and leaves them out. Other constants still count, so ordinary jobs are compared as before. [Other marks of a process](other-mark-of-a-process-in-a-batch.md) are not recognised.
+**Fix.** The first host also looks for places in the batch that, in every sample, have the id of its process or thread, its name, or a time within the last minute: as a number, a tensor, or a word in a short text. The run records these places, warns, and leaves them out. [Other marks of a process](other-mark-of-a-process-in-a-batch.md) were added later.
 
 **Test.** `tests/agent/test_data_check.py::test_a_batch_may_note_which_process_loaded_it`, `tests/agent/test_data_check.py::test_other_constants_in_a_dictionary_are_compared`, `tests/agent/test_data_check.py::test_a_history_that_hashed_the_name_of_the_host_still_matches_on_that_host`
 

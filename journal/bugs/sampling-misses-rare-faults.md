@@ -20,5 +20,4 @@ Severity: wrong answer. Status: cannot be fixed.
 **An independent audit** agrees for passes, sums and updates: with no second computation there is nothing to compare. So "cannot be fixed" means "not without computing everything twice", which is possible, and is not built.
 The comparison after going back stops a run whose recomputed steps differ, but it covers only the steps after the advised checkpoint.
 
-**The evaluations of compiled layers are not spot-checked at all** ([why](spot-checks-ignore-count-and-evaluations.md)). A fault that shows only there gives a wrong held-out loss, but no wrong weights.
-Unlike the rest, this has a fix left to try: a second checker for evaluations alone, which would have to compile the training pass first, as a worker does. Until then, `verify --against` a reference compares evaluations.
+The evaluations of compiled layers [are now sampled too](compiled-evaluations-not-checked.md).

@@ -13,5 +13,4 @@ Severity: wrong answer. Status: fixed.
 **Cost.** One build and one forward pass of each layer in a checker, for each evaluation.
 
 **Found by an independent audit.** This stopped a sound job at step 1: six compiled layers in two stages on one host. The evaluations took the checker past the compiler's limit of variants, so it ran a training pass eagerly.
-Other shapes in an evaluation could likewise make it compile training passes for dynamic shapes. So a checker never compiles for an evaluation, and a compiled layer's evaluations stay unchecked
-(`tests/preflight/test_recompute.py::test_checking_an_evaluation_does_not_use_up_the_compiler_s_variants`).
+Other shapes in an evaluation could likewise make it compile training passes for dynamic shapes. So a checker did not compile for an evaluation, until [it could keep the two apart](compiled-evaluations-not-checked.md).

@@ -47,7 +47,7 @@ class Evaluated(_Event, frozen=True, tag="evaluated"):
     """The loss on the held-out set, with the weights after `step`."""
 
     step: int
-    loss: float | None  # None if it is not finite, which JSON cannot represent.
+    loss: float | None  # None if it is not finite, which JSON cannot represent, or if it cannot be exact.
     count: int | float
 
 
@@ -64,10 +64,11 @@ class Stepped(_Event, frozen=True, tag="step"):
     evaluated: Evaluated | None = None  # Of the previous step. Carried here so that it survives failovers as steps do.
     data: int = 0  # Hash of the step's batch, which a resume checks. 0 if none was recorded.
     rates: int = 0  # Running hash of the learning rates up to this step, likewise.
+    held_out: int = 0  # Hash of the held-out set, which every evaluation must find again. 0 before the first.
 
     def brief(self) -> "Stepped":
         """The event as users see it, without the fields that only the stored history needs."""
-        return msgspec.structs.replace(self, examples=None, evaluated=None, data=0, rates=0)
+        return msgspec.structs.replace(self, examples=None, evaluated=None, data=0, rates=0, held_out=0)
 
 
 class Saved(_Event, frozen=True, tag="saved"):

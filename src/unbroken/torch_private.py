@@ -7,11 +7,11 @@ The rest has no public counterpart and exactness depends on it, so `check_versio
 import ctypes
 import importlib
 import sys
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from datetime import timedelta
 from operator import attrgetter
-from types import FrameType
 from typing import Any
 
 import torch
@@ -123,44 +123,72 @@ class TooManyVariants(SystemExit):
     """No `Exception`, which the compiler's `suppress_errors` would turn into a fallback to eager mode."""
 
 
+class _VariantLimit:
+    """Takes the place of the compiler's own test of its limits."""
+
+    def __init__(self, stop: bool) -> None:
+        self._stop = stop
+        self.compiled: Counter[int] = Counter()
+        """By function, the variants that were made since this process last built a layer."""
+
+    def __call__(self, size: Any, compile_id: Any) -> tuple[bool, str]:
+        dynamo = importlib.import_module("torch._dynamo")
+        exceeded, name = dynamo.cache_size.exceeds_recompile_limit(size, compile_id)
+        if self._stop and exceeded and self.compiled[compile_id.frame_id] >= (limit := getattr(dynamo.config, name)):
+            raise TooManyVariants(
+                f"torch.compile has reached its {name} of {limit} variants of one function. "
+                "It would go on in eager mode, and the bits would then depend on the layout. Raise recompile_limit and "
+                "accumulated_recompile_limit of torch._dynamo.config in the job's file, or compile fewer variants."
+            )
+        self.compiled[compile_id.frame_id] += 1
+        return False, ""
+
+
 def forbid_eager_fallback(stop: bool) -> None:
     """At its limit, `torch.compile` now compiles on, or raises `TooManyVariants` if `stop`.
 
     Eager mode has other bits, and whether a process reaches the limit depends on the layers that it has had.
     """
-    frames, sizes = (importlib.import_module(f"torch._dynamo.{name}") for name in ("convert_frame", "cache_size"))
-
-    def exceeds(*arguments: Any) -> tuple[bool, str]:
-        exceeded, limit = sizes.exceeds_recompile_limit(*arguments)
-        if exceeded and stop:
-            raise TooManyVariants(
-                f"torch.compile has reached its {limit} of {getattr(frames.config, limit)} variants of one function. "
-                "It would go on in eager mode, and the bits would then depend on the layout. Raise recompile_limit and "
-                "accumulated_recompile_limit of torch._dynamo.config in the job's file, or compile fewer variants."
-            )
-        return False, ""
-
-    vars(frames)["exceeds_recompile_limit"] = exceeds
+    vars(importlib.import_module("torch._dynamo.convert_frame"))["exceeds_recompile_limit"] = _VariantLimit(stop)
 
 
-def needs_compiler(run: Callable[[], object]) -> bool:
-    """Calls `run` with `torch.compile` turned off. True if it would have used that, and then its errors are dropped."""
-    found, earlier = False, sys.getprofile()
+def restart_variant_count() -> None:
+    """The compiler also counts the variants of layers that are gone, and a layer's every build may need its own."""
+    limit = getattr(sys.modules.get("torch._dynamo.convert_frame"), "exceeds_recompile_limit", None)
+    if isinstance(limit, _VariantLimit):
+        limit.compiled.clear()
 
-    def watch(frame: FrameType, *_: object) -> None:
-        nonlocal found
-        found |= frame.f_code.co_name == "compile_wrapper"
 
-    with torch.compiler.set_stance("force_eager"):
-        sys.setprofile(watch)
+def has_compiled() -> bool:
+    """Whether this process has given `torch.compile` any function since its latest reset."""
+    return bool(getattr(sys.modules.get("torch._dynamo.convert_frame"), "FRAME_COUNTER", 0))
+
+
+class ShapeHistory:
+    """`torch.compile` makes a size dynamic once it has seen it vary. Calls made `apart` have a history of their own."""
+
+    def __init__(self) -> None:
+        self._state: object = None
+
+    @contextmanager
+    def apart(self) -> Iterator[None]:
+        history = vars(importlib.import_module("torch._dynamo.pgo"))
+        usual, history["_CODE_STATE"] = history.get("_CODE_STATE"), self._state
         try:
-            run()
-        except Exception:
-            if not found:
-                raise
+            yield
         finally:
-            sys.setprofile(earlier)
-    return found
+            self._state, history["_CODE_STATE"] = history["_CODE_STATE"], usual
+
+
+@contextmanager
+def compiling_anew(dynamic: bool) -> Iterator[None]:
+    """With all sizes dynamic or none. Afterwards the compiler is as in a new process."""
+    torch.compiler.reset()
+    try:
+        with importlib.import_module("torch._dynamo").config.patch(assume_static_by_default=not dynamic):
+            yield
+    finally:
+        torch.compiler.reset()
 
 
 def gloo_options(device: Any, threads: int, timeout: timedelta) -> Any:

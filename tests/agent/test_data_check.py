@@ -4,10 +4,12 @@ import os
 import socket
 import threading
 import time
+import uuid
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from datetime import datetime
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -27,11 +29,14 @@ from unbroken.checkpoint.store import Store, open_store
 from unbroken.device.interface import default_device
 from unbroken.errors import Refused
 from unbroken.job import Job
+from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.batch_hashes import BatchHasher
+from unbroken.numerics.constants import Constants
 from unbroken.numerics.data_order import Hashed
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.numerics.step import Step
+from unbroken.numerics.step_result import combine_step_stats
 from unbroken.preflight.checks import all_rates
 from unbroken.preflight.profiling.probe import probe_layer
 
@@ -66,9 +71,11 @@ def store(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Store:
 
 
 def rates_of(job: Job) -> RateHashes:
-    (probe,) = inprocess.probe(job)
+    probes = inprocess.probe(job)
     schedules = [b"".join(all_rates.learning_rate_hashes(empty_model(job)))] if job.learning_rate else []
-    return all_rates.running_hashes(schedules or list(probe.schedules.values()), probe.initial_rates.values())
+    schedules = schedules or [schedule for probe in probes for schedule in probe.schedules.values()]
+    owners = tuple(name for probe in probes for name in probe.schedule_owners)
+    return all_rates.running_hashes(schedules, probes[0].initial_rates.values(), owners)
 
 
 def record(store: Store, *entries: events.Event) -> None:
@@ -293,15 +300,12 @@ def test_results_stay_binding_however_many_logs_follow_and_whichever_is_damaged(
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/large-data-set-on-a-host-alone.md")
-@pytest.mark.parametrize("field", ["dataset", "eval_dataset"])
-def test_an_edit_of_data_that_is_too_slow_to_hash_is_refused(
-    store: Store, monkeypatch: pytest.MonkeyPatch, field: str
-) -> None:
+def test_an_edit_of_data_that_is_too_slow_to_hash_is_refused(store: Store, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(data_check, "_AHEAD_SECONDS", 0)
     monkeypatch.setattr(data_check, "_TRIAL_SECONDS", 0)
-    start(store, job := replace(JOB, eval_dataset=JOB.dataset, eval_every=5))
+    start(store, JOB)
     with pytest.raises(Refused):
-        start(store, replace(job, **{field: edited(1234)}))
+        start(store, replace(JOB, dataset=edited(1234)))
 
 
 def rates_at_resume(job: Job, saved_step: int) -> RateHashes:
@@ -312,10 +316,24 @@ def rates_at_resume(job: Job, saved_step: int) -> RateHashes:
     return all_rates.running_hashes(list(schedules), ())
 
 
-def voted_rates(job: Job, table: RateHashes, steps: Iterable[int]) -> list[int]:
-    model = empty_model(job)
-    model.rates = table
-    return [Step(model, [], step).stats().rates for step in steps]
+def voted_rates(job: Job, table: RateHashes, *workers: Iterable[int], held: bool = False) -> list[int]:
+    """The steps' hashes, if each worker takes part in the steps given. With `held`, the nth worker has layer n."""
+    models, takes_part, hashes = [empty_model(job) for _ in workers], [list(steps) for steps in workers], []
+    for index, model in enumerate(models):
+        model.rates = table
+        if held:
+            model.build(index, at_start=True)
+    for number in takes_part[0] if len(workers) == 1 else sorted({*chain(*takes_part)}):
+        present = [model for model, steps in zip(models, takes_part, strict=True) if number in steps]
+        steps = [Step(m, [Bucket([*m.layer_states.values()], 1, m.device)] * held, number) for m in present]
+        for bucket in (bucket for step in steps for bucket in step.buckets):
+            bucket.settle(bucket.local_amaxes())
+        result = combine_step_stats(number, [step.stats() for step in steps], None)
+        assert result
+        hashes.append(result.rates)
+        for step in steps:
+            step.apply(result)
+    return hashes
 
 
 def test_a_worker_carries_the_hash_beyond_its_table_until_it_misses_a_step() -> None:
@@ -323,19 +341,59 @@ def test_a_worker_carries_the_hash_beyond_its_table_until_it_misses_a_step() -> 
     whole, table = rates_of(job), rates_of(replace(job, steps=10))
     steps = [*range(9, 20), *range(10, 30), 15, 30]
     assert voted_rates(job, table, [*steps, 32, 33]) == [*map(whole.after, steps), 0, 0]
+    assert voted_rates(job, table, range(9, 20), range(19, 30)) == [*map(whole.after, range(9, 30))]
 
 
-@pytest.mark.parametrize(
-    "scheduler",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="journal/bugs/rates-beyond-the-table.md"))],
-)
+@pytest.mark.parametrize("scheduler", [False, True])
 def test_rates_beyond_the_table_may_not_change(store: Store, monkeypatch: pytest.MonkeyPatch, scheduler: bool) -> None:
     monkeypatch.setattr(all_rates, "_MAX_STEPS", 1000)
     job = decays(1010, scheduler)
-    record(store, stepped(1020, rates=voted_rates(job, rates_of(job), range(1, 1021))[-1]))
+    record(store, stepped(1020, rates=voted_rates(job, rates_of(job), range(1, 1021), held=True)[-1]))
     with pytest.raises(Refused):
         InputCheck(store, 1020, print).check_rates(rates_at_resume(decays(1011, scheduler), 1020), live=False)
     InputCheck(store, 1020, pytest.fail).check_rates(rates_at_resume(job, 1020), live=False)
+
+
+def test_rates_beyond_the_longest_table_may_not_change(store: Store, monkeypatch: pytest.MonkeyPatch) -> None:
+    record(store, stepped(1020, rates=rates_of(job := decays(5, False)).after(1020)))
+    whole = rates_of(job)
+    monkeypatch.setattr(all_rates, "_LONGEST", 100)
+    same, other = rates_at_resume(job, 1020), rates_at_resume(decays(6, False), 1020)
+    assert (same.skipped, same.first_difference(whole), other.first_difference(whole)) == (1000, None, 1001)
+    InputCheck(store, 1020, pytest.fail).check_rates(same, live=False)
+    with pytest.raises(Refused):
+        InputCheck(store, 1020, print).check_rates(other, live=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rates-beyond-the-table.md")
+def test_the_hash_is_carried_on_when_all_who_knew_it_have_been_restarted() -> None:
+    job = replace(JOB, learning_rate=lambda step: 0.01 / (step + 1))
+    assert voted_rates(job, rates_of(replace(job, steps=10)), range(1, 20), range(20, 30))[-1]
+
+
+def test_stages_with_different_schedulers_carry_the_hash_together() -> None:
+    def optimizer(named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
+        return torch.optim.SGD([{"params": [p for _, p in named], "label": named[0][0]}], lr=0.01)
+
+    job = replace(decays(15, scheduler=True, steps=20), layers=[*JOB.layers] * 2, optimizer=optimizer)
+    whole, table = rates_of(job), rates_of(replace(job, steps=10))
+    assert table.owners == ("0", "1")
+    assert voted_rates(job, table, range(1, 21), range(1, 21), held=True) == [*map(whole.after, range(1, 21))]
+
+
+class Impatient(torch.optim.SGD):
+    def step(self) -> None:  # type: ignore[override]
+        (group,) = self.param_groups
+        group["updates"] = group.get("updates", 0) + 1
+        group["momentum"] = 0.5 * (group["updates"] >= 12)
+
+
+@pytest.mark.parametrize("cause", ["scheduler", "optimizer"])
+def test_rates_that_no_table_would_have_get_no_hash_that_a_resume_would_refuse(cause: str) -> None:
+    job = replace(JOB, steps=10, lr_scheduler=lambda optimizer: LambdaLR(optimizer, lambda _: torch.rand(()).item()))
+    if cause == "optimizer":
+        job = replace(decays(5, True, steps=10), optimizer=lambda named: Impatient([p for _, p in named], lr=0.01))
+    assert voted_rates(job, rates_of(job), range(1, 16), held=True)[12:] == [0, 0, 0]
 
 
 @pytest.mark.parametrize("scheduler", [False, True])
@@ -398,9 +456,9 @@ def test_the_data_beside_a_note_is_still_compared(store: Store, kind: str) -> No
     def job(host: int, x: Tensor) -> Job:
         return in_objects(x, lambda rows: Graph(rows, NOTES[kind](host)))
 
-    for host in (1, 2):
-        (warning,) = start(store, job(host, X))
-        assert "Not compared between hosts or at a resume: Graph.source" in warning
+    first, (warning,) = start(store, job(1, X)), start(store, job(2, X))
+    assert "Not compared between hosts or at a resume: Graph.source" in warning
+    assert first == ([warning] if kind == "time of the load" else [])
     with pytest.raises(Refused, match="the batch of step 2 is not"):
         start(store, job(2, edited(30).tensors[1]))
 
@@ -426,7 +484,6 @@ def test_a_label_is_not_taken_for_a_note(store: Store, kind: str) -> None:
         start(store, job(lambda index: LABELS[kind](index) if index != 30 else LABELS[kind](index) * 2 or 1))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/rare-label-taken-for-a-note.md")
 @pytest.mark.parametrize("label", [lambda n: n, lambda n: (n, time.perf_counter_ns())], ids=["constant", "with a time"])
 def test_an_edit_of_a_label_that_looks_like_a_note_is_refused(store: Store, label: Callable[[int], object]) -> None:
     def job(odd: int) -> Job:
@@ -443,7 +500,42 @@ def test_a_history_that_hashed_the_name_of_the_host_still_matches_on_that_host(s
     start(store, job, 3)
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/other-mark-of-a-process-in-a-batch.md")
-def test_a_dictionary_in_a_batch_may_have_any_mark_of_its_process(store: Store) -> None:
-    start(store, in_objects(X, lambda x: {"features": x, "session": "3f9a"}))
-    start(store, in_objects(X, lambda x: {"features": x, "session": "c07e"}))
+MARKS: dict[str, Callable[[int, Tensor], object]] = {
+    "session": lambda rank, x: {"features": x, "session": ["3f9a", "c07e"][rank]},
+    "rank": lambda rank, x: (x, rank, rank == 0, numpy.int64(rank)),
+    "rank for each example": lambda rank, x: (x, [rank] * len(x), torch.full((len(x),), rank), numpy.full(3, rank)),
+    "folder": lambda rank, x: {"features": x, "folder": Path(f"/scratch{rank}"), "id": uuid.UUID(int=rank)},
+    "in an object": lambda rank, x: Graph(x, (rank, len(x), torch.tensor(rank))),
+}
+
+
+@pytest.mark.parametrize("kind", MARKS)
+def test_a_batch_may_have_any_mark_of_its_process(store: Store, kind: str) -> None:
+    def job(rank: int, x: Tensor = X) -> Job:
+        return replace(in_objects(x, partial(MARKS[kind], rank)), eval_dataset=X[:25], eval_every=5)
+
+    assert start(store, job(0)) == []
+    train(store, job(0), 3)
+    (warning,) = start(store, job(1), 3)
+    assert "Like a rank" in warning
+    with pytest.raises(Refused, match="the batch of step 2 is not"):
+        start(store, job(1, edited(30).tensors[1]), 3)
+
+
+@pytest.mark.parametrize("odd", [0, 30])
+def test_an_exception_to_a_constant_is_no_mark_even_in_the_first_batch(store: Store, odd: int) -> None:
+    def job(odd: int) -> Job:
+        return in_objects(X, lambda x: {"features": x, "label": 2 + int(x[0].equal(X[odd]))})
+
+    start(store, job(-1))
+    with pytest.raises(Refused, match=f"the batch of step {odd // 20 + 1} is not"):
+        start(store, job(odd))
+
+
+@pytest.mark.usefixtures("store")
+def test_a_mark_may_change_while_a_process_lives() -> None:
+    day = ["Monday"]
+    reader = BatchReader(in_objects(X, lambda x: Graph(x, day[0])), 0)
+    reader.hasher.constants = Constants(reader.find_notes_and_constants()[1])
+    hashes = {reader.step(1) for day[0] in ("Monday", "Tuesday", "Wednesday")}
+    assert len(hashes) == 1

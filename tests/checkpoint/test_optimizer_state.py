@@ -16,7 +16,7 @@ from unbroken.checkpoint.manifest import is_complete
 from unbroken.checkpoint.shards import check_round_trip, read_tensors, serialise, share_of, write_shard
 from unbroken.checkpoint.store import open_store
 from unbroken.device.interface import default_device
-from unbroken.errors import Refused
+from unbroken.errors import Damaged, Refused
 from unbroken.job import Job
 from unbroken.numerics import reference
 from unbroken.numerics.digests import Digests
@@ -181,6 +181,23 @@ def test_an_early_run_is_refused_if_its_extra_state_changes(monkeypatch: Any) ->
         planned(load("extras", forms="dict"))
 
 
-@pytest.mark.xfail(reason="It is a known issue: journal/bugs/optimizer-counts-out-of-reach.md.", strict=True)
 def test_a_count_by_the_size_of_a_global_set_is_refused_at_the_start() -> None:
+    status, message = outcomes(JOBS / "late.py", {"": {"trap": "set"}})[""]
+    assert status == 2 and "each update changes the length of a set" in message
+
+
+@pytest.mark.xfail(reason="It is a known issue: journal/bugs/optimizer-counts-out-of-reach.md.", strict=True)
+def test_a_count_in_a_global_text_is_refused_at_the_start() -> None:
     assert outcomes(JOBS / "late.py", {"": {"trap": "optimizer"}})[""][0] == 2
+
+
+@pytest.mark.parametrize(("was", "now"), [(b"[2,3]", b"[3,2]"), (b"F32", b"I32")])
+def test_another_shape_or_type_of_an_optimizer_s_tensor_in_a_shard_is_damage(
+    tmp_path: Path, was: bytes, now: bytes
+) -> None:
+    """A state hash covers only a tensor's bytes. The shard's checksum covers its header too."""
+    ((data, contents),) = serialise({"0": {"@0.exp_avg": torch.ones(2, 3)}})
+    shard = write_shard(store := open_store(str(tmp_path)), "shard", data, contents)
+    store.put("shard", data.replace(was, now))
+    with pytest.raises(Damaged, match="does not match its checksum"):
+        read_tensors(store, shard)

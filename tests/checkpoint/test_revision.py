@@ -31,4 +31,5 @@ def test_a_run_of_the_first_revision_goes_on_though_its_evaluations_are_not_exac
     unbroken("reference", *job, "--revision", 1, *sets(steps=2))
     resumed = unbroken("run", *job, "--workers", 1, "--json", *sets(steps=6))
     assert resumed.all("finished") and "do not trust its held-out losses" in resumed.errors
+    assert {event["loss"] for event in resumed.all("evaluated") if event["step"] > 2} == {None}
     unbroken("verify", tmp_path)

@@ -1,5 +1,7 @@
 """No step is applied unless its workers had the same rates, and two hosts loaded the same batches."""
 
+import os
+import signal
 from dataclasses import replace
 from itertools import product
 from pathlib import Path
@@ -100,6 +102,37 @@ def test_a_job_whose_batches_note_their_process_trains_in_stages_and_resumes(tmp
         flags = "--json", "--workers", 2, "--stages", 2, "--schedule", "1f1b", *sets(notes=True, steps=steps)
         run = unbroken("run", JOB, "--dir", tmp_path, *flags)
         assert max(run.bits()) == steps and "Noted.process (int)" in run.all("warning")[0]["message"]
+
+
+def test_a_batch_s_dictionary_may_have_a_random_id_of_its_process(tmp_path: Path) -> None:
+    for steps in (3, 6):
+        flags = "--json", "--workers", 2, "--stages", 2, "--schedule", "1f1b", *sets(session=True, steps=steps)
+        run = unbroken("run", JOB, "--dir", tmp_path, *flags, *sets(eval_every=2))
+        assert max(run.bits()) == steps and not any("tried once more" in w["message"] for w in run.all("warning"))
+
+
+def test_a_lone_host_refuses_an_edit_of_a_held_out_set_that_is_too_slow_to_hash_ahead(tmp_path: Path) -> None:
+    def run(steps: int, status: int = 0) -> Command:
+        words = JOB, "--dir", tmp_path / "run", "--json", "--workers", 1, *sets(eval_every=100, steps=steps)
+        return unbroken("run", *words, *sets(slow_held_out=True), env=environment, status=status)
+
+    environment = {"STALE_HELD_OUT": str(tmp_path / "stale")}
+    run(2)
+    (tmp_path / "stale").touch()
+    refused = run(4, status=2)
+    assert "is not the one of the run's earlier evaluations" in refused.errors
+    assert all(event["step"] < 4 for event in refused.all("evaluated"))
+    (tmp_path / "stale").unlink()
+    assert run(4).all("finished")
+
+
+def test_the_hash_of_the_rates_outlives_the_only_worker_beyond_its_table(tmp_path: Path) -> None:
+    with Command("run", JOB, "--dir", tmp_path, "--json", "--workers", 1, "--save-every", 2, *sets(table=4)) as run:
+        run.wait_for("saved", lambda event: event["step"] >= 8)
+        os.kill(run.all("layout")[-1]["workers"][0]["pid"], signal.SIGKILL)
+        restored = run.wait_for("restored")
+        run.wait_for("step", since=run.events.index(restored))
+    assert not any("too long, or too slow" in warning["message"] for warning in run.all("warning"))
 
 
 def test_a_stale_held_out_set_gives_no_evaluation(tmp_path: Path) -> None:

@@ -2,13 +2,16 @@
 
 import os
 import time
+import uuid
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 
 import torch
 from torch import Tensor, nn
 
 from unbroken import Job
+from unbroken.preflight.checks import all_rates
 
 
 class Rows:
@@ -59,6 +62,22 @@ def noted(examples: list[tuple[Tensor, Tensor]]) -> tuple[Tensor, Noted]:
     return inputs, Noted(targets, os.getpid(), time.time())
 
 
+def with_session(session: str, examples: list[tuple[Tensor, Tensor]]) -> tuple[Tensor, dict[str, object]]:
+    inputs, targets = map(torch.stack, zip(*examples, strict=True))
+    return inputs, {"values": targets, "session": session}
+
+
+class SlowStart(Rows):
+    """Its second example is so slow that a host gives up hashing ahead. Only the last, in no sample, goes stale."""
+
+    def __len__(self) -> int:
+        return 200
+
+    def __getitem__(self, index: int) -> tuple[Tensor, Tensor]:
+        time.sleep(0.7 * (index == 1))
+        return super().__getitem__(index) if index == 199 else (torch.randn(4), torch.zeros(2))
+
+
 def job(
     steps: int = 10**5,
     decay_at: int = 90_000,
@@ -66,7 +85,17 @@ def job(
     pads_later: bool = False,
     eval_every: int | None = None,
     notes: bool = False,
+    session: bool = False,
+    slow_held_out: bool = False,
+    table: int = 0,
 ) -> Job:
+    if table:
+        all_rates._MAX_STEPS = table
+    if session:
+        plain, collate = job(steps, eval_every=eval_every), partial(with_session, uuid.uuid4().hex)
+        return replace(plain, collate=collate, loss=lambda output, target: plain.loss(output, target["values"]))
+    if slow_held_out:
+        return replace(job(steps, eval_every=eval_every), eval_dataset=SlowStart("STALE_HELD_OUT"))
     if notes:
         plain = job(steps)
         return replace(plain, collate=noted, loss=lambda output, target: plain.loss(output, target.values))

@@ -69,14 +69,25 @@ class Mixer(nn.Linear):
 
 
 UPDATES: dict[torch.optim.Optimizer, set[int]] = {}
+TALLIES: dict[torch.optim.Optimizer, str] = {}
 
 
 class Forgetful(torch.optim.SGD):
-    """It counts its updates by the size of a global set, which no checkpoint has and no trial changes."""
+    """It counts its updates by the size of a global set, which no checkpoint has."""
 
     def step(self) -> None:
         UPDATES.setdefault(self, set()).add(len(UPDATES[self]))
         for parameter in self.param_groups[0]["params"] if len(UPDATES[self]) > 120 else ():
+            parameter.grad.mul_(0.5)
+        super().step()
+
+
+class Secretive(torch.optim.SGD):
+    """It counts its updates by the length of a global text, which no trial changes."""
+
+    def step(self) -> None:
+        TALLIES[self] = TALLIES.get(self, "") + "|"
+        for parameter in self.param_groups[0]["params"] if len(TALLIES[self]) > 120 else ():
             parameter.grad.mul_(0.5)
         super().step()
 
@@ -98,7 +109,7 @@ def loss(output: Tensor, target: Tensor) -> tuple[Tensor, int]:
 
 
 def job(steps: int = 600, trap: str = "", start: int = 150) -> Job:
-    kind = {"optimizer": Forgetful, "common norm": Normalising}.get(trap, torch.optim.SGD)
+    kind = {"set": Forgetful, "optimizer": Secretive, "common norm": Normalising}.get(trap, torch.optim.SGD)
     traps = {"host": [trap] * 3, "attribute": ["", trap, "reads attribute"]}.get(trap, ["", trap, ""])
     return Job(
         layers=[partial(Mixer, one) for one in traps],

@@ -8,8 +8,8 @@ from torch import Tensor, nn
 from unbroken import Job
 
 
-def backend(graph: torch.fx.GraphModule, _: object) -> Callable[..., object]:
-    return lambda *inputs: [output + 1e-3 for output in graph(*inputs)]
+def backend(graph: torch.fx.GraphModule, _: object, offset: float = 1e-3) -> Callable[..., object]:
+    return lambda *inputs: [output + offset for output in graph(*inputs)]
 
 
 class Layer(nn.Linear):
@@ -21,16 +21,17 @@ class Layer(nn.Linear):
         return self.scale(super().forward(input), "a" * int(input[0, 0]))
 
 
-def job(limit: int) -> Job:
-    torch._dynamo.config.recompile_limit = limit
+def job(limit: int = 0, steps: int = 6, offset: float = 1e-3) -> Job:
+    if limit:
+        torch._dynamo.config.recompile_limit = limit
     torch._dynamo.config.suppress_errors = True
-    scale = torch.compile(lambda x, name: x / (1 + len(name)), backend=backend)
+    scale = torch.compile(lambda x, name: x / (1 + len(name)), backend=lambda *given: backend(*given, offset))
     return Job(
         layers=[lambda: Layer(scale)],
-        dataset=[(torch.tensor([float(index)]), torch.zeros(1)) for index in range(6)],
+        dataset=[(torch.tensor([float(index)]), torch.zeros(1)) for index in range(12)],
         loss=lambda output, target: ((output - target).square().sum(), len(target)),
-        optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.01),
-        steps=6,
+        optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.001),
+        steps=steps,
         global_batch=1,
         micro_batch=1,
         shuffle=False,

@@ -67,7 +67,9 @@ def test_a_forward_pass_may_not_change_it() -> None:
 UNSEEN = pytest.mark.xfail(reason="See journal/bugs/extra-state-that-cannot-be-saved.md.", strict=True)
 
 
-@pytest.mark.parametrize("form", ["boxed", "locked", pytest.param("late", marks=UNSEEN)])
+@pytest.mark.parametrize(
+    "form", ["boxed", "locked", "late", "opaque", "stepwise", pytest.param("much-later", marks=UNSEEN)]
+)
 def test_an_update_may_not_change_what_a_checkpoint_cannot_hold(form: str) -> None:
     with pytest.raises(Refused, match=r"layer 1 .* an update changes the extra state 1\._extra_state"):
         probe(load("extras", forms=f"tensor {form}"))
@@ -75,3 +77,7 @@ def test_an_update_may_not_change_what_a_checkpoint_cannot_hold(form: str) -> No
 
 def test_what_a_checkpoint_cannot_hold_may_be_computed_from_the_weights() -> None:
     probe(load("extras", forms="tensor derived"))
+
+
+def test_what_a_checkpoint_cannot_hold_may_change_later_if_it_has_no_effect() -> None:
+    probe(load("extras", forms="tensor log"))

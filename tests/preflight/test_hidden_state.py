@@ -17,8 +17,8 @@ REASONS = {
     "an injected loss": r"layer [15] \(Layer\) .* Injects adds a gradient of its own.*tuple of outputs",
     "a hook": r"layer 1 \(Layer\) .* a hook on an activation adds a gradient of its own",
     "a value kept": r"layer 1 \(Layer\) .* if the next micro-batch's forward pass comes first.*local variable",
-    "a count": r"layer \d \(Layer\) .* each call changes (calls|CALLS|number|ticks|kept|the length of a list), "
-    "and when that is",
+    "a count": r"layer \d \(Layer\) .* each call changes (calls|CALLS|number|ticks|kept|an element of kept|"
+    "the length of a (list|set|dict|deque)), and when that is",
     "a start time": r"layer 0 \(Timed\) .* began holds a time",
     "an evaluation with running": r"layer 1 \(Layer\) .* depends on earlier training passes",
     "an evaluation that carries": r"layer 1 \(Layer\) .* depends on earlier micro-batches",
@@ -55,8 +55,8 @@ def test_a_layer_that_will_act_on_the_clock_is_refused() -> None:
 
 
 @pytest.mark.xfail(reason="See journal/bugs/count-that-no-trial-reaches.md.", strict=True)
-def test_a_layer_that_acts_at_one_length_of_a_list_is_refused() -> None:
-    ((status, _),) = outcomes(path("subtle"), {"": {"case": "one special length of a list"}}).values()
+def test_a_layer_that_acts_on_a_hash_of_its_count_is_refused() -> None:
+    ((status, _),) = outcomes(path("subtle"), {"": {"case": "a hash of a count"}}).values()
     assert status == 2
 
 
@@ -75,8 +75,6 @@ def test_a_layer_that_counts_may_read_back_what_it_writes(tmp_path: Path) -> Non
 
 def test_a_run_of_the_first_revision_that_trained_exactly_is_not_stranded(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(default_device(), "revision", 1)
-    with pytest.warns(UserWarning, match="goes on with the weakened loss"):
-        probe(load("subtle", case="an injected loss"))
     probe(load("subtle", case="a value kept in a buffer"))  # In a pipeline, autograd raises.
     for case in ("an evaluation with running statistics", "an evaluation that carries a state"):
         with pytest.warns(UserWarning, match="do not trust its held-out losses"):
@@ -86,11 +84,20 @@ def test_a_run_of_the_first_revision_that_trained_exactly_is_not_stranded(monkey
             probe(load("subtle", case=case))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="See journal/bugs/older-run-goes-on-with-a-warning.md.", strict=True)
-@pytest.mark.filterwarnings("ignore:.*do not trust its held-out losses")
-def test_a_run_of_the_first_revision_reports_no_loss_that_is_not_exact(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.filterwarnings("error")
+def test_a_run_of_the_first_revision_is_refused_only_if_its_auxiliary_loss_was_weakened(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
     monkeypatch.setattr(default_device(), "revision", 1)
-    assert not any(one.inexact_evaluations for one in probe(load("subtle", case="an evaluation that carries a state")))
+    for case in ("an injected loss", "an injected loss in the last layer", "an injected loss beside noise"):
+        with pytest.raises(Refused, match=r"layer 1 .* has trained with the weakened loss.*auxiliary_loss_is_summed"):
+            probe(load("subtle", case=case))
+    for case in ("an injected sum", "an injected sum in the first layer", "a hook that injects a loss"):
+        with pytest.warns(UserWarning, match="may be weighted for the sum"):
+            probe(load("subtle", case=case))
+    probe(load("subtle", case="an injected mean beside a mean"))
+    (job := load("subtle", case="an injected loss")).layers[1].func.auxiliary_loss_is_summed = True
+    probe(job)
 
 
 def test_a_mended_job_has_the_fingerprint_of_the_one_that_kept_a_value(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -10,6 +10,7 @@ import torch
 
 from tests.jobs import many_variants
 from tests.support.harness import JOBS, sets, unbroken
+from tests.support.inprocess import load
 from tests.worker.test_trainer import JOB
 from unbroken import Job
 from unbroken.device.arithmetic import Arithmetic
@@ -21,7 +22,7 @@ from unbroken.numerics.samples import PassSample, Sampler, chosen_micro_batch
 from unbroken.numerics.step import Step
 from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
 from unbroken.preflight.spot_checks.recompute import Recomputer
-from unbroken.torch_private import TooManyVariants, forbid_eager_fallback
+from unbroken.torch_private import compiling_anew, forbid_eager_fallback
 
 
 def built(job: Job) -> Model:
@@ -58,23 +59,58 @@ def test_an_evaluation_is_compared(layer: int) -> None:
     assert "in the evaluation of step 1" in difference(other, model, sampler, layer, held_out=True)
 
 
-def test_checking_an_evaluation_does_not_use_up_the_compiler_s_variants() -> None:
-    """Past its limit the compiler falls back to eager mode, with other bits. A checker reaches that first."""
-    graphs = []
+def test_a_late_change_of_extra_state_that_no_checkpoint_holds_is_found() -> None:
+    model = built(job := load("extras", forms="tensor much-later"))
+    for gain, differs in ((0.5, False), (0.0, True)):
+        model.layers[1].weight.gain = gain  # As its optimizer would, after the preflight's trials have ended.
+        step = Step(model, [], 1, sampler=(sampler := Sampler({1: 0})))
+        step.forward(range(2), 0, ())
+        step.backward(range(2), 0, ())
+        assert bool(difference(job, model, sampler, 1)) == differs
+        model.layers[1].zero_grad()
 
-    def backend(graph: torch.fx.GraphModule, _: object) -> Callable[..., object]:
-        graphs.append(graph)
-        return lambda *inputs: [output + 1e-3 for output in graph(*inputs)]
+
+def with_compiled_layer(offset: Callable[[bool], float], graphs: list[bool]) -> Job:
+    """`offset` is what the compiler adds to a result, and `graphs` notes its calls. Both go by "is it dynamic?"."""
+
+    def backend(graph: torch.fx.GraphModule, examples: list[object]) -> Callable[..., object]:
+        graphs.append(is_dynamic := any(isinstance(one, torch.SymInt) for one in examples))
+        return lambda *inputs: [output + offset(is_dynamic) for output in graph(*inputs)]
 
     def compiled() -> torch.nn.Module:
         (layer := JOB.layers[0]()).register_forward_hook(lambda *call: double(call[-1]))
         return layer
 
+    torch.compiler.reset()  # As in a new process.
     double = torch.compile(lambda x: 2 * x, backend=backend)
-    job = replace(JOB, layers=[compiled, JOB.layers[1]], eval_dataset=JOB.dataset, eval_every=1)
-    Evaluation(model := built(job), 1, sampler := Sampler({0: 0})).forward(range(2), 0)
-    double = torch.compile(lambda x: x * 2, backend=backend)  # As in another process.
-    assert not difference(job, model, sampler, 0, held_out=True) and len(graphs) == 1
+    return replace(JOB, layers=[compiled, JOB.layers[1]], eval_dataset=JOB.dataset, eval_every=1)
+
+
+@pytest.mark.parametrize("fault", [0.0, 1e-3])
+def test_a_compiled_layer_s_evaluation_is_compared(fault: float) -> None:
+    model = built(with_compiled_layer(lambda _: 0.5 + fault, []))
+    Evaluation(model, 1, sampler := Sampler({0: 0})).forward(range(2), 0)
+    found = difference(with_compiled_layer(lambda _: 0.5, []), model, sampler, 0, held_out=True)
+    assert ("in the evaluation of step 1" in found) == bool(fault)
+
+
+def test_an_evaluation_that_a_worker_compiled_for_dynamic_shapes_is_no_finding() -> None:
+    model = built(with_compiled_layer(float, []))
+    with compiling_anew(dynamic=True):
+        Evaluation(model, 1, sampler := Sampler({0: 0})).forward(range(2), 0)
+    assert not difference(with_compiled_layer(float, graphs := []), model, sampler, 0, held_out=True)
+    assert graphs == [False, False, True]
+
+
+def test_checking_an_evaluation_does_not_change_how_training_passes_are_compiled() -> None:
+    """The evaluation has another shape, from which the compiler would learn to make that size dynamic."""
+    rows = [(x.expand(3, -1), y.expand(3, -1)) for x, y in JOB.dataset]
+    model = built(replace(with_compiled_layer(float, []), eval_dataset=rows))
+    Evaluation(model, 1, sampler := Sampler({0: 0})).forward(range(1), 0)
+    job = replace(with_compiled_layer(float, graphs := []), eval_dataset=rows)
+    assert not difference(job, model, sampler, 0, held_out=True)
+    Step(built(job), [], 1).forward(range(1), 0)
+    assert graphs == [False, False]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A micro-batch that is not sampled has no witness.")
@@ -118,7 +154,16 @@ def test_a_job_stops_instead_of_falling_back_to_eager_mode(tmp_path: Path, comma
     assert "at step 4" in ended.errors and "its recompile_limit of 3 variants" in ended.errors
 
 
-@pytest.mark.xfail(strict=True, raises=TooManyVariants, reason="journal/bugs/rebuilt-layers-use-up-variants.md")
+@pytest.mark.parametrize(("offset", "status"), [(0.0, 0), (1e-3, 1)])
+def test_an_older_run_passes_8_variants_unless_eager_mode_had_other_bits(
+    tmp_path: Path, offset: float, status: int
+) -> None:
+    job = JOBS / "many_variants.py", "--dir", tmp_path
+    unbroken("reference", *job, "--revision", 1, *sets(steps=1, offset=offset))
+    ended = unbroken("run", *job, "--workers", 1, "--dashboard", "off", *sets(steps=12, offset=offset), status=status)
+    assert ("its recompile_limit of 8 variants" in ended.errors) == bool(status)
+
+
 def test_a_compiled_layer_may_come_to_a_worker_any_number_of_times() -> None:
     class Block(torch.nn.Sequential):
         def forward(self, input: torch.Tensor) -> torch.Tensor:

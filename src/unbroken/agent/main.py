@@ -121,7 +121,8 @@ def run_agent(
         run = retry(lambda: register_run(store, preflight, settings.workers > 0, changed_inputs))
         feed.store = store = for_host(open_registered(settings.directory, run.id), settings.deadline)
         if hashing := retry(lambda: read_hashing(store)):
-            preflight = replace(preflight, hashed=hashing.hashed, notes=hashing.notes)
+            preflight = replace(preflight, hashed=hashing.hashed, notes=hashing.notes, constants=hashing.constants)
+            preflight = replace(preflight, profile=replace(preflight.profile, hashing_is_agreed=True))
         started = retry(lambda: _started_event(settings, preflight.profile.steps, store, dashboard))
         # Check the token and the network.
         keys = Keys(token, run.id)

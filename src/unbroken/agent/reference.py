@@ -29,6 +29,7 @@ from unbroken.checkpoint.shards import serialise, write_shard
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.messages import first_generation
 from unbroken.errors import Damaged, Refused
+from unbroken.numerics.constants import Constants
 from unbroken.numerics.digests import model_hash
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, empty_model
@@ -77,6 +78,7 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
         model.allowed_uses, model.rates = preflight.profile.allowed_uses, preflight.rates
         if hashing := read_hashing(store):
             model.hasher.hashed, model.hasher.notes = hashing.hashed, hashing.notes
+            model.hasher.constants = Constants(hashing.constants)
         model.sparse_dims = preflight.profile.sparse_dims
         build_whole(model)
         evaluate_if_due(0)

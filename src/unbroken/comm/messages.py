@@ -105,6 +105,8 @@ class Decision(msgspec.Struct, frozen=True):
     """The layer states whose update is to be logged, in case a suspected worker rejoins."""
     evaluated: Evaluated | None = None
     """The evaluation of the state that the step began from."""
+    held_out: int = 0
+    """For `Stepped.held_out`."""
 
 
 class RecentHistory(msgspec.Struct, frozen=True):

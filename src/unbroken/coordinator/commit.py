@@ -36,7 +36,14 @@ from unbroken.coordinator.catch_up import CatchUpTracker, up_to_date
 from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.effects import EffectQueue, MarkInDoubt
-from unbroken.coordinator.inputs import Difference, Disputes, describe_unhashed_rates, input_difference
+from unbroken.coordinator.inputs import (
+    Difference,
+    Disputes,
+    describe_unhashed_rates,
+    held_out_difference,
+    held_out_hash,
+    input_difference,
+)
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.open_checks import OpenCheckTracker
@@ -45,6 +52,7 @@ from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
 from unbroken.errors import JobFailed, Refused, UnbrokenError
+from unbroken.numerics.rate_hashes import CarriedRates, RateHashes
 from unbroken.numerics.step_result import StepResult, combine_step_stats, evaluation_loss, nondeterminism_error
 
 _CHANGED_ON_THE_WAY = "tensors between stages were not what their sender computed"
@@ -92,6 +100,7 @@ class CommitProtocol:
     _evaluated_at_end: bool = False
     _warned_of_range: bool = False
     _warned_of_rates: bool = False
+    _rates: CarriedRates = field(default_factory=CarriedRates)
     _disputes: Disputes = field(default_factory=Disputes)
     _stop_asked_at: float = math.inf
 
@@ -193,7 +202,8 @@ class CommitProtocol:
         if self.balancer.observe(votes):
             self.admission.plan_ahead(self.round.members, self.state.step, command.seq.generation)
         step, all_stats = self.state.step + 1, [vote.stats for vote in votes.values()]
-        if (result := combine_step_stats(step, all_stats, self.config.profile.clip_norm)) is None:
+        rates_before = self._rates.before(RateHashes(), step)
+        if (result := combine_step_stats(step, all_stats, self.config.profile.clip_norm, rates_before)) is None:
             return self._rescale(command, step)
         if len({norm for stats in all_stats for norm in stats.norms.items()}) != len(self.state.digests):
             return self._recompute("replicas got different sums of the gradient", disputed(step, "sum", _norms(votes)))
@@ -217,7 +227,10 @@ class CommitProtocol:
 
     def _input_difference(self) -> Difference | None:
         step, votes = self.state.step + 1, self._votes()
-        return input_difference(step, votes, self.config.profile.order) or self._disputes.unsettled(step, votes)
+        among_workers = input_difference(step, votes, self.config.profile.order)
+        is_new = self.state.step not in self.log.earlier.evaluations  # A recorded one must give its loss again.
+        expected = self.log.held_out if is_new and self.config.profile.hashing_is_agreed else 0
+        return among_workers or self._disputes.unsettled(step, votes) or held_out_difference(step, votes, expected)
 
     def _inputs_differ(self, difference: Difference) -> None:
         """One bad read gets a second attempt. Then hosts that are outvoted must leave, or else the run stops."""
@@ -237,11 +250,13 @@ class CommitProtocol:
         """Commits the step, in memory only. The decision travels in the next command, which saves a round trip."""
         step, members = result.step, self.round.members
         self.log.earlier.check_result(result)
+        self._rates.applied(RateHashes(), step, result.carried_rates)
         self.recovery.completed(step, members)
         keep = self.catch_up.updates_to_keep(self.membership.may_rejoin({*members, *self.catch_up.learners}), step)
         seconds, self.step_started_at = self.membership.now - self.step_started_at, self.membership.now
         evaluated = self._evaluation() if command.evaluate else None
-        decision = self.log.decide(m.Decision(command.seq, result, seconds, keep, evaluated))
+        held_out = self.log.held_out or self.config.profile.hashing_is_agreed * held_out_hash(self._votes())
+        decision = self.log.decide(m.Decision(command.seq, result, seconds, keep, evaluated, held_out))
         self.catch_up.decided(decision)
         continues = step < self.config.profile.steps and not self._stopping()
         if continues and not self.admission.hold_for_learners(self.state.step) and self._layout_should_change():
@@ -294,8 +309,9 @@ class CommitProtocol:
         shares = [answer.held_out for answer in answers if isinstance(answer, m.Vote)]
         assert held_out and sorted(chain(*shares)) == list(range(held_out.micro_batches))
         evaluated = events.Evaluated(self.out.wall, self.state.step, *evaluation_loss(shares))
-        if self.config.profile.inexact_evaluations and (recorded := self.log.earlier.evaluations.get(evaluated.step)):
-            return replace(recorded, time=evaluated.time)
+        if self.config.profile.inexact_evaluations:  # The loss would depend on the layout, so no new one is reported.
+            recorded = self.log.earlier.evaluations.get(evaluated.step)
+            return replace(recorded, time=evaluated.time) if recorded else replace(evaluated, loss=None)
         self.log.earlier.check_evaluation(evaluated)
         return evaluated
 

@@ -10,6 +10,7 @@ from typing import Literal, NamedTuple
 
 from unbroken.comm.messages import Disputed, Vote, host_of
 from unbroken.numerics.data_order import DataOrder
+from unbroken.numerics.step_result import data_hash
 
 _SAME_JOB = "Give every host the same job files and the same --set."
 _SAME_DATA = (
@@ -91,11 +92,26 @@ def input_difference(step: int, votes: Mapping[str, Vote], order: DataOrder) -> 
     return max(_differences(step, votes, order), key=lambda difference: len(difference.values), default=None)
 
 
+def held_out_hash(votes: Mapping[str, Vote]) -> int:
+    """0 if the votes have no evaluation."""
+    return data_hash({number: hashed for vote in votes.values() for number, hashed in vote.held_out_batches}.values())
+
+
+def held_out_difference(step: int, votes: Mapping[str, Vote], expected: int) -> Difference | None:
+    """Each evaluation reads the whole held-out set. So even a host that trains alone shows if its copy is another."""
+    if not expected or (found := held_out_hash(votes)) in (expected, 0):
+        return None
+    message = (
+        f"After step {step - 1}, the held-out set is not the one of the run's earlier evaluations. Put that one back. "
+        "If it was not edited, the held-out set or collate depends on earlier reads, or on its process."
+    )
+    return Difference(("held-out", 0), message, [(worker, repr(found)) for worker in votes])
+
+
 def describe_unhashed_rates(step: int) -> str:
     return (
         f"The job's schedule is too long, or too slow, to be computed ahead as far as step {step}. Until a host "
-        "starts and computes more, a resume compares only samples of the learning rates, and so do hosts if the job "
-        "has an lr_scheduler."
+        "starts and computes more, a resume compares only samples of the learning rates."
     )
 
 

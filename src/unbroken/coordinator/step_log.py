@@ -25,7 +25,7 @@ class StepLog:
         self.last: Stepped | None = None
         self.saved = 0
         """The step of the newest checkpoint."""
-        self._order = order
+        self._order, self._held_out = order, 0
         self._examples: dict[int, tuple[int, ...]] = {}
         self._agreed = self._recorded = 0
         self._unagreed: dict[int, Decision] = {}
@@ -37,9 +37,14 @@ class StepLog:
         """The highest step that this coordinator has reported, or that has a checkpoint."""
         return max(self._agreed, self.saved)
 
+    @property
+    def held_out(self) -> int:
+        """The hash of the held-out set, as the run's evaluations have found it. 0 if none has."""
+        return self._held_out or self.earlier.held_out
+
     def decide(self, decision: Decision) -> Decision:
         """Logs a decision, and returns it without its examples, for the workers."""
-        self._examples = {decision.result.step: decision.result.examples}
+        self._examples, self._held_out = {decision.result.step: decision.result.examples}, decision.held_out
         decision = replace(decision, result=replace(decision.result, examples=()))
         self.decisions, self._unagreed = {decision.voted_seq: decision}, {decision.result.step: decision}
         return decision
@@ -51,6 +56,7 @@ class StepLog:
         self.recorded(inventory.history.recorded)  # An idle worker remembers steps that have long been in the store.
         if decision := inventory.decision:
             self.decisions[decision.voted_seq] = decision
+            self._held_out = self._held_out or decision.held_out
             if decision.result.step > self._agreed:
                 self._unagreed[decision.result.step] = decision
 
@@ -61,7 +67,7 @@ class StepLog:
             result = decision.result
             figures = result.loss, result.grad_norm, result.count, model_hash(state.digests), decision.seconds
             events[result.step] = Stepped(
-                time, result.step, *figures, None, decision.evaluated, result.data, result.rates
+                time, result.step, *figures, None, decision.evaluated, result.data, result.rates, decision.held_out
             )
         due = [events[step] for step in sorted(events)]
         self._unrecorded |= {event.step: event for event in due if event.step > self._recorded}

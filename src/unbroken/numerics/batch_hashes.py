@@ -1,9 +1,11 @@
 """Hashes examples and micro-batches, so that two hosts, or a run and its resume, can tell if their data differs."""
 
 import os
+import re
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Set
+from collections.abc import Callable, Iterator, Mapping, Set
 from contextlib import suppress
+from functools import partial
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 
 import numpy
@@ -11,27 +13,34 @@ import torch
 from torch import Tensor, nn
 
 from unbroken.device.host import tensor_digest
+from unbroken.numerics.constants import HELD_OUT, Constants, Values, text_of
 from unbroken.numerics.data_order import Hashed
 from unbroken.numerics.digests import combine, digest, keyed
-from unbroken.numerics.signatures import unsigned
+from unbroken.numerics.signatures import is_signature
 
 _MAX_OBJECT_BYTES = 256 << 20
 """Objects that hold more than this in one micro-batch refer to the whole data set, or the like, and are not hashed."""
 _BYTES_PER_VALUE = 1 << 10
 """Looking at one value takes about as long as hashing this many bytes."""
 _UNHASHABLE = (RuntimeError, TypeError, ValueError, OverflowError)
+_SCALARS = (str, bytes, int, float, os.PathLike)
 _CODE = (type, FunctionType, BuiltinFunctionType, MethodType, ModuleType, nn.Module)
+_MOST_POSITIONS = 8
+"""Within an object, each item of a tuple or list of up to this length is a place of its own."""
+_ROOT = "batch["
+"""How the names of places outside objects begin, as in `batch[1]['rank'] (int)`. Others are like `Graph.id (int)`."""
 
-Attributes = dict[str, list[str]]
-"""The numbers and texts within a batch's objects, as text, under names like `Graph.source (int)`."""
+_Visit = Callable[[str, object], object]
+"""Takes a place and its value, and returns what to hash instead."""
 
 
 class BatchHasher:
-    """`hashed` and `notes` must be the same in all processes of a run."""
+    """`hashed`, `notes` and `constants.of_run` must be the same in all processes of a run."""
 
     def __init__(self, hashed: Hashed = Hashed.BATCH, notes: tuple[str, ...] = ()) -> None:
         self.hashed, self.notes = hashed, notes
-        """The `Attributes` and `signed_places` that are left out: they may tell of the process, not of the examples."""
+        """The places that are left out, since they hold a time or change from load to load."""
+        self.constants = Constants({})
         self.opaque: set[str] = set()
         """The types met so far whose contents could not be read."""
 
@@ -39,19 +48,73 @@ class BatchHasher:
         """0 if there is no hash."""
         if self.hashed == Hashed.NOTHING:
             return 0
-        hash_of = _Shallow() if self.hashed == Hashed.BATCH_WITHOUT_OBJECTS else _Deep(self.opaque, self.notes)
+        visit = partial(self._usual, _prefix(key))
+        hash_of = _Shallow() if self.hashed == Hashed.BATCH_WITHOUT_OBJECTS else _Deep(self.opaque, visit)
         try:
-            return keyed(*key, hash_of(examples if self.hashed == Hashed.EXAMPLES else unsigned(collated, self.notes)))
+            if self.hashed == Hashed.EXAMPLES:
+                return keyed(*key, hash_of(examples))
+            has_places = any(place.startswith(_ROOT) for place in (*self.notes, *self.constants.of_run))
+            return keyed(*key, hash_of(_map_values(collated, "batch", visit) if has_places else collated))
         except _UNHASHABLE:
             return 0
 
+    def _usual(self, prefix: str, place: str, value: object) -> object:
+        names = names_of(place)
+        if any(name in self.notes for name in names):
+            return None if place.startswith(_ROOT) else _LeftOut()
+        known = (prefix + name for name in names if prefix + name in self.constants.of_run)
+        return self.constants.usual(next(known, ""), value)
 
-def attributes_of(value: object) -> Attributes:
-    """Those that were met before it turned out too large, if it does."""
-    deep = _Deep(set(), ())
-    with suppress(*_UNHASHABLE):
-        deep(value)
-    return dict(deep.attributes)
+
+class ValueFinder(BatchHasher):
+    """Lists the values of the latest micro-batch, instead of hashing them."""
+
+    def __call__(self, examples: object, collated: object, *key: int | str) -> int:
+        self.values: Values = defaultdict(list)
+        self.unsigned: set[str] = set()
+        """The places that have some value which is no signature."""
+        self.attributes: Values = defaultdict(list)
+        """The numbers and texts within objects, by their most exact names."""
+        for part in (examples, collated):
+            with suppress(*_UNHASHABLE):  # It is too large, or a list that contains itself, say.
+                _Deep(set(), partial(self._note, _prefix(key)))(part)
+        with suppress(*_UNHASHABLE):
+            _map_values(collated, "batch", partial(self._note, _prefix(key)))
+        return 0
+
+    def _note(self, prefix: str, place: str, value: object) -> object:
+        for name in names_of(place):
+            self.values[prefix + name].append(text_of(value))
+            if name not in self.unsigned and not is_signature(value):
+                self.unsigned.add(name)
+        if not place.startswith(_ROOT) and isinstance(value, _SCALARS):
+            self.attributes[place].append(repr(value))
+        return value
+
+
+def names_of(place: str) -> tuple[str, ...]:
+    """The place's name, and then its attribute's if it is a position within one."""
+    if place.startswith(_ROOT) or "] (" not in place:
+        return (place,)
+    return place, re.sub(r"(\[\d\])+ \(", " (", place)
+
+
+def _prefix(key: tuple[int | str, ...]) -> str:
+    return HELD_OUT if key[:1] == ("held-out",) else ""
+
+
+def _map_values(value: object, place: str, visit: _Visit) -> object:
+    if isinstance(value, Mapping):
+        return {key: _map_values(item, f"{place}[{key!r}]", visit) for key, item in value.items()}
+    if isinstance(value, tuple | list):
+        # A list of one type is likely to have an item for each example or token, so its length may vary.
+        alike = place != "batch" and isinstance(value, list) and len({*map(type, value)}) == 1
+        return [_map_values(item, f"{place}[{':' if alike else i}]", visit) for i, item in enumerate(value)]
+    return visit(f"{place} ({type(value).__name__})", value)
+
+
+class _LeftOut:
+    """Stands for a note within an object."""
 
 
 def example_digest(value: object) -> str:
@@ -83,11 +146,12 @@ class _Shallow:
 class _Deep(_Shallow):
     """Also hashes sparse and nested tensors, and of any other object what `pickle` would store."""
 
-    def __init__(self, opaque: set[str], notes: tuple[str, ...]) -> None:
-        self.attributes: Attributes = defaultdict(list)
-        self._opaque, self._notes, self._bytes = opaque, notes, 0
+    def __init__(self, opaque: set[str], visit: _Visit) -> None:
+        self._opaque, self._visit, self._bytes = opaque, visit, 0
         self._path: list[str] = []
         """The type of the outermost object, and the names that lead from it to the current value."""
+        self._positions = ""
+        """Likewise the positions in short tuples and lists, as in `[1][0]`."""
         self._within: set[int] = set()
         """The ids of the objects that enclose the current value."""
 
@@ -96,13 +160,16 @@ class _Deep(_Shallow):
             return self(value.unbind())
         if self._within:
             self._count(value)
-            if len(self._path) > 1 and isinstance(value, str | bytes | int | float | os.PathLike):
-                self.attributes[name := f"{'.'.join(self._path)} ({type(value).__name__})"].append(repr(value))
-                if name in self._notes:
-                    return digest(b"")
+            kind = type(value).__name__
             # An object may name the file that it came from, and the same data may be in another folder.
             if isinstance(value, os.PathLike) or (isinstance(value, str) and os.sep in value and os.path.exists(value)):
                 value = os.path.basename(value)
+            if len(self._path) > 1 and isinstance(value, (*_SCALARS, Tensor, numpy.ndarray, numpy.generic)):
+                value = self._visit(f"{'.'.join(self._path)}{self._positions} ({kind})", value)
+                if isinstance(value, _LeftOut):
+                    return digest(b"")
+            if len(self._path) > 1 and isinstance(value, tuple | list) and len(value) <= _MOST_POSITIONS:
+                return digest("".join(self._positioned(*item) for item in enumerate(value)).encode())
             if isinstance(value, Mapping) and not all(isinstance(key, str | int) for key in value):
                 return self(sorted(map(self, value.items())))  # The text of such a key may have its address in it.
             if isinstance(value, Mapping):
@@ -113,6 +180,12 @@ class _Deep(_Shallow):
         self._path.append(name)
         hashed = self(value)
         self._path.pop()
+        return hashed
+
+    def _positioned(self, position: int, value: object) -> str:
+        self._positions = f"{(outer := self._positions)}[{position}]"
+        hashed = self(value)
+        self._positions = outer
         return hashed
 
     def _other(self, value: object) -> str:

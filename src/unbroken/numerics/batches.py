@@ -1,18 +1,23 @@
 """Loads a micro-batch. The data set's random draws are seeded by position, so every process loads the same batch."""
 
 import time
+from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import dataclass
+from functools import partial
+from itertools import count, islice
 from typing import Any
 
 from torch import Tensor
 from torch.utils.data import default_collate
 
 from unbroken.device.interface import Device
-from unbroken.errors import CallRaised, Refused
+from unbroken.errors import CallRaised, JobFailed, Refused
 from unbroken.job import Job
 from unbroken.numerics import new_memory
+from unbroken.numerics.batch_hashes import ValueFinder
 from unbroken.numerics.data_order import DataOrder, HeldOut
+from unbroken.numerics.digests import keyed
 from unbroken.numerics.model import Model
 from unbroken.numerics.model import data_order as data_order
 from unbroken.numerics.names import COLLATE, DATA_SET, HELD_OUT_SET
@@ -21,6 +26,8 @@ from unbroken.torch_private import tree_map_only
 
 _RETRY_PAUSES = (0.1, 1.0)
 """Seconds before each further attempt to load an example, in the preflight and in `reference`."""
+FEWEST_SAMPLES = 9
+"""A place must have one value in this many of `sample_values` to be a constant."""
 
 
 @dataclass(frozen=True)
@@ -43,6 +50,46 @@ def held_out(job: Job) -> HeldOut | None:
 
 
 def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> Batch:
+    return _with_own_constants(model, partial(_load_batch, model, order, step, micro_batch), is_held_out=False)
+
+
+def load_held_out(model: Model, micro_batch: int, when: str) -> Batch:
+    return _with_own_constants(model, partial(_load_held_out, model, micro_batch, when), is_held_out=True)
+
+
+def sample_values(model: Model, is_held_out: bool) -> Iterator[ValueFinder | None]:
+    """Looks at the first micro-batch, and then at others for ever. None stands for one that does not load."""
+    order, hasher = model.order, model.hasher
+    steps = -(-order.size // order.global_batch)
+    for number in count():
+        drawn = keyed(number - 1) if number else 0  # From all over the data set, which may be sorted by its labels.
+        step, micro_batch = divmod(drawn % (steps * order.micro_batches), order.micro_batches)
+        model.hasher = finder = ValueFinder()
+        try:
+            if is_held_out:
+                _load_held_out(model, drawn % model.held_out_size // order.micro_batch, "")
+            else:
+                _load_batch(model, order, step + 1, micro_batch)
+            loaded = True
+        except JobFailed:
+            loaded = False
+        finally:
+            model.hasher = hasher
+        yield finder if loaded else None
+
+
+def _with_own_constants(model: Model, load: Callable[[], Batch], is_held_out: bool) -> Batch:
+    """If the batch has an unusual value, finds out whether that is this process's constant."""
+    batch, constants = load(), model.hasher.constants
+    if not constants.unusual:
+        return batch
+    constants.learn(found.values for found in islice(sample_values(model, is_held_out), FEWEST_SAMPLES) if found)
+    batch = load()  # In any case, since `collate` may have refilled a buffer that the batch refers to.
+    constants.unusual.clear()
+    return batch
+
+
+def _load_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> Batch:
     when, indices, examples = f"at step {step}", [], []
     with _memory(model):
         for position in order.positions(step, micro_batch):
@@ -51,7 +98,7 @@ def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> B
         return _collate(model, examples, indices, when, step, micro_batch)
 
 
-def load_held_out(model: Model, micro_batch: int, when: str) -> Batch:
+def _load_held_out(model: Model, micro_batch: int, when: str) -> Batch:
     dataset, size = model.job.eval_dataset, model.job.micro_batch
     indices = list(range(micro_batch * size, min((micro_batch + 1) * size, model.held_out_size)))
     with _memory(model):

@@ -11,7 +11,7 @@ import torch
 from torch import Tensor, nn
 
 from unbroken.errors import CallRaised
-from unbroken.numerics import split_backward
+from unbroken.numerics import new_memory, split_backward
 from unbroken.numerics.batches import Batch, load_held_out
 from unbroken.numerics.model import Model
 from unbroken.numerics.outputs import checked_loss, checked_outputs
@@ -73,7 +73,8 @@ class Evaluation:
             self._load(micro_batch)
 
     def _load(self, micro_batch: int) -> Batch:
-        batch = load_held_out(self._model, micro_batch, f"in the evaluation of step {self._step}")
+        with new_memory.filled_with(0):  # Uninitialised padding must have the same hash in every evaluation.
+            batch = load_held_out(self._model, micro_batch, f"in the evaluation of step {self._step}")
         self.batch_hashes.add((micro_batch, batch.hash))
         return batch
 

@@ -25,7 +25,7 @@ from unbroken.numerics.planned_optimizer import NO_PARAMETERS, plan_of
 from unbroken.numerics.rate_hashes import CarriedRates, RateHashes
 from unbroken.numerics.scheduler_state import SchedulerState
 from unbroken.numerics.state import State
-from unbroken.torch_private import is_persistent
+from unbroken.torch_private import is_persistent, restart_variant_count
 
 
 def tie_names(job: Job) -> dict[tuple[int, str], str]:
@@ -91,6 +91,7 @@ class Model:
     def build(self, index: int, at_start: bool) -> None:
         """Adds a layer as it is before step 1. A tied weight that is already held is reset only if `at_start`."""
         module = self._module(index)
+        restart_variant_count()
         self.evaluated_at.pop(index, None)
         shared: set[Tensor] = set()
         for (layer, name), tie in self._ties.items():

@@ -1,8 +1,12 @@
 """The running hash of a job's learning rates: for each step, one number that covers all rates up to that step."""
 
 import struct
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
 
 import msgspec
+
+from unbroken.numerics.digests import keyed
 
 WIDTH = 4
 """Bytes per step."""
@@ -16,43 +20,98 @@ class RateHashes(msgspec.Struct, frozen=True):
     """
 
     table: bytes = b""
-    """For step 1 and on, in little-endian order. It may end before the job does."""
+    """For the steps after those `skipped`, in little-endian order. It may end before the job does."""
     constant: int | None = None
     """The hash of every step's rates, if the job has no schedule."""
+    owners: tuple[str, ...] = ()
+    """With an `lr_scheduler`, the layer states whose `settings_hash` add up to the hash of a step's rates."""
+
+    skipped: int = 0
+
+    @property
+    def end(self) -> int:
+        """The table's last step."""
+        return self.skipped + len(self.table) // WIDTH
 
     def after(self, step: int) -> int:
         """0 if it is not known."""
         if self.constant is not None:
             return _MODULUS + self.constant * step * step % _MODULUS
-        entry = self.table[WIDTH * (step - 1) : WIDTH * step]
+        entry = self._entries(step, step) if step > self.skipped else b""
         return _MODULUS + int.from_bytes(entry, "little") if entry else 0
+
+    def has_ended(self, step: int) -> bool:
+        """Whether `step` is the table's last, or beyond it."""
+        return 0 < self.end <= step
 
     def first_difference(self, other: "RateHashes") -> int | None:
         """The first step that both know, and at which their rates differ."""
-        steps = range(1, max(len(self.table), len(other.table), WIDTH) // WIDTH + 1)
-        if self.table and other.table and (self.table.startswith(other.table) or other.table.startswith(self.table)):
+        first, last = max(self.skipped, other.skipped) + 1, min(self.end, other.end)
+        if self.table and other.table and self._entries(first, last) == other._entries(first, last):
             return None  # The usual case, and far quicker.
+        steps = range(first, max(self.end, other.end, 1) + 1)
         return next((step for step in steps if len({self.after(step), other.after(step)} - {0}) > 1), None)
+
+    def _entries(self, first: int, last: int) -> bytes:
+        return self.table[WIDTH * (first - 1 - self.skipped) : WIDTH * max(last - self.skipped, 0)]
+
+
+class RateShare(msgspec.Struct, frozen=True):
+    """What one worker knows of a step's rates, from the end of its table on. It holds only some of the schedulers."""
+
+    before: int
+    """The running hash up to the previous step. 0 if it is not known."""
+    terms: tuple[int | None, ...]
+    """The hash of `learning_rate`, or of the settings of each of the `owners`."""
+
+
+def carried_hash(step: int, shares: Sequence[RateShare], from_table: int, before: int = 0) -> int:
+    """The running hash after `step`, from the rates that the workers use. 0 if they do not know it between them.
+
+    A table has the rates of a trial, in which a scheduler that draws at random, say, gives others than in the run.
+    A resume would then find a difference. So the hash is carried on only if it agrees with the table's last entry.
+    """
+    terms = [{*term} - {None} for term in zip(*(share.terms for share in shares), strict=False)]
+    before = max([before, *(share.before for share in shares)])
+    if not (before and terms) or any(len(term) != 1 for term in terms):
+        return 0
+    hashed = _MODULUS + (before + (2 * step - 1) * sum(term.pop() or 0 for term in terms)) % _MODULUS
+    return hashed if from_table in (hashed, 0) else 0
 
 
 class CarriedRates:
-    """Carries the running hash of `learning_rate` on from the end of the table, through the steps of one process."""
+    """The running hashes of the steps that one process has applied, from the last entry of its table on."""
 
     def __init__(self) -> None:
-        self._beyond = bytearray()  # The table's continuation. All of it is kept, since a run may repeat steps.
+        self._hashes = bytearray()  # All are kept, since a run may repeat steps.
+        self.is_disturbed = False
+        """Whether an optimizer has changed its own settings in those steps. No table has such a change."""
 
-    def after(self, known: RateHashes, step: int, rate: float | None) -> int:
-        """`rate` is the one that `step` uses. 0 if the hash is not known, as after a step that this process missed."""
-        start = WIDTH * (step - 1) - len(known.table)
-        if rate is None or not known.table or not 0 <= start <= len(self._beyond):
-            return known.after(step)
-        before = int.from_bytes(self._beyond[start - WIDTH : start] if start else known.table[-WIDTH:], "little")
-        hashed = (before + (2 * step - 1) * _hash_of(rate)) % _MODULUS
-        self._beyond[start : start + WIDTH] = hashed.to_bytes(WIDTH, "little")
-        return _MODULUS + hashed
+    def before(self, known: RateHashes, step: int) -> int:
+        """The running hash up to the previous step. 0 if it is not known."""
+        if (start := WIDTH * (step - 1 - known.end)) < 0:
+            return known.after(step - 1) if step > 1 else _MODULUS
+        hashed = int.from_bytes(self._hashes[start : start + WIDTH], "little")
+        return hashed and _MODULUS + hashed
+
+    def applied(self, known: RateHashes, step: int, hashed: int) -> None:
+        if hashed and (start := WIDTH * (step - known.end)) >= 0:
+            self._hashes += bytes(max(start - len(self._hashes), 0))
+            self._hashes[start : start + WIDTH] = (hashed % _MODULUS).to_bytes(WIDTH, "little")
 
 
-def _hash_of(rate: float) -> int:
+def settings_hash(groups: Iterable[Mapping[str, Any]]) -> int:
+    """Of an optimizer's parameter groups. Some schedulers also change the momentum or the weight decay."""
+    values = [map(group.get, ("lr", "momentum", "betas", "weight_decay")) for group in groups]
+    return (
+        keyed(
+            repr([[v.tolist() if v is not None and type(v).__name__ == "Tensor" else v for v in own] for own in values])
+        )
+        >> 32
+    )
+
+
+def rate_hash(rate: float) -> int:
     """The same as in preflight/checks/all_rates.py, which hashes many rates at once."""
     bits = int.from_bytes(struct.pack("<d", rate), "little")
     return ((bits ^ bits >> 32) * 0x9E3779B97F4A7C15 >> 32) % _MODULUS

@@ -23,6 +23,7 @@ from unbroken.numerics.batches import Batch, load_batch
 from unbroken.numerics.digests import keyed
 from unbroken.numerics.model import Model, describe_state
 from unbroken.numerics.outputs import checked_loss, checked_outputs, sum_unless_finite
+from unbroken.numerics.rate_hashes import RateShare, rate_hash, settings_hash
 from unbroken.numerics.related_inputs import Watch, guard_of
 from unbroken.numerics.relations import UNRELATED, RelatedInputs, split_relations
 from unbroken.numerics.samples import Recording, Sampler
@@ -180,8 +181,7 @@ class Step:
         fits = all(fixed_point.fits(view.scale, view.amax) for view in views)
         norms = {name: math.hypot(*(view.norm for view in self.views_of(name))) for name in self._model.layer_states}
         cause = self._first_non_finite(losses, finite)
-        rates = self._model.carried_rates.after(self._model.rates, self.number, self._rate)
-        inputs = tuple(self._batch_hashes), self._rate, rates
+        inputs = tuple(self._batch_hashes), self._rate, self._model.rates.after(self.number), self._rate_share()
         return StepStats(losses, self.examples, norms, fits, finite, cause, self.beyond_range(), *inputs)
 
     def beyond_range(self) -> str:
@@ -199,6 +199,7 @@ class Step:
     def apply(self, result: StepResult, only: Container[str] | None = None) -> None:
         """Turns the sums into gradients, and steps the optimizer of each layer state, or `only` those named."""
         model, where, rate = self._model, f"at step {self.number}", self._rate
+        model.carried_rates.applied(model.rates, self.number, result.carried_rates)
         for name, layer_state in model.layer_states.items():
             if only is not None and name not in only:
                 continue
@@ -210,8 +211,10 @@ class Step:
                 with model.calls(f"the update of {describe_state(name)}", where, "update", self.number, name):
                     for group in layer_state.optimizer.param_groups if rate is not None else ():
                         group["lr"] = rate
+                    settings = self._settings_hash(name)
                     with layer_state.making_state(), layer_state.updating():
                         layer_state.optimizer.step()
+                    model.carried_rates.is_disturbed |= settings != self._settings_hash(name)
                 model.step_scheduler(layer_state, self.number)
             for trainable in layer_state.trainables:
                 trainable.parameter.grad = None
@@ -223,6 +226,19 @@ class Step:
             return None
         with self._model.calls("learning_rate", f"at step {self.number}", "rate", self.number):
             return float(learning_rate(self.number - 1))
+
+    def _rate_share(self) -> RateShare | None:
+        known, carried = self._model.rates, self._model.carried_rates
+        if not known.has_ended(self.number) or carried.is_disturbed:
+            return None
+        terms = tuple(map(self._settings_hash, known.owners)) if self._rate is None else (rate_hash(self._rate),)
+        return RateShare(carried.before(known, self.number), terms)
+
+    def _settings_hash(self, name: str) -> int | None:
+        """None unless this process has the layer state, and `RateShare` needs it."""
+        known, state = self._model.rates, self._model.layer_states.get(name)
+        is_needed = name in known.owners and known.has_ended(self.number)
+        return settings_hash(state.optimizer.param_groups) if is_needed and state and state.optimizer else None
 
     def _load(self, micro_batch: int) -> Batch:
         batch = load_batch(self._model, self._order, self.number, micro_batch)

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Sequence
 import msgspec
 
 from unbroken.errors import JobFailed
+from unbroken.numerics.rate_hashes import RateShare, carried_hash
 
 Losses = dict[int, tuple[float, float]]
 """Summed loss and count, by micro-batch."""
@@ -38,6 +39,7 @@ class StepStats(msgspec.Struct, frozen=True):
     """What `learning_rate` gave for this step."""
     rates: int = 0
     """The running hash of the rates up to this step. 0 if it is not known."""
+    rate_share: RateShare | None = None
 
 
 class StepResult(msgspec.Struct, frozen=True):
@@ -54,6 +56,8 @@ class StepResult(msgspec.Struct, frozen=True):
     """The `data_hash` of all the step's micro-batches."""
     rates: int = 0
     """The running hash of the rates up to this step. 0 if no worker knew it."""
+    carried_rates: int = 0
+    """The step's `carried_hash`."""
 
 
 def data_hash(hashes: Iterable[int]) -> int:
@@ -61,8 +65,13 @@ def data_hash(hashes: Iterable[int]) -> int:
     return sum(hashes) % 2**64
 
 
-def combine_step_stats(step: int, all_stats: Sequence[StepStats], clip_norm: float | None) -> StepResult | None:
-    """Combines all workers' statistics. None means that the step must be computed again, with new scales."""
+def combine_step_stats(
+    step: int, all_stats: Sequence[StepStats], clip_norm: float | None, rates_before: int = 0
+) -> StepResult | None:
+    """Combines all workers' statistics. None means that the step must be computed again, with new scales.
+
+    `rates_before` is the previous step's `carried_rates`, in case no worker has applied that step.
+    """
     if not all(stats.finite for stats in all_stats):
         causes = sorted(stats.non_finite for stats in all_stats if stats.non_finite)
         detail = f" First seen in {causes[0].text}." if causes else ""
@@ -76,6 +85,10 @@ def combine_step_stats(step: int, all_stats: Sequence[StepStats], clip_norm: flo
     norm = math.hypot(*(norms[name] for name in sorted(norms))) / divisor
     clip = 1.0 if clip_norm is None else min(1.0, clip_norm / (norm + 1e-6))
     loaded = sorted(item for stats in all_stats for item in stats.examples.items())
+    from_table = max(stats.rates for stats in all_stats)
+    carried = carried_hash(
+        step, [stats.rate_share for stats in all_stats if stats.rate_share], from_table, rates_before
+    )
     return StepResult(
         step=step,
         loss=math.fsum(loss for loss, _ in losses) / divisor,
@@ -84,7 +97,8 @@ def combine_step_stats(step: int, all_stats: Sequence[StepStats], clip_norm: flo
         factor=clip / divisor,
         examples=tuple(index for _, indices in loaded for index in indices),
         data=data_hash({batch: hashed for stats in all_stats for batch, hashed in stats.batches}.values()),
-        rates=max(stats.rates for stats in all_stats),
+        rates=from_table or carried,
+        carried_rates=carried,
     )
 
 

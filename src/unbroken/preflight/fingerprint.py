@@ -63,8 +63,12 @@ class PreflightResult(msgspec.Struct, frozen=True):
     """What the run hashes of a batch. The agent takes it from the run's directory."""
     notes: tuple[str, ...] = ()
     """Likewise. See `BatchHasher.notes`."""
+    constants: dict[str, str] = {}
+    """Likewise. See `Constants.of_run`."""
     optimizers: OptimizerPlan = OptimizerPlan()
     """Whoever trains the job must first pass it to `with_plan`."""
+    may_have_fallen_back: bool = False
+    """Set for a run of revision 1 whose bits changed if a process went on in eager mode, after 8 compiled variants."""
 
 
 def job_differences(run: JobIdentity, here: JobIdentity) -> Iterator[str]:

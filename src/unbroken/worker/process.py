@@ -35,6 +35,7 @@ from unbroken.device.interface import default_device
 from unbroken.errors import vital
 from unbroken.job import Job
 from unbroken.numerics.calls import Calls
+from unbroken.numerics.constants import Constants
 from unbroken.numerics.model import Model
 from unbroken.numerics.names import BETWEEN_CALLS, BUILDING, LOADING
 from unbroken.preflight.fingerprint import PreflightResult
@@ -84,6 +85,7 @@ def work(
     model = Model(job, Calls(job.seed, device, training.announce_call), device)
     model.calls.retries_loads, model.allowed_uses = False, profile.allowed_uses
     model.hasher.hashed, model.hasher.notes, model.rates = preflight.hashed, preflight.notes, preflight.rates
+    model.hasher.constants = Constants(preflight.constants)
     model.sparse_dims, model.order = profile.sparse_dims, profile.order
     model.held_out_size = profile.held_out.size if profile.held_out else 0
     store = open_registered(settings.directory, credentials.run)

@@ -9,6 +9,8 @@ from torch import Tensor, nn
 
 from unbroken import Job
 
+THRESHOLDS = {"stepwise": 0.9**20, "much-later": 0.9**1000}
+
 
 class Gained(nn.Linear):
     def __init__(self, form: str) -> None:
@@ -18,7 +20,9 @@ class Gained(nn.Linear):
 
     def forward(self, x: Tensor) -> Tensor:
         self.calls += 1
-        return super().forward(x) * self.weight.gain
+        if self.form in THRESHOLDS:
+            return super().forward(x) * (1 + (self.weight.gain < THRESHOLDS[self.form]))
+        return super().forward(x) * (1 if self.form in ("derived", "log", "object") else self.weight.gain)
 
     def get_extra_state(self) -> Any:
         gain = torch.tensor(self.weight.gain, dtype=torch.float64)
@@ -26,8 +30,10 @@ class Gained(nn.Linear):
             return SimpleNamespace(value=gain if self.form == "boxed" else self.weight.detach().norm())
         if self.form == "locked":  # A function cannot be pickled.
             return SimpleNamespace(value=gain, how=lambda: None)
-        if self.form == "late":  # The first updates do not change it.
-            return SimpleNamespace(value=self.weight.gain > 0.5)
+        if self.form == "opaque":
+            return lambda: gain
+        if self.form in ("late", "log", *THRESHOLDS):  # The first updates do not change it.
+            return SimpleNamespace(value=self.weight.gain > THRESHOLDS.get(self.form, 0.5))
         return {"tensor": gain, "dict": {"gain": gain}, "count": self.calls, "object": object()}[self.form]
 
     def set_extra_state(self, state: Any) -> None:

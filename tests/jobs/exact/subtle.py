@@ -21,6 +21,7 @@ from unbroken import Job
 from unbroken.numerics.digests import keyed
 
 WIDTH, CALLS, PENALTIES = 4, 0, []
+MILESTONES = {1000: "first", 3001: "second"}
 Forward = Callable[["Layer", Tensor], Any]
 
 
@@ -115,6 +116,10 @@ def injects(layer: Layer, h: Tensor) -> Tensor:
     return Injects.apply(h, h.square().mean())
 
 
+def injects_a_sum(layer: Layer, h: Tensor) -> Tensor:
+    return Injects.apply(h, h.square().mean() * len(h))
+
+
 # What a forward pass keeps for its backward pass
 
 
@@ -202,6 +207,27 @@ def logs_then_acts(calls: int) -> bool:
 def count_in_list(layer: Layer) -> int:
     layer.ring.append(None)
     return len(layer.ring)
+
+
+def count_in_set(layer: Layer) -> int:
+    (seen := vars(layer).setdefault("seen", set())).add(object())
+    return len(seen)
+
+
+def count_in_dictionary(layer: Layer) -> int:
+    (seen := vars(layer).setdefault("seen", {}))[len(seen)] = None
+    return len(seen)
+
+
+def keeps_history_by_number(layer: Layer, h: Tensor) -> Tensor:
+    (seen := vars(layer).setdefault("seen", {}))[len(seen)] = h
+    return seen[len(seen) - 1] * 1
+
+
+def count_in_array(layer: Layer) -> int:
+    layer.kept = numpy.array([10**6, 0, 5]) if layer.kept is None else layer.kept
+    layer.kept[1] += 1
+    return int(layer.kept[1])
 
 
 def count_in_numpy(layer: Layer) -> Any:
@@ -375,6 +401,8 @@ ACCEPTED = TRAINED | {
     "noise from a hook": around(lambda _, h: (h.register_hook(lambda g: g + 0.01 * torch.randn_like(g)), h)[1]),
     "least squares": around(solves),
     "a count that changes no result": around(counting(only_in_background)),
+    "a set that grows": around(counting(lambda calls: calls < 0, count_in_set)),
+    "a history in a dictionary": around(keeps_history_by_number),
     "a record that grows with a count": around(counting(lambda calls: numpy.zeros((calls, 1000)) is None)),
     "a history that changes no result": around(keeps_history),
     "a start time that changes no result": {"layers": [partial(Timed, time.time, 1)]},
@@ -399,6 +427,12 @@ REFUSED = {
     "a count in a tensor": around(counting(lambda calls: calls % 500 == 0, lambda layer: layer.number.add_(1))),
     "a count in an iterator": around(counting(lambda calls: calls == 4321, lambda layer: next(layer.ticks))),
     "a count in a list": around(counting(lambda calls: calls % 500 == 0, count_in_list)),
+    "a count that is one special length of a list": around(counting(lambda calls: calls == 777, count_in_list)),
+    "a count in a set": around(counting(lambda calls: calls == 777, count_in_set)),
+    "a count in a dictionary": around(counting(lambda calls: calls % 257 == 131, count_in_dictionary)),
+    "a count with one special value in a tensor": around(counting(lambda n: n == 777, lambda one: one.number.add_(1))),
+    "a count in a larger array": around(counting(lambda calls: calls == 777, count_in_array)),
+    "a count that is looked up": around(counting(lambda calls: calls in MILESTONES)),
     "a count in NumPy": around(counting(lambda calls: calls > 5000, count_in_numpy)),
     "a start time": {"layers": [partial(Timed, time.time, 2)]},
     "a start time on the monotonic clock": {"layers": [partial(Timed, time.monotonic, 2)]},
@@ -413,7 +447,10 @@ OTHERS = {
     "one array in two layers": {"layers": [partial(from_numpy, lambda: ARRAY), Layer, partial(from_numpy, ARRAY.view)]},
     "an array for each layer": {"layers": [partial(from_numpy, ARRAY.copy)] * 4},
     "wrapped layers": {"layers": [wrapped, Layer, wrapped], "tied": [[(0, INSIDE), (1, "weight"), (2, INSIDE)]]},
-    "one special length of a list": around(counting(lambda calls: calls == 777, count_in_list)),
+    "a hash of a count": around(counting(lambda calls: keyed(calls) % 10**6 == 0)),
+    "an injected sum": around(injects_a_sum),
+    "an injected sum in the first layer": {"layers": [partial(Layer, injects_a_sum), Layer]},
+    "an injected mean beside a mean": around(injects) | {"loss": lambda y, target: ((y - target).square().mean(), 1)},
     "a sparse buffer": {"layers": [with_sparse_buffer]},
     "a gradient that turns sparse": {"layers": [partial(Table, False, sparse_from=10), Layer], **LAZY},
     "a rare look at the clock": around(lambda _, h: h * 2 if time.time_ns() % 10**12 == 123 else h),

@@ -1,32 +1,37 @@
 """Loads and hashes batches as the workers do, for data_check.py."""
 
 import math
-import re
 import signal
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
+from itertools import islice
 
 from unbroken.errors import JobFailed
 from unbroken.job import Job
 from unbroken.numerics import new_memory
-from unbroken.numerics.batch_hashes import Attributes, BatchHasher, attributes_of
-from unbroken.numerics.batches import Batch, data_order, held_out, load_batch, load_held_out
+from unbroken.numerics.batch_hashes import BatchHasher, names_of
+from unbroken.numerics.batches import (
+    FEWEST_SAMPLES,
+    Batch,
+    data_order,
+    held_out,
+    load_batch,
+    load_held_out,
+    sample_values,
+)
+from unbroken.numerics.constants import HELD_OUT, Constants, constants_in
 from unbroken.numerics.data_order import Hashed
-from unbroken.numerics.digests import keyed
 from unbroken.numerics.model import empty_model
-from unbroken.numerics.signatures import signed_places
 from unbroken.numerics.step_result import data_hash
 
 _TRIAL_BATCHES, _TRIAL_SECONDS = 32, 0.25
 """How many micro-batches are loaded twice to choose what is hashed, and for how long at most."""
 _KINDS = Hashed.BATCH, Hashed.EXAMPLES, Hashed.BATCH_WITHOUT_OBJECTS
 """From the most to the least that can be hashed."""
-_NOTE_BATCHES, _NOTE_SECONDS = range(8, 256), 2.0
-"""The least and the most micro-batches in which a note must have one value, and the time for those beyond the least."""
-_DEFAULT = re.compile(r"0|-\d{1,3}|-?\d{1,3}\.\d{1,3}|''|False|True")
-"""No process id or time looks like this. A constant that does is more likely a label or weight with rare exceptions."""
+_NOTE_BATCHES, _NOTE_SECONDS = 256, 2.0
+"""The most micro-batches in which a constant must have one value, and the time for those beyond `FEWEST_SAMPLES`."""
 
 
 class Unreadable(Exception):
@@ -36,14 +41,6 @@ class Unreadable(Exception):
 class _EveryHasher(BatchHasher):
     def __call__(self, examples: object, collated: object, *key: int | str) -> int:
         self.hashes = {hashed: BatchHasher(hashed, self.notes)(examples, collated, *key) for hashed in _KINDS}
-        return 0
-
-
-class _AttributeFinder(BatchHasher):
-    def __call__(self, examples: object, collated: object, *key: int | str) -> int:
-        self.attributes = attributes_of(examples) | attributes_of(collated)
-        with suppress(RuntimeError):  # A list that contains itself, say.
-            self.attributes |= {place: ["signed"] for place in signed_places(collated)}
         return 0
 
 
@@ -89,22 +86,26 @@ class BatchReader:
                 raise Unreadable
         return first
 
-    def find_notes(self) -> tuple[str, ...]:
-        """The attributes that do not depend on the example: they have one value for all, or a new one in each load."""
-        if not (first := self._attributes(1, 0)):
-            return ()
-        constant = {name for name in first if len({*first[name]}) == 1 and not _DEFAULT.fullmatch(first[name][0])}
-        steps, end = -(-self._order.size // self._order.global_batch), self.now() + _NOTE_SECONDS
-        for number in range(_NOTE_BATCHES.stop):
-            if not constant or (number >= _NOTE_BATCHES.start and self.now() > end):
+    def find_notes_and_constants(self) -> tuple[tuple[str, ...], dict[str, str]]:
+        """The places that do not depend on the example: they are signed, or change in each load, or never change."""
+        if not (first := next(samples := sample_values(self._model, is_held_out=False))):
+            return (), {}
+        constants, signed = constants_in(first.values), first.values.keys() - first.unsigned
+        end = self.now() + _NOTE_SECONDS
+        for number in range(1, _NOTE_BATCHES):
+            if not (constants or signed) or (number >= FEWEST_SAMPLES and self.now() > end):
                 break
-            # From all over the data set, which may be sorted by its labels.
-            step, micro_batch = divmod(keyed(number) % (steps * self._order.micro_batches), self._order.micro_batches)
-            if (found := self._attributes(step + 1, micro_batch)) is not None:
-                constant = {name for name in constant if {*found.get(name, ())} == {first[name][0]}}
-        again = self._attributes(1, 0) or first  # Last, so that it shows a clock that has ticked meanwhile.
-        changed = {name for name in first if again.get(name, first[name]) != first[name]}
-        return tuple(sorted(constant | changed))
+            if found := next(samples):
+                constants = dict(constants.items() & constants_in(found.values).items())
+                signed &= found.values.keys() - found.unsigned
+        # Last, so that it shows a clock that has ticked meanwhile.
+        again = next(sample_values(self._model, is_held_out=False)) if first.attributes else None
+        changed = {name for name, now in again.attributes.items() if first.attributes[name] != now} if again else set()
+        # An attribute is left out whole unless it has data too, since the number of its items may vary.
+        with_data = {names_of(name)[-1] for name in first.attributes.keys() - changed - signed}
+        notes = {name if (whole := names_of(name)[-1]) in with_data else whole for name in changed | signed}
+        constants = {name: text for name, text in constants.items() if notes.isdisjoint(names_of(name))}
+        return tuple(sorted(notes)), constants | self._held_out_constants(constants)
 
     def stable_hashing(self) -> Hashed:
         """The most that can be hashed of this job's batches. Bytes that vary by themselves would look like an edit."""
@@ -120,12 +121,12 @@ class BatchReader:
     @contextmanager
     def hashing(self, hashed: Hashed) -> Iterator[None]:
         """Hashes as the run may have before it chose what to hash, and so leaves out no notes."""
-        usual = self.hasher.hashed, self.hasher.notes
-        self.hasher.hashed, self.hasher.notes = hashed, ()
+        usual = self.hasher.hashed, self.hasher.notes, self.hasher.constants
+        self.hasher.hashed, self.hasher.notes, self.hasher.constants = hashed, (), Constants({})
         try:
             yield
         finally:
-            self.hasher.hashed, self.hasher.notes = usual
+            self.hasher.hashed, self.hasher.notes, self.hasher.constants = usual
 
     @contextmanager
     def within(self, timeout: float) -> Iterator[None]:
@@ -134,16 +135,13 @@ class BatchReader:
         yield
         self._timeout = usual
 
-    def _attributes(self, step: int, micro_batch: int) -> Attributes | None:
-        """None if the micro-batch does not load."""
-        self._model.hasher = finder = _AttributeFinder()
-        try:
-            load_batch(self._model, self._order, step, micro_batch)
-        except JobFailed:
-            return None
-        finally:
-            self._model.hasher = self.hasher
-        return finder.attributes
+    def _held_out_constants(self, places: Collection[str]) -> dict[str, str]:
+        """Only at `places`, where training has constants too. A small held-out set has many others by chance."""
+        if not (places and self.held_out_batches):
+            return {}
+        samples = islice(sample_values(self._model, is_held_out=True), FEWEST_SAMPLES)
+        first, *others = [constants_in(found.values).items() for found in samples if found] or [{}.items()]
+        return {name: text for name, text in {*first}.intersection(*others) if name.removeprefix(HELD_OUT) in places}
 
     def _trial(self, numbers: Iterable[int], byte: int, end: float) -> dict[int, dict[Hashed, int]]:
         """Every kind of hash of the run's first micro-batches. Those that raise are left out."""

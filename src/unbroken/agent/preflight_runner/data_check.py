@@ -21,7 +21,9 @@ from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.events import Failed, Stepped
+from unbroken.numerics.batch_hashes import names_of
 from unbroken.numerics.calls import open_job
+from unbroken.numerics.constants import Constants
 from unbroken.numerics.data_order import Hashed
 from unbroken.numerics.rate_hashes import RateHashes
 
@@ -93,13 +95,14 @@ class InputCheck:
 
     def record_rates(self, rates: RateHashes, live: bool) -> None:
         theirs = fingerprints.read_rates(self.store)
-        if theirs is None or (rates != theirs and (not live or len(rates.table) > len(theirs.table))):
+        if theirs is None or (rates != theirs and (not live or rates.end > theirs.end)):
             fingerprints.write_rates(self.store, rates)
 
     def check_data(self, reader: BatchReader, is_new: bool) -> None:
         """`is_new` says that this host has just begun the run, so that it has no other's data to match."""
         hashing = fingerprints.read_hashing(self.store) or self._choose_hashing(reader)
         self._hashing, reader.hasher.hashed, reader.hasher.notes = hashing, hashing.hashed, hashing.notes
+        reader.hasher.constants = Constants(hashing.constants)
         if hashing.notes:
             self.warn(
                 f"Not compared between hosts or at a resume: {', '.join(hashing.notes)}. Like a process id or a time, "
@@ -117,6 +120,11 @@ class InputCheck:
         unchecked = self._check_recorded_steps(reader, 0 if listed else _AHEAD_SECONDS)
         steps_known = self._check_ahead(reader, "steps", reader.step, reader.steps_of_first_epoch)
         held_out_known = self._check_ahead(reader, "held-out", reader.held_out, reader.held_out_batches)
+        if marks := sorted({names_of(place)[-1] for place, _ in reader.hasher.constants.own}):
+            self.warn(
+                f"Not compared between hosts or at a resume: {', '.join(marks)}. Like a rank, each has one value for "
+                "all examples here, and another one on the run's first host. Only exceptions to it are compared."
+            )
         if reader.hasher.opaque:
             self.warn(f"Data within {', '.join(sorted(reader.hasher.opaque))} cannot be hashed, so is not compared.")
         if not is_new and (not steps_known or (unchecked and not listed)):
@@ -128,8 +136,9 @@ class InputCheck:
             self.warn("Only samples of this host's held-out set could be compared with the run's.")
 
     def _choose_hashing(self, reader: BatchReader) -> Hashing:
-        reader.hasher.notes = notes = reader.find_notes()
-        return fingerprints.agree_on_hashing(self.store, Hashing(reader.stable_hashing(), self._trained, notes))
+        reader.hasher.notes, constants = reader.find_notes_and_constants()
+        proposed = Hashing(reader.stable_hashing(), self._trained, reader.hasher.notes, constants)
+        return fingerprints.agree_on_hashing(self.store, proposed)
 
     def _damaged(self, message: str) -> None:
         self.warn(f"{message} This host's data and rates cannot be compared with a step whose record is lost.")

@@ -46,6 +46,7 @@ from unbroken.preflight.fingerprint import PreflightResult, bits_differences, ex
 from unbroken.preflight.profile import CallTimes
 from unbroken.preflight.profiling.assembly import assemble, source_digest
 from unbroken.preflight.profiling.probe import LayerProbe, builder_signature, probe_layer
+from unbroken.torch_private import raise_recompile_limit
 
 _RUNTIME_BYTES = 40 << 20  # What a worker's sockets, threads and kernels add to a process that has loaded the job.
 _RESERVED_BYTES = 96 << 20  # The same plus the threads' stacks, which are mapped but hardly touched.
@@ -119,6 +120,7 @@ def _preflight(job: Job, file: JobFile, call_timeout: float, memory: int, saved_
         profiled.profile, allowed_uses=allowed_uses(probes, plain), inexact_evaluations=inexact
     )
     hashes = _hash_rates(model, probes, threads)
+    profiled = msgspec.structs.replace(profiled, may_have_fallen_back=any(probe.eager_differs for probe in probes))
     return msgspec.structs.replace(
         profiled, profile=profile, code=code, call_times=log.close(), rates=hashes, optimizers=plan
     )
@@ -212,14 +214,16 @@ def _hash_examples(model: Model, threads: int, log: CallLog) -> dict[int, str]:
 def _hash_rates(model: Model, probes: list[LayerProbe], threads: int) -> RateHashes:
     """A hang or crash in `learning_rate` ends the table, and is left for its step to report."""
     schedules = [schedule for probe in probes for schedule in probe.schedules.values()]
+    owners = tuple(name for probe in probes for name in probe.schedule_owners)
     if model.job.learning_rate is not None:
         unlogged = empty_model(model.job)
         unlogged.saved_step = model.saved_step
         blocks, compute = list[bytes](), partial(all_rates.learning_rate_hashes, unlogged)
         with suppress(JobFailed):
             blocks.extend(in_child(lambda: "learning_rate", compute, bytes, threads, all_rates.SECONDS))
-        schedules = [b"".join(blocks)]
-    return all_rates.running_hashes(schedules, [rate for probe in probes for rate in probe.initial_rates.values()])
+        schedules, owners = [b"".join(blocks)], ()
+    initial = [rate for probe in probes for rate in probe.initial_rates.values()]
+    return all_rates.running_hashes(schedules, initial, owners)
 
 
 def _private_bytes(process: psutil.Process) -> int:
@@ -249,6 +253,8 @@ def open_profiled(
         if differences:
             raise Refused(f"A worker cannot start, because the job's files have changed: {differences[0]}.")
         allow(seconds)
+    if not profiled.may_have_fallen_back:
+        raise_recompile_limit()  # Before the job is loaded, which may set its own.
     job = with_plan(open_job(file), profiled.optimizers)
     if (data_order(job), held_out(job)) != (profiled.profile.order, profiled.profile.held_out):
         raise Refused("A worker cannot start, because the data set is no longer as long as it was.")

@@ -25,6 +25,8 @@ class Hashing(msgspec.Struct, frozen=True):
     """The steps up to this one were recorded earlier, perhaps with another kind of hash."""
     notes: tuple[str, ...] = ()
     """See `BatchHasher.notes`."""
+    constants: dict[str, str] = {}
+    """See `Constants.of_run`."""
 
 
 def read_hashing(store: Store) -> Hashing | None:

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
-from unbroken.errors import Refused
+from unbroken.errors import JobFailed, Refused
 from unbroken.events import Evaluated, Event, Evicted, Failed, LaidOut, Started, Stepped
 from unbroken.numerics.digests import Digests, model_hash
 from unbroken.numerics.step_result import StepResult
@@ -28,6 +28,8 @@ class RecordedResults:
     evaluations: dict[int, Evaluated] = field(default_factory=dict)
     condemned: dict[str, int] = field(default_factory=dict)
     """The workers whose state the replicas' hashes have rejected, each with the generation of the layout then."""
+    held_out: int = 0
+    """The hash of the held-out set. 0 if none is known, or if the job has failed since, so the user may mend it."""
 
     def check_result(self, result: StepResult) -> None:
         """Call before the update, so that no worker applies a diverged one."""
@@ -49,13 +51,16 @@ def binding_results(history: Iterable[Event]) -> RecordedResults:
     for event in history:
         match event:
             case Stepped():
-                found.steps[event.step] = event
+                found.steps[event.step], found.held_out = event, event.held_out
             case Evaluated():
                 found.evaluations[event.step] = event
             # These steps may be wrong, so their results may change.
             case Failed(in_doubt=(first, _)) | Started(retracts_from=first) if first:
                 found.steps = {step: kept for step, kept in found.steps.items() if step < first}
                 found.evaluations = {step: kept for step, kept in found.evaluations.items() if step < first}
+                found.held_out = 0
+            case Failed(status=JobFailed.status):
+                found.held_out = 0
     return found
 
 

@@ -2,26 +2,23 @@
 
 import time
 import warnings
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
-from typing import Any
 
 import numpy
-from torch import Tensor
 
 from unbroken.errors import JobFailed
-from unbroken.numerics.digests import keyed
 from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.model import Model
 from unbroken.numerics.planned_optimizer import plan_of
-from unbroken.numerics.rate_hashes import RateHashes
+from unbroken.numerics.rate_hashes import RateHashes, settings_hash
 from unbroken.preflight.checks.optimizers import miniature
 
 SECONDS = 10.0
 _MAX_STEPS = 1 << 20
 """A table has the steps that are saved. It then ends after this many more, or after `SECONDS` of computing."""
 _LONGEST = 1 << 23
-"""A longer table would not fit into its file in the store."""
+"""A longer table would not fit into its file in the store, so it skips the earliest steps."""
 _BLOCK = 256
 """Steps per call into the job's code. Seeding each step by itself would take longer than the rates do."""
 _HASH = numpy.dtype("<u4")
@@ -39,20 +36,23 @@ def learning_rate_hashes(model: Model) -> Iterator[bytes]:
             return
 
 
-def scheduler_hashes(model: Model, states: Iterable[LayerState], known: Collection[str]) -> dict[str, bytes]:
-    """The hash of each step's settings, for each kind of scheduled optimizer that is not `known` yet."""
+def scheduled_kinds(model: Model, states: Iterable[LayerState], known: Collection[str]) -> dict[str, LayerState]:
+    """One layer state for each kind of scheduled optimizer that is not `known` yet."""
     same_groups = bool(plan_of(model.job).whole_model)  # Then all layers' optimizers are cut out of one.
     kinds = {"" if same_groups else _kind(state): state for state in states if state.scheduler}
-    return {kind: _scheduled(model, state) for kind, state in kinds.items() if kind not in known}
+    return {kind: state for kind, state in kinds.items() if kind not in known}
 
 
-def running_hashes(schedules: Sequence[bytes], initial_rates: Collection[float]) -> RateHashes:
+def running_hashes(
+    schedules: Sequence[bytes], initial_rates: Collection[float], owners: tuple[str, ...] = ()
+) -> RateHashes:
     """Combines the steps' hashes of a job's `schedules`. With none, the optimizers keep their `initial_rates`."""
     if not schedules:
         return RateHashes(constant=int.from_bytes(_hashes([max(initial_rates, default=0.0)]), "little"))
     steps = min(map(len, schedules)) // _HASH.itemsize
     each = numpy.sum([numpy.frombuffer(schedule, _HASH, steps) for schedule in schedules], axis=0, dtype=_HASH)
-    return RateHashes(numpy.cumsum(each * numpy.arange(1, 2 * steps, 2, dtype=_HASH), dtype=_HASH).tobytes())
+    table = numpy.cumsum(each * numpy.arange(1, 2 * steps, 2, dtype=_HASH), dtype=_HASH)
+    return RateHashes(table[-_LONGEST:].tobytes(), owners=owners, skipped=max(steps - _LONGEST, 0))
 
 
 def _kind(state: LayerState) -> str:
@@ -62,7 +62,8 @@ def _kind(state: LayerState) -> str:
     return repr([(bool(group["params"]), sorted(v for v in group.values() if isinstance(v, str))) for group in groups])
 
 
-def _scheduled(model: Model, state: LayerState) -> bytes:
+def scheduler_hashes(model: Model, state: LayerState) -> bytes:
+    """The hash of each step's settings."""
     trial, hashes = miniature(model, state, scheduled=True), list[int]()
     if trial.optimizer is None or trial.scheduler is None:
         return b""
@@ -70,22 +71,16 @@ def _scheduled(model: Model, state: LayerState) -> bytes:
         for steps in _blocks(model):
             with model.calls("the trial of lr_scheduler", "", "rates", steps.start):
                 for _ in steps:
-                    hashes.append(keyed(repr([_settings(group) for group in trial.optimizer.param_groups])) >> 32)
+                    hashes.append(settings_hash(trial.optimizer.param_groups))
                     trial.scheduler.step()
     return numpy.array(hashes, _HASH).tobytes()
-
-
-def _settings(group: Mapping[str, Any]) -> list[object]:
-    """Some schedulers also change the momentum or the weight decay."""
-    values = map(group.get, ("lr", "momentum", "betas", "weight_decay"))
-    return [value.tolist() if isinstance(value, Tensor) else value for value in values]
 
 
 def _blocks(model: Model) -> Iterator[range]:
     def now() -> float:  # It stands while this thread waits for a core.
         return time.monotonic() - model.device.preempted_seconds()
 
-    steps, end = min(model.job.steps, model.saved_step + _MAX_STEPS, _LONGEST), now() + SECONDS
+    steps, end = min(model.job.steps, model.saved_step + _MAX_STEPS), now() + SECONDS
     for start in range(0, steps, _BLOCK):
         if start >= model.saved_step and now() >= end:
             return

@@ -7,13 +7,15 @@ a pass changes. A count that is only kept, or that decides when to log, changes 
 import inspect
 import itertools
 import math
+import sys
 import time
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
-from types import CellType
-from typing import Any
+from types import CellType, FrameType
+from typing import Any, cast
 
 import numpy
 import torch
@@ -26,10 +28,10 @@ from unbroken.numerics.optimizer_state import optimizers_within
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight.checks import optimizers as trials
 from unbroken.preflight.profiling.passes import LayerRunner, build_layer
-from unbroken.preflight.spot_checks.side_effects import items_of, reachable_state
-from unbroken.torch_private import backward_hooks
+from unbroken.preflight.spot_checks.side_effects import is_library_name, items_of, reachable_state
+from unbroken.torch_private import backward_hooks, has_compiled
 
-_MOST_COUNTERS, _MOST_OPERANDS = 16, 16
+_MOST_COUNTERS, _MOST_OPERANDS, _MOST_ELEMENTS = 16, 16, 64
 _ROUND = 2**10 * 3**2 * 5**4
 """A number of calls that most periods divide, and that is beyond most warm-ups."""
 _LONG = _ROUND // 12
@@ -46,6 +48,8 @@ class _Number:
     name: str
     value: float
     write: Callable[[Any], object]
+    is_converted: bool = False
+    """Whether it is in a tensor or an array, which cannot hold a `_spy`."""
 
 
 def numbers(model: Model, index: int) -> dict[tuple[int, object], _Number]:
@@ -60,14 +64,63 @@ def numbers(model: Model, index: int) -> dict[tuple[int, object], _Number]:
 def _numbers_within(roots: list[object]) -> dict[tuple[int, object], _Number]:
     found: dict[tuple[int, object], _Number] = {}
     lengths: dict[tuple[int, object], _Number] = {}
+    namespaces: list[dict[str, object]] = []
     with suppress(Exception):  # Any object of the job's may object to being looked at. The nearest come first.
         for holder in reachable_state(roots, filled=True):
             for key, item in items_of(holder):
                 if isinstance(item, _HOLDS_A_NUMBER) and (number := _number(holder, key, item)):
                     found[id(holder), key] = number
-            if type(holder) is list:
-                lengths[id(holder), len] = _Number("the length of a list", len(holder), partial(_resize, holder))
+                elif isinstance(item, Tensor | numpy.ndarray):
+                    found |= {(id(holder), (key, place)): one for place, one in _elements(holder, key, item)}
+            if isinstance(holder, dict) and "__builtins__" in holder:
+                namespaces.append(holder)
+            elif type(holder) is list or (isinstance(holder, dict | set | deque) and not has_compiled()):
+                name, write = f"the length of a {type(holder).__name__}", _length_writer(holder, namespaces)
+                lengths[id(holder), len] = _Number(name, len(holder), write)
     return found | lengths  # Lengths come last, since a pass may be slow with a long list.
+
+
+class _FalseLen:
+    """Takes the place of `len` in a module of the job's. It can lie about a set, and it can return a `_spy`."""
+
+    def __init__(self) -> None:
+        self.offsets: dict[int, tuple[object, int, int]] = {}
+        """By `id`: a container, its true length at some time, and the length that it was then said to have."""
+
+    def __call__(self, container: Any, /) -> int:
+        _, true, said = self.offsets.get(id(container), (container, 0, 0))
+        return said + (len(container) - true)
+
+
+def _length_writer(container: Any, namespaces: list[dict[str, object]]) -> Callable[[Any], None]:
+    """A list is padded. Nothing false is put into another container, which `len` only says to be longer."""
+    least = len(container)
+
+    def write(length: int) -> None:
+        if is_list := type(container) is list:
+            _resize(container, int(length))
+        said = len(container) if is_list and type(length) is int else length if length >= least else least
+        for namespace in () if has_compiled() else namespaces:  # The compiler would trace the false one.
+            if isinstance(false := namespace.setdefault("len", _FalseLen()), _FalseLen):
+                false.offsets[id(container)] = container, len(container), said
+
+    return write
+
+
+def _elements(holder: Any, key: Any, item: Any) -> Iterator[tuple[int, _Number]]:
+    """The whole numbers in a short tensor or array."""
+
+    def write_one(write: Callable[[Any], object], place: int, value: float) -> None:
+        (copy := item.clone() if isinstance(item, Tensor) else item.copy()).reshape(-1)[place] = value
+        write(copy)
+
+    is_plain = type(item) is numpy.ndarray or (type(item) is Tensor and not item.requires_grad)
+    with suppress(RuntimeError):  # It has no plain memory.
+        if is_plain and math.prod(item.shape) <= _MOST_ELEMENTS and (write := _writer(holder, key)):
+            for place, value in enumerate(item.reshape(-1).tolist()):
+                if type(value) is int or (type(value) is float and value.is_integer()):
+                    name = f"an element of {key if isinstance(key, str) else 'an array'}"
+                    yield place, _Number(name, value, partial(write_one, write, place), is_converted=True)
 
 
 def _resize(items: list[object], length: int) -> None:
@@ -176,13 +229,47 @@ def _telling_values(counter: _Number, increment: float, run: Callable[[], object
     with suppress(JobFailed):
         counter.write(_spy(counter.value, operands))
         run()
+    if (counter.is_converted or math.inf in operands) and float(increment).is_integer():
+        operands |= _integers_in_reach(run) - {counter.value}
+    operands.discard(math.inf)
     targets = [*sorted(operands - {increment}, key=abs)[-_MOST_OPERANDS:], 0, _ROUND * increment]
     values = [target + offset for target in targets for offset in (-increment, 0, increment)]
     return [type(counter.value)(value) for value in dict.fromkeys(values) if math.isfinite(value)]
 
 
+def _integers_in_reach(run: Callable[[], object]) -> set[int]:
+    """The whole numbers in the job's code that `run` calls, and in the variables of that code."""
+    roots: list[object] = []
+
+    def note(frame: FrameType, event: str, _: object) -> None:
+        if event == "call" and not is_library_name(frame.f_globals.get("__name__")):
+            named = (frame.f_globals.get(name) for name in frame.f_code.co_names)
+            roots.extend((*frame.f_code.co_consts, *frame.f_locals.values(), *named))
+
+    earlier = sys.getprofile()
+    with suppress(JobFailed):
+        sys.setprofile(note)
+        try:
+            run()
+        finally:
+            sys.setprofile(earlier)
+    found: list[object] = []
+    with suppress(Exception):  # As in `_numbers_within`.
+        for holder in (roots, *reachable_state(roots, filled=True)):
+            found += holder if holder is roots else itertools.chain.from_iterable(items_of(holder))
+    found += [item for one in found if type(one) in (tuple, frozenset) for item in cast(Any, one)]
+    return {one for one in found if type(one) is int and 2 < one < _ROUND}
+
+
 def _spy(value: float, operands: set[float]) -> float:
-    """A number that adds to `operands` whatever it, or a number computed from it, is combined with."""
+    """A number that adds to `operands` whatever it, or a number computed from it, is combined with.
+
+    If it is looked up in a set or a dictionary, it cannot tell what for, and adds infinity.
+    """
+
+    def hashed(self: Any) -> int:
+        operands.add(math.inf)
+        return kind.__hash__(self)
 
     def noting(name: str) -> Callable[[Any, Any], Any]:
         def method(self: Any, other: Any) -> Any:
@@ -194,7 +281,7 @@ def _spy(value: float, operands: set[float]) -> float:
 
     kind = type(value)
     names = (f"__{name}__" for name in ("eq", "ne", "lt", "le", "gt", "ge", "add", "sub", "mod", "floordiv", "truediv"))
-    spying = type(kind.__name__, (kind,), {name: noting(name) for name in names} | {"__hash__": kind.__hash__})
+    spying = type(kind.__name__, (kind,), {name: noting(name) for name in names} | {"__hash__": hashed})
     return spying(value)  # type: ignore[no-any-return]
 
 
@@ -204,10 +291,10 @@ def _number(holder: Any, key: Any, item: object) -> _Number | None:
         return None
     if type(item) is Tensor and item.numel() == 1 and not (item.requires_grad or item.is_complex()):
         with suppress(RuntimeError):  # It has no plain memory.
-            return _Number(name, item.item() + 0, lambda value: write(torch.full_like(item, value)))
+            return _Number(name, item.item() + 0, lambda value: write(torch.full_like(item, value)), True)
     if isinstance(item, numpy.ndarray | numpy.number) and item.size == 1 and item.dtype.kind in "iuf":
         typed = partial(numpy.full_like, item) if isinstance(item, numpy.ndarray) else type(item)
-        return _Number(name, item.item(), lambda value: write(typed(value)))
+        return _Number(name, item.item(), lambda value: write(typed(value)), True)
     if type(item) is itertools.count and (text := repr(item)[len("count(") : -1]).isdecimal():
         return _Number(name, int(text), lambda value: write(map(type(value), itertools.count(value))))
     return _Number(name, item, write) if type(item) is int or (type(item) is float and math.isfinite(item)) else None

@@ -71,7 +71,8 @@ def object_to_evaluation(model: Model, message: str) -> None:
     if model.device.revision >= 2:
         raise Refused(message)
     model.inexact_evaluations = True
-    warnings.warn(f"{message} This run began earlier and goes on, but do not trust its held-out losses.", stacklevel=1)
+    outlook = "This run began earlier and goes on, but do not trust its held-out losses. It reports no new ones."
+    warnings.warn(f"{message} {outlook}", stacklevel=1)
 
 
 def _rebuild(model: Model, index: int) -> None:

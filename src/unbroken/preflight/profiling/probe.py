@@ -1,5 +1,6 @@
 """Probes one layer by itself: measures it, hashes what it computes, and runs the checks that need only that layer."""
 
+import gc
 import statistics
 from collections.abc import Sequence
 from contextlib import suppress
@@ -7,9 +8,10 @@ from functools import partial
 from types import FunctionType
 
 import msgspec
+import torch
 from torch import Tensor, nn
 
-from unbroken.errors import JobFailed
+from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.accumulator import UnexpectedlySparse
 from unbroken.numerics.digests import combine, digest
 from unbroken.numerics.layer_state import LayerState
@@ -19,7 +21,7 @@ from unbroken.numerics.state import SCALARS
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight.checks import counters
 from unbroken.preflight.checks import layers as checks
-from unbroken.preflight.checks.all_rates import scheduler_hashes
+from unbroken.preflight.checks.all_rates import scheduled_kinds, scheduler_hashes
 from unbroken.preflight.checks.backward import check_no_injected_gradient, check_overlap
 from unbroken.preflight.checks.evaluation import check_evaluation
 from unbroken.preflight.checks.lr_schedules import (
@@ -32,10 +34,11 @@ from unbroken.preflight.checks.lr_schedules import (
 from unbroken.preflight.checks.optimizer_resume import check_miniature_resume, check_real_resume
 from unbroken.preflight.checks.optimizers import check_optimizer, describe_optimizer
 from unbroken.preflight.checks.sketches import outputs_digest
-from unbroken.preflight.checks.unsaved_state import check_unsaved_state
+from unbroken.preflight.checks.unsaved_state import check_unsaved_effect, check_unsaved_state
 from unbroken.preflight.checks.whole_optimizer import parameter_specs
 from unbroken.preflight.profile import Cost, LayerProfile
 from unbroken.preflight.profiling.passes import LayerRunner, PassMeasurement, build_layer, forward_second_micro_batch
+from unbroken.torch_private import has_compiled
 
 FULL_PROBES = 3
 """This many layers with one signature are timed and checked for exactness. Further ones are only hashed."""
@@ -78,10 +81,16 @@ class LayerProbe(msgspec.Struct, frozen=True):
     unsaved_attributes: frozenset[str]
     """As in `OptimizerPlan`, for this layer and all before it."""
     schedules: dict[str, bytes] = {}
-    """The `scheduler_hashes` that no earlier layer had."""
+    """The `scheduler_hashes` of each kind of optimizer that no earlier layer had."""
+    schedule_owners: tuple[str, ...] = ()
+    """The layer states that they are from."""
     sparse_dims: dict[str, int] = {}
     """`JobProfile.sparse_dims`, for this layer and all earlier ones."""
     inexact_evaluations: bool = False
+    eager_differs: bool = False
+    """Whether `torch.compile` changes the layer's bits. Only revision 1 asks."""
+    weakened: str = ""
+    """In revision 1, what `check_no_injected_gradient` returned."""
     counts: bool = False
     """Whether a pass changes a number that it can reach, or it keeps a time. If so, `check_counters` must be run."""
     has_own_optimizer: bool = False
@@ -109,9 +118,28 @@ def probe_layer(
     if sum(p.signature == probe.signature for p in earlier) < FULL_PROBES:
         check_unsaved_state(model, index)
         check_real_resume(model, index)
+        check_unsaved_effect(model, index, inputs[0])
         if model.job.eval_dataset is not None:
             check_evaluation(model, index, *inputs)
+        if model.device.revision < 2 and has_compiled():
+            probe = msgspec.structs.replace(probe, eager_differs=_eager_differs(model, index, inputs[0]))
     return msgspec.structs.replace(probe, inexact_evaluations=model.inexact_evaluations), outputs
+
+
+def _eager_differs(model: Model, index: int, inputs: Tensors) -> bool:
+    def results(stance: str) -> object:
+        model.keep(())
+        gc.collect()
+        with torch.compiler.set_stance(stance):
+            build_layer(model, index)
+            runner = LayerRunner(model, index, inputs)
+            runner.update((first := runner.first()).step)
+            return first.digest, checks.state_hashes(model), runner.again().digest
+
+    try:
+        return results("default") != results("force_eager")
+    except JobFailed:
+        return True
 
 
 def _probe(
@@ -162,6 +190,7 @@ def _probe(
         deferrable=statistics.median(p.deferrable for p in alike) if typical else _deferrable(split, passes),
     )
     hashes = {"initial": combine(initial), "pass": first.digest, "next": combine(checks.state_hashes(model))}
+    scheduled = scheduled_kinds(model, states, known={kind for probe in earlier for kind in probe.schedules})
     probe = LayerProbe(
         profile=profile,
         signature=signature,
@@ -178,25 +207,31 @@ def _probe(
         unreached_by_rate=unreached,
         parameters=parameter_specs(model, index),
         unsaved_attributes=frozenset(model.unsaved_attributes),
-        schedules=scheduler_hashes(model, states, known={kind for probe in earlier for kind in probe.schedules}),
+        schedules={kind: scheduler_hashes(model, state) for kind, state in scheduled.items()},
+        schedule_owners=tuple(state.name for state in scheduled.values()),
         sparse_dims=dict(model.sparse_dims),
-        counts=not typical and _check_updated(model, index, runner, (inputs, second_inputs)),
         has_own_optimizer=not typical and any(state.has_own_optimizer for state in states),
     )
+    if not typical:
+        counts, weakened = _check_updated(model, index, runner, (inputs, second_inputs))
+        probe = msgspec.structs.replace(probe, counts=counts, weakened=weakened)
+    # Only the last layer knows the count. If it is 1, the loss is a mean too, and nothing is weakened.
+    refusal = next((one.weakened for one in (*earlier, probe) if one.weakened), "")
+    if refusal and any(count > 1 for _, count in first.step.losses.values()):
+        raise Refused(refusal)
     return probe, (first.outputs, second_outputs)
 
 
-def _check_updated(model: Model, index: int, runner: LayerRunner, inputs: Activations) -> bool:
-    """The checks that follow the update, which opens any gate that starts at zero. Returns `LayerProbe.counts`."""
+def _check_updated(model: Model, index: int, runner: LayerRunner, inputs: Activations) -> tuple[bool, str]:
+    """The checks that follow the update, which opens any gate that starts at zero. For `counts` and `weakened`."""
     before = counters.numbers(model, index)
     try:
         expected = runner.again().digest
     except JobFailed:  # The update was made from random gradients.
-        return False
+        return False, ""
     counts = bool(counters.changed(before, counters.numbers(model, index)))
     check_overlap(model, index, runner, inputs[1], expected, _RING_SIZE if counts else 1)
-    check_no_injected_gradient(model, index, inputs[0])
-    return counts or bool(counters.start_times(before))
+    return counts or bool(counters.start_times(before)), check_no_injected_gradient(model, index, inputs[0])
 
 
 def _deferrable(split: PassMeasurement | None, unsplit: list[PassMeasurement]) -> float:

@@ -26,7 +26,7 @@ from unbroken.preflight.checks.single_graph import fake_update
 from unbroken.preflight.profile import JobProfile
 from unbroken.preflight.spot_checks.chain_check import ChainCheck, OutputSharing
 from unbroken.preflight.spot_checks.side_effects import SharedState
-from unbroken.torch_private import needs_compiler
+from unbroken.torch_private import ShapeHistory, compiling_anew, has_compiled
 
 _REBUILD_AFTER = 4
 """A layer is rebuilt once its samples have taken this many times as long as its build and first sample took."""
@@ -65,6 +65,10 @@ class Recomputer:
         self._chain_seconds = _FREE_CHAIN_SECONDS
         """The processor time that is left for chain checks."""
         self._ever_built: set[int] = set()
+        self._ever_evaluated: set[int] = set()
+        self._evaluated_shapes = ShapeHistory()
+        self._depend_on_shapes: set[int] = set()
+        """The compiled layers whose evaluations cannot be checked."""
 
     def difference(self, sample: Sample, tensors: Named) -> str:
         """Says what differs from the worker's results. Empty if nothing does."""
@@ -157,19 +161,40 @@ class Recomputer:
         return self._compare(sample, sampler), sharing
 
     def _recompute_evaluation(self, sample: PassSample, tensors: Named) -> str:
-        """The layer is built for this alone, since it may cache its weights in eval mode.
+        """What `torch.compile` makes of a call depends on the shapes that it has seen, and a worker has seen others.
 
-        A compiled layer is not checked. What `torch.compile` makes of a call depends on the calls that it has seen, and
-        it gives up after too many kinds. Evaluations would make that history differ from the workers', in training too.
+        So the shapes of evaluations are kept from those of training passes. And a difference counts only if the layer
+        has the same bits with static and with dynamic shapes.
         """
+        if (index := sample.layer) in self._depend_on_shapes:
+            return ""
+        began = time.process_time()
+        with self._evaluated_shapes.apart():
+            sampler = self._evaluate(sample, tensors)
+        self.setup_seconds += (time.process_time() - began) * (has_compiled() and index not in self._ever_evaluated)
+        self._ever_evaluated.add(index)
+        if not (difference := self._compare(sample, sampler)) or not has_compiled():
+            return difference
+        key = index, sample.micro_batch
+        for dynamic in (False, True):
+            with compiling_anew(dynamic):
+                other, is_compiled = self._evaluate(sample, tensors), has_compiled()
+            if is_compiled and other.recordings[key].results != sampler.recordings[key].results:
+                self._depend_on_shapes.add(index)
+                self.omission = f"the compiled evaluation of {self._model.name(index)} depends on earlier shapes"
+                return ""
+        return difference
+
+    def _evaluate(self, sample: PassSample, tensors: Named) -> Sampler:
+        """The layer is built for this alone, since it may cache its weights in eval mode."""
         index, sampler = sample.layer, Sampler({sample.layer: sample.micro_batch})
         self._build(index)
         if index in self._lifetimes:
             self._lifetimes[index] = 0
         self._load(sample, tensors)
-        evaluation, inputs = Evaluation(self._model, sample.step, sampler), tensors_of("input", tensors)
-        is_compiled = needs_compiler(partial(evaluation.forward, range(index, index + 1), sample.micro_batch, inputs))
-        return "" if is_compiled else self._compare(sample, sampler)
+        evaluation = Evaluation(self._model, sample.step, sampler)
+        evaluation.forward(range(index, index + 1), sample.micro_batch, tensors_of("input", tensors))
+        return sampler
 
     def _compare(self, sample: PassSample, sampler: Sampler) -> str:
         model, index, micro_batch = self._model, sample.layer, sample.micro_batch

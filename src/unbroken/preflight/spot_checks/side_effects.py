@@ -82,12 +82,16 @@ def later_results(model: Model, index: int, step: int, micro_batch: int, outputs
     return results
 
 
+def is_library_name(module: object) -> bool:
+    return str(module).partition(".")[0] in _LIBRARIES
+
+
 def _is_library(found: object) -> bool:
     match found:
         case ModuleType():
-            return found.__name__.partition(".")[0] in _LIBRARIES
+            return is_library_name(found.__name__)
         case type() | FunctionType():
-            return str(found.__module__).partition(".")[0] in _LIBRARIES
+            return is_library_name(found.__module__)
     return False
 
 
