@@ -870,6 +870,7 @@ With one generator, a script in `test_known_issues.py` missed its own preconditi
 Seven scripts gave way to `tests/agent/test_newcomers.py` and `tests/simulation/relayed/test_newcomers.py`. The two with a firewall are now simulated, with the real agent's
 connections and client. `newcomer_unseats_a_living_coordinator.py` could not pass once the newcomer joins at once, as it says that it should: it then waited for one more layout.
 Its replacement asserts the same three things. `test_a_host_that_cannot_take_part_is_told_so_even_if_it_has_another_version` moved, lost its mark, and now also reads the refusal.
+`test_a_wrong_token_cannot_join_and_etcd_cannot_steer` first waits until the claim counts the worker, since it expects the claim not to change afterwards.
 
 ## The expected failure for extra state
 

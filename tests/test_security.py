@@ -274,6 +274,7 @@ def test_a_wrong_token_cannot_join_and_etcd_cannot_steer(tmp_path: Path) -> None
         record, etcd = read_run(open_store(str(tmp_path / "run"))), Etcd(address, timeout=PATIENCE)
         assert record is not None
         election = Election(etcd, record.id, Keys(TOKEN, record.id))
+        eventually(lambda: election.look().claim.workers, "the claim to count the workers")
         genuine = election.look().claim
         usurper = msgspec.json.encode(Claim(1 << 62, "127.0.0.1:1"))
         signature = etcd.under(f"/unbroken/{record.id}/")[0].value[:64]
