@@ -35,6 +35,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [retries.md](retries.md) | Telling a transient error in the user's code from a bad host and from a bug. |
 | [rendezvous.md](rendezvous.md) | Electing a coordinator through etcd, without making any step wait for etcd. |
 | [failover.md](failover.md) | Replacing the coordinator within the deadline, even when etcd's leader fails with it. |
+| [deadline.md](deadline.md) | A worker's deadline survives a failover, and a coordinator suspects itself first. |
 | [abandoning-gloo.md](abandoning-gloo.md) | Leaving a blocked Gloo process group without ending the process. |
 | [evaluation.md](evaluation.md) | Evaluating a held-out set as part of the next step, so that it survives faults as a step does. |
 

@@ -892,3 +892,14 @@ The case `opaque` now covers it. Both pass.
 | The trap "optimizer" of `late.py` counts by the length of a text. | The preflight now finds the set, which is the trap "set". The spot checks' test needs one that passes it. It acts at the same update. |
 | In `extras.py`, the forms `derived` and `object` no longer use the gain. | They stood for sound jobs, but used a gain that no checkpoint had. The preflight now rightly refuses that. |
 | The expected failures for a list's length, a set's size and `late` are plain tests. | They pass. New cases mark what is left: a hash of a count, a text, and `much-later`. |
+
+## The roster replaces the suspects in commands
+
+| test | change |
+|---|---|
+| Four tests of successors in `test_findings.py` | They passed `Suspects` through workers, and required an eviction 0.7 s after the election or at once, which was the bug. Three tests now pass a `Roster`, and require the eviction between 0.8 and 0.86 deadlines of the worker's own silence, through up to four successors. |
+| `test_liveness.py`, and two planted bugs in `test_regressions.py` | The same assertions and scripts, on the new methods. |
+| `test_few_hosts_of_a_large_run_stand_for_election_and_the_rest_ask_etcd_in_turns` | It required that only 8 hosts stand within a deadline, which contradicted an expected failure. It now requires 8, 32 and 128 in three waves. |
+| The simulation's `unreported` check | **Eased:** its clock stops while a coordinator withholds the event and cannot reach etcd. Such a coordinator may be the one that is cut off. |
+| The planted bug "a paused coordinator blames its workers" | It now also removes the coordinator's check on itself, which hides it. |
+| The simulation's `healthy` check | Stricter: a failover while etcd is away no longer excuses an eviction. |

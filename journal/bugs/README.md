@@ -170,28 +170,36 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | **cannot be fixed** |
 | [After --from-save, a JSON reader that has only doubles rounds a layout's generation](generation-beyond-a-double.md) | **not a bug** |
 | [A --from-save that is still on the restart line is obeyed again if a later finding advises the same step](restart-line-lifts-a-finding.md) | **open** |
-| [A dead worker is reported twice if the coordinator dies just after the first report](dead-worker-reported-twice.md) | **open** |
-| [A new coordinator evicts an awaited worker at once in a large run, or before a restore](awaited-worker-evicted-at-once.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
-| [A worker's death is not reported after two unfinished layouts without it](worker-left-out-by-two-unfinished-layouts.md) | **open** |
-| [If etcd is away in a failover, evictions are late or false](evictions-need-etcd-in-a-failover.md) | **open** |
-| [In a large run, a failover can evict healthy workers or start a deadline late](failover-in-a-large-run.md) | **open** |
+| [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |
+| [In a large run, a failover can evict healthy workers whose first packets are slow](failover-in-a-large-run.md) | **open** |
+| [With a short deadline or with relays, an eviction is late if the coordinator freezes just before it](election-outlasts-the-rest-of-a-deadline.md) | **open** |
+| [A bit flip during a pause also got the workers that were given the state evicted as corrupt](flip-in-a-pause-blames-the-receiver.md) | fixed |
 | [A compiled layer that kept coming to a worker used up the compiler's variants, and stopped a sound run](rebuilt-layers-use-up-variants.md) | fixed |
+| [A coordinator that was cut off reported the healthy workers as evicted](cut-off-coordinator-evicts-the-healthy.md) | fixed |
+| [A coordinator that was paused again and again kept its leadership, and evicted late](starved-coordinator-evicts-late.md) | fixed |
 | [A data set that kept a file open was refused](open-file-refused.md) | fixed |
+| [A dead worker is reported twice if the coordinator dies just after the first report](dead-worker-reported-twice.md) | fixed |
 | [A deleted timeline record was reported as too many elections](deleted-timeline-record-is-misnamed.md) | fixed |
 | [A finding that is marked after the new timeline's coordinator has read the history can stop the run once](late-finding-stops-the-recomputation-once.md) | fixed |
 | [A hang for which a worker was evicted raised the timeout of its next one](stall-raises-its-own-timeout.md) | fixed |
 | [A host that joined a live run with --from-save reported a going back that never happened](joining-host-reports-a-false-going-back.md) | fixed |
 | [A layer whose spot checks always raised got no warning if another stage on its host passed](layer-that-always-raises-in-checks.md) | fixed |
+| [A new coordinator evicts an awaited worker at once in a large run, or before a restore](awaited-worker-evicted-at-once.md) | fixed |
 | [A process id or a host's name in a batch's own dictionaries or tensors was taken for other data](process-id-outside-an-object.md) | fixed |
 | [A rank, a folder or a random id that collate put into a batch's own dictionary was taken for other data](other-mark-of-a-process-in-a-batch.md) | fixed |
 | [A run whose `steps` was lowered to its saved step finished without evaluating it](lowering-steps-skips-the-last-evaluation.md) | fixed |
+| [A silent name server got the workers that dialled a name evicted](silent-name-server-evicts-the-healthy.md) | fixed |
 | [A sound run of one host gives way to a host that has another run's checkpoints at the same path](lone-run-gives-way-to-a-leftover.md) | fixed |
+| [A stalled newcomer, or a worker that died with the coordinator, was never evicted](worker-forgotten-in-a-failover.md) | fixed |
 | [A worker that was slow for a few seconds stayed out for twelve deadlines](briefly-slow-worker-stays-out.md) | fixed |
+| [A worker's deadline started anew when the coordinator changed](deadline-starts-anew-in-a-failover.md) | fixed |
+| [A worker's death is not reported after two unfinished layouts without it](worker-left-out-by-two-unfinished-layouts.md) | fixed |
 | [A wrong layer time was never corrected, so healthy workers were left out as slow, or the layout never settled](wrong-layer-time-is-blamed-on-workers.md) | fixed |
 | [A wrong update that the run had discarded could still stop it, if its worker was away at the time](discarded-update-stops-a-sound-run.md) | fixed |
 | [After --from-save, the metrics named a checkpoint that was set aside, and ignored the new ones](metrics-name-a-checkpoint-that-was-set-aside.md) | fixed |
 | [After a clean stop, status could say that the run was killed](clean-stop-reported-as-killed.md) | fixed |
+| [After a coordinator's crash, a worker was evicted for under a second of silence](healthy-worker-evicted-after-a-crash.md) | fixed |
 | [An object in a batch that notes its process was taken for other data](process-id-in-a-batch.md) | fixed |
 | [Errors and crashes in the job's code can go uncounted](failures-of-the-job-go-uncounted.md) | fixed |
 | [If only slow workers held a layer whose time was too long, the layout could change for ever](slow-workers-hide-a-wrong-layer-time.md) | fixed |

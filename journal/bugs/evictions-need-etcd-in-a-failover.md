@@ -1,13 +1,13 @@
-# If etcd is away in a failover, evictions are late or false
+# If etcd is away in a failover, evictions are late
 
 Severity: broken promise. Status: open.
 
-**How it showed.** With neither a coordinator nor etcd, a frozen worker is not evicted. If etcd goes away just after an election, the winner evicts the healthy workers that cannot find it.
+**How it showed.** With neither a coordinator nor etcd, a frozen worker is not evicted. If etcd went away just after an election, the winner also evicted the healthy workers that could not find it.
 
 **Cause.** Hosts elect and find a coordinator only through etcd.
 
-**Fix.** None was attempted. It would take a succession that needs no etcd.
+**Fix.** The false evictions are fixed: the winner withholds them until etcd is back. The late ones [cannot be fixed without a second quorum](../deadline.md#what-is-left), since a host cannot tell a dead coordinator from its own cut.
 
-**Test.** `tests/simulation/test_known_issues.py::test_a_frozen_worker_is_evicted_although_the_coordinator_died_while_etcd_is_away`, `tests/simulation/test_known_issues.py::test_no_healthy_worker_is_evicted_if_etcd_goes_away_just_after_an_election` are expected to fail.
+**Test.** `tests/simulation/test_failovers.py::test_no_healthy_worker_is_evicted_if_etcd_goes_away_just_after_an_election` passes. `tests/simulation/test_known_issues.py::test_a_frozen_worker_is_evicted_although_the_coordinator_died_while_etcd_is_away` is expected to fail.
 
 **Cost.** Time, until etcd is back.

@@ -3,6 +3,7 @@
 import socket
 import subprocess
 import sys
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -15,6 +16,8 @@ import zmq
 from tests.support.loopback import KEYS, network_of
 from tests.support.servers import eventually
 from unbroken.comm.connections import PeerConnections
+from unbroken.comm.messages import Ping
+from unbroken.comm.names import Names
 from unbroken.comm.sockets import Network, drain, encode
 from unbroken.comm.transport import Transport, _Piece, _Ping
 
@@ -165,3 +168,45 @@ def test_messages_for_another_worker_are_dropped(network: Network) -> None:
     a._connections.send("c", [encode(_Piece("other", "b", 0, 1, ("last",), (), b""))])
     eventually(lambda: b.receive(0) or ("last",) in b, "the messages")
     assert ("slice",) not in b and not b.reached() and not b.lost_from
+
+
+@contextmanager
+def silent_name_server(monkeypatch: pytest.MonkeyPatch) -> Iterator[list[str]]:
+    """Yields the endpoints that ZeroMQ is given. Afterwards every name is answered with loopback."""
+    answers, endpoints, connect = threading.Event(), [], zmq.Socket.connect
+    monkeypatch.setattr(socket, "gethostbyname", lambda _: answers.wait() and "127.0.0.1")
+    monkeypatch.setattr(zmq.Socket, "connect", lambda self, to: endpoints.append(to) or connect(self, to))
+    try:
+        yield endpoints
+    finally:
+        answers.set()
+
+
+def test_a_name_that_gets_no_answer_holds_up_no_other_peer(network: Network, monkeypatch: pytest.MonkeyPatch) -> None:
+    (named, address), (well, other) = network.listen(zmq.DEALER), network.listen(zmq.DEALER)
+    connections = PeerConnections(network, 2.0)
+    with silent_name_server(monkeypatch) as endpoints:
+        for peer, to in (("named", address.replace("127.0.0.1", "c.cluster.test")), ("well", other)):
+            connections.dial(peer, to)
+            connections.send(peer, [b"first"])
+        assert eventually(lambda: drain(well), "the message") == [[b"first"]]
+    assert eventually(lambda: connections.finish_dialling() or drain(named), "the message") == [[b"first"]]
+    assert endpoints == [f"tcp://{other}", f"tcp://{address}"]  # ZeroMQ would look a name up on its only thread.
+
+
+def test_a_coordinator_s_name_is_looked_up_aside_too(network: Network, monkeypatch: pytest.MonkeyPatch) -> None:
+    inbox, address = network.listen(zmq.DEALER)
+    with silent_name_server(monkeypatch) as endpoints:
+        line = network.line(address.replace("127.0.0.1", "c.cluster.test"), Ping)
+        line.send(Ping())
+    assert eventually(lambda: line.receive() or drain(inbox), "the message") == [[encode(Ping())]]
+    assert [endpoint for endpoint in endpoints if endpoint.startswith("tcp")] == [f"tcp://{address}"]
+    line.close()
+
+
+def test_a_name_keeps_its_last_address_while_the_name_server_is_silent(monkeypatch: pytest.MonkeyPatch) -> None:
+    names = Names()
+    assert eventually(lambda: names.numeric("localhost:1"), "the address") == "127.0.0.1:1"
+    monkeypatch.setattr("unbroken.comm.names._FRESH_SECONDS", 0)
+    with silent_name_server(monkeypatch):
+        assert eventually(lambda: names.numeric("localhost:2"), "the old address") == "127.0.0.1:2"

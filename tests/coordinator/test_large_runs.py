@@ -154,9 +154,8 @@ def test_in_a_large_run_a_new_peer_has_longer_to_answer_than_one_that_has_answer
 
 def test_few_hosts_of_a_large_run_stand_for_election_and_the_rest_ask_etcd_in_turns() -> None:
     backoffs = [backoff(1000, host / 1000, True, 5) for host in range(1000)]
-    assert (
-        sum(one.candidacy_delay < 5 for one in backoffs) == 8 and sum(1 / one.poll_interval for one in backoffs) < 500
-    )
+    assert [sum(one.candidacy_delay < seconds for one in backoffs) for seconds in (1.5, 2.5, 5)] == [8, 32, 128]
+    assert sum(1 / one.poll_interval for one in backoffs) < 500
     assert max(Counter(int(one.first_poll * 10) for one in backoffs).values()) <= 41
     assert backoff(1000, 0.5, False, 5) == backoff(64, 0.5, True, 5) == ElectionBackoff()
 

@@ -69,7 +69,7 @@ class Leader(Process):
         self.storage_thread = StorageThread(self)
         self._hosts: dict[str, tuple[Host, int, float]] = {}
         self._last = self._renew_at = self._woke = self.world.now
-        self._ticks = 0
+        self._ticks, self._roster = 0, m.Roster()
         self._exit_at = float("inf")
 
     def start(self) -> None:
@@ -101,6 +101,10 @@ class Leader(Process):
         self._hosts[host.name] = (host, workers, self.awake)
         if known is None or known[1] != workers:
             self.post(self._count_workers)
+        if host.followed is self:
+            self._answer(host, None)
+        else:
+            self.post(self._answer, host, host.roster.for_successor(host.awake))
 
     def kill(self, quietly: bool = False) -> None:
         if self.alive and not quietly:
@@ -116,6 +120,22 @@ class Leader(Process):
         self._exit_at = self.world.now + _LINGER
         self.machine.commit.closing = self.world.chance(0.3)  # As under `run`, whose etcd ends with it.
         self.world.after(STOP_TIMEOUT, None, self.kill)
+
+    def _answer(self, host: "Host", roster: m.Roster | None) -> None:
+        self.machine.hear_host(host.name, roster)
+        self._send_roster(host)
+
+    def _tell_hosts(self) -> None:
+        if self._roster is not self.machine.roster:
+            self._roster = self.machine.roster
+            for host, _, _ in self._hosts.values():
+                self._send_roster(host)
+
+    def _send_roster(self, host: "Host") -> None:
+        if host.followed is self and host.running and self.run.network.connects(self, host):
+            after = m.SequenceNumber(self.machine.config.generation, 0)
+            time = self.machine.membership.now + min(self.world.now - self._last, _TICK)
+            host.roster.take(m.EventBatch(after, (), roster=self.machine.roster, time=time), host.awake)
 
     def _wake_hosts(self) -> None:
         for host, _, _ in self._hosts.values():
@@ -140,14 +160,15 @@ class Leader(Process):
         self.eviction_check.tick()
         if self._ticks % 4 == 0 and self.home.timeline < self.run.checks.timelines.current:
             self.storage_thread.write_status()
-        self.lease.weak, self.lease.yielding = self.machine.weak, self.machine.membership.losing_touch()
+        self.lease.weak, self.lease.yielding = self.machine.weak, self.machine.yielding
+        self.lease.hurried = self.machine.hurried
         if self.world.now >= self._renew_at:
             self._renew_at = self.world.now + 0.99 * self.lease.renewal_seconds
             if term := self.lease.rival():
                 return self._resign(term, "resigned for a claim in etcd")
         if self._may_exit():
             return self.storage_thread.close()
-        return self.world.after(_TICK, self, self._tick)
+        return self.world.after(min(_TICK, self.lease.renewal_seconds), self, self._tick)
 
     def _may_exit(self) -> bool:
         return (
@@ -166,15 +187,14 @@ class Leader(Process):
         self._woke, self._last = now if now - self._last > 0.06 * DEADLINE else self._woke, now
         if now - self._woke > DEADLINE:
             self.lease.lapsed = False
-        if self.lease.contested:
-            self.machine.rendezvous.allow_for_a_rival()
+        self.machine.self_check.hear_lease(self.lease.confirmations, self.lease.confirmed)
         self.machine.tick(now + self.skew, now)
         self.eviction_check.look_at_suspects()
         call(*arguments)
         for effect in self.machine.effects():
             if self.alive:
                 self._carry_out(effect)
-        return None
+        return self._tell_hosts() if self.alive else None
 
     def _carry_out(self, effect: Effect) -> None:
         run = self.run

@@ -38,10 +38,7 @@ class FaultSchedule:
 
     def spared_workers(self) -> bool:
         """Whether none of the faults so far is a reason to evict or suspect a worker."""
-        # Without etcd, hosts cannot find a new coordinator, and a frozen one cannot learn that it was replaced.
-        kinds = self.injected.keys()
-        blind = "etcd_away" in kinds and kinds & {"kill_coordinator", "freeze_coordinator"}
-        return kinds <= set(HARMLESS) and not blind
+        return self.injected.keys() <= set(HARMLESS)
 
     def were_graceful(self) -> bool:
         return self.injected.keys() <= set(GRACEFUL)

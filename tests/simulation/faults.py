@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, TypeVar
 
 from tests.simulation.coordinator import Leader
 from tests.simulation.etcd import ElectionClient
+from tests.simulation.failovers import FAILURES, STALLS, Failover
 from tests.simulation.host import Host
 from tests.simulation.network import Cut
 from tests.simulation.store import Files
@@ -133,6 +134,10 @@ class FaultInjector:
             worker.freeze()
             self._undos.append(worker.thaw)
         self._world.after(self._draw.uniform(0, DEADLINE), None, fail_over, frozen_workers[:1])
+
+    def stall_in_failover(self) -> None:
+        stall, failure = self._draw.choice(STALLS), self._draw.choice(FAILURES)
+        Failover(self._run, stall, failure, self._draw.uniform(-0.5, 1) * DEADLINE)
 
     def hang(self) -> None:
         for worker in self._workers():

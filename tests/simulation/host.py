@@ -9,6 +9,7 @@ from tests.simulation.etcd import ElectionClient
 from tests.simulation.store import Client
 from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE, Process
+from unbroken.agent.roster_copy import RosterCopy
 from unbroken.checkpoint.records.logs import highest_term
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm import messages as m
@@ -49,6 +50,7 @@ class Host(Process):
         self._slots = [_Slot(f"{name}-{index}") for index in range(workers)]
         self._ballot = ElectionClient(run.etcd, self)
         self._doubt = (0, 0.0)
+        self.roster = RosterCopy(DEADLINE)
         self._line: Leader | None = None
         self.followed: Leader | None = None
         self._heard = self._stand_at = self._challenge_at = self._back_off = 0.0
@@ -61,6 +63,14 @@ class Host(Process):
     @property
     def leaders(self) -> list[Leader]:
         return [leader for leader in self.run.leaders.values() if leader.home is self and leader.alive]
+
+    @property
+    def _silence(self) -> float:
+        return self.awake - self._heard
+
+    @property
+    def _doubt_timeout(self) -> float:
+        return self.roster.doubt_seconds(_DOUBT, self.awake)
 
     def kill(self, quietly: bool = False) -> None:
         for process in (*self.workers, *self.leaders):
@@ -94,7 +104,7 @@ class Host(Process):
             waited, silence = self.awake - self.stopping_since, self.awake - self._heard
             if not self.workers or silence > 2 * DEADLINE or waited > STOP_TIMEOUT:
                 return self._retire()
-        return self.world.after(_TICK, self, self._tick)
+        return self.world.after(_TICK if self._doubt_timeout == _DOUBT else self._doubt_timeout / 3, self, self._tick)
 
     def _retire(self) -> None:
         for worker in self.workers:
@@ -140,7 +150,7 @@ class Host(Process):
                 self.followed = line
                 for worker in self.workers:
                     self.world.after(0, worker, worker.follow, line)
-        elif line is not self.followed or not line or self._refuses(line) or self.awake - self._heard > _DOUBT:
+        elif line is not self.followed or not line or self._refuses(line) or self._silence > self._doubt_timeout:
             with suppress(EtcdAway):
                 self._consider(self._ballot.look())
             if not self._seeking:
@@ -158,7 +168,7 @@ class Host(Process):
 
     def _stays_in_doubt(self, leadership: Leadership) -> bool:
         claim, line = leadership.claim, self._line
-        if line is None or claim.address != line.name or self.awake - self._heard < _DOUBT:
+        if line is None or claim.address != line.name or self._silence < self._doubt_timeout:
             return False
         if claim.weak and not claim.doubted and self.awake - self._heard > 0.7 * DEADLINE:
             return False
@@ -167,7 +177,7 @@ class Host(Process):
             self._ballot.doubt(claim, leadership.revision)
         if not claim.doubted or leadership.revision != self._doubt[0] or self._doubt[1] < self._heard:
             self._doubt = leadership.revision if claim.doubted else 0, self.awake
-        return self.awake - self._doubt[1] > _DOUBT
+        return self.awake - self._doubt[1] > self._doubt_timeout
 
     def _consider(self, leadership: Leadership) -> None:
         claim, silence = leadership.claim, self.awake - self._heard

@@ -24,6 +24,7 @@ from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import EffectQueue
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.rendezvous import Rendezvous
+from unbroken.coordinator.self_check import SelfCheck
 from unbroken.coordinator.step_log import StepLog
 from unbroken.errors import Damaged
 from unbroken.plan import layout
@@ -247,7 +248,9 @@ BUGS = {
     "no self-check of corrupt state": Bug(Replica, "verify", _nothing, "replicas"),
     "no self-check between vote and update": Bug(Replica, "apply", _update_unverified, "replicas"),
     "replicas' hashes not compared": Bug(commit, "agree", _trust_first, "exact", "miscompute"),
-    "a paused coordinator blames its workers": Bug(Stopwatch, "advance", _wall_clock, "healthy"),
+    "a paused coordinator blames its workers": Bug(
+        Stopwatch, "advance", _wall_clock, "healthy", beside=Bug(SelfCheck, "may_report", lambda *_: True, "healthy")
+    ),
     "the silent are never evicted": Bug(Membership, "stalled", _nothing, "deadline"),
     "a successor forgets the suspects": Bug(Rendezvous, "inherit", _nothing, "unreported", "freeze_before_failover"),
     "a worker that hears nothing is waited for": Bug(Membership, "lags", _nothing, "deadline", "lose_commands"),

@@ -126,6 +126,8 @@ DEFECTS = (
 NEWCOMERS = range(45 * 10**9, 46 * 10**9)
 """Runs in which a host with other flags, or one that nobody can reach, arrives around a failover."""
 _ARRIVALS = ("misfit_in_failover", "unreachable_in_failover")
+FAILOVERS = range(46 * 10**9, 47 * 10**9)
+"""Runs with one fault of a worker and one of the coordinator, which are judged strictly: see failovers.py."""
 EVALUATING = 9 * 10**9
 """From this seed on, the job has a held-out set."""
 VARYING_SPEEDS = range(3005, min(TARGETED), 6)
@@ -173,6 +175,8 @@ def workers_for(seed: int) -> int:
         return draw.choice((5, 5, 6, 7))
     if seed in NEWCOMERS:
         return draw.choice((2, 3, 4, 6, 8))
+    if seed in FAILOVERS:
+        return draw.choice((5, 6, 8))
     if seed in DEEP_TWO_WAY:
         return _deep_stages(seed) + draw.choice((0, 0, 1, 1, 2, 4))
     if seed % 10_000 == 9_999:
@@ -191,6 +195,8 @@ def scenario_for(seed: int, draw: random.Random) -> Scenario:
         return _with_a_bad_host(DEFECTS[seed % len(DEFECTS)], scenario, draw)
     if seed in NEWCOMERS:
         return _with_newcomers(seed, scenario, draw)
+    if seed in FAILOVERS:
+        return _with_a_failover(scenario, draw)
     if seed in TWO_WAY:
         scenario = _with_varying_speeds(scenario, draw) if seed % 2 and sum(scenario.hosts) < 100 else scenario
         return replace(
@@ -265,6 +271,22 @@ def _with_newcomers(seed: int, steady: Scenario, draw: random.Random) -> Scenari
         faults=1 if seed % 2 else draw.randint(2, 5),
         permanent=False,
         fan_in=draw.choice((2, FAN_IN)),
+    )
+
+
+def _with_a_failover(steady: Scenario, draw: random.Random) -> Scenario:
+    """Most hosts are spared, and the run outlasts the faults."""
+    workers, shape = sum(steady.hosts), steady.shape
+    work = shape.micro_batches * sum(layer.seconds for layer in shape.profile(1).layers)
+    return replace(
+        steady,
+        hosts=(1,) * workers + (0,) * draw.choice((0, 1)),
+        steps=14,
+        time_scale=2.5 * min(workers, shape.micro_batches) / work,
+        shortest_sleep=0.5,
+        kinds=("stall_in_failover",),
+        faults=1,
+        permanent=False,
     )
 
 

@@ -2,13 +2,15 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
-from itertools import pairwise, product
+from itertools import pairwise
 
 import pytest
+from msgspec.structs import replace as replace_fields
 
 from tests.simulation.arithmetic import Shape, reference
 from tests.simulation.etcd import ElectionClient, Etcd
 from tests.simulation.network import Network
+from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.store import Files
 from tests.simulation.world import World
 from unbroken import events
@@ -49,8 +51,8 @@ def _checkpoint(step: int) -> Manifest:
 class CoordinatorHarness:
     """A newly elected coordinator of two stages, and workers that say what the test tells them to."""
 
-    def __init__(self, vacancy: float = 0.0) -> None:
-        generation, process = m.first_generation(2, 0), events.Process("host", 1)
+    def __init__(self, vacancy: float = 0.0, term: int = 2) -> None:
+        generation, process = m.first_generation(term, 0), events.Process("host", 1)
         config = CoordinatorConfig(
             _SHAPE.profile(9), _LAYOUT_CONFIG, Cadence(2), 5, _MEMORY, generation, process, vacancy=vacancy
         )
@@ -476,100 +478,63 @@ def test_at_the_end_a_suspected_worker_is_reported_only_if_it_stays_silent(retur
     assert harness.events() == [events.LaidOut, events.Saved, *[events.Evicted] * (not returns), events.Finished]
 
 
-def _told_to_a_successor(old: CoordinatorHarness, layer_states: dict[str, str], working: bool) -> m.Inventory:
-    """What a worker tells a successor, if the old coordinator has assigned a layout without "d", or is `working`."""
-    protocol = WorkerProtocol(m.Peer("a", "host", 1, "a", _MEMORY))
-
-    def obey(command: m.Command) -> None:
-        protocol.finished(protocol.obey(command)[-1], Outcome(_state(2, layer_states["a"])))
-
-    obey(m.Quiesce(m.SequenceNumber(old.machine.command.seq.generation, 0), m.RecentHistory(), (), (), ()))
-    obey(old.machine.command)
-    if working:
-        for worker in "abc":
-            old.say(worker, m.Done(), _state(2, str(protocol.layout.stage_of(worker))))
-        assert isinstance(old.machine.command, m.Work)
-        obey(old.machine.command)
-    obey(m.Quiesce(m.SequenceNumber(m.first_generation(3, 0), 0), m.RecentHistory(), (), (), ()))
-    assert sorted(protocol.layout.workers) == list("abc") and events.Evicted not in old.events()
-    return protocol.report().answer
+def _told_to_a_successor(old: CoordinatorHarness, vacancy: float = 0.0) -> m.Roster:
+    """What a host tells a successor, if the old coordinator has assigned a layout without "d"."""
+    assert "d" not in old.machine.command.layout.workers and events.Evicted not in old.events()
+    return replace_fields(old.machine.roster, time=old.machine.membership.now, age=vacancy)
 
 
-@pytest.mark.parametrize("working", [False, True])
-def test_a_successor_evicts_a_worker_that_the_last_coordinator_had_only_suspected(working: bool) -> None:
+def _first_eviction(new: CoordinatorHarness, roster: m.Roster, present: str, seconds: float = 5) -> float | None:
+    """When the successor evicts "d". The `present` workers keep reporting, and know of no layout with "d"."""
+    new.machine.hear_host("host", roster)
+    for tick in range(round(20 * seconds)):
+        new.machine.tick(tick / 20, 0)
+        for worker in present:
+            held = _state(2, "0" if worker == "a" else "1")
+            new.arrive(worker, held) if new.machine.round.is_quiesce else new.say(worker, None, held)
+        assert new.machine.membership.evictions.announced.isdisjoint(present)
+        if "d" in new.machine.membership.evictions.announced:
+            return tick / 20
+    return None
+
+
+@pytest.mark.parametrize("present", ["abc", "ab", "a", "abcd", "dabc", "ad"])
+def test_a_successor_evicts_a_worker_that_the_last_coordinator_had_only_suspected(present: str) -> None:
     old, layer_states = _working_dp_groups_of_two()
-    for tick in range(20):
+    for tick in range(21):
         old.machine.tick(tick / 20, 0)
         for worker in "abc":
             old.say(worker, None, _state(2, layer_states[worker]))
     for worker in "abc":
         old.say(worker, m.Inventory(None, None, m.RecentHistory(), None), _state(2, layer_states[worker]))
-    inventory = _told_to_a_successor(old, layer_states, working)
-
-    # The successor may wait for a rival or for a stage's holders, but not for a worker that was silent before.
-    for rival, present in product((False, True), ("abc", "a", "abcd", "dabc", "ad")):
-        new = CoordinatorHarness()
-        if rival:
-            new.machine.rendezvous.allow_for_a_rival()
-        for worker in present:
-            new.say(worker, inventory, _state(2, layer_states[worker]))
-        for tick in range(20):
-            new.machine.tick(tick / 20, 0)
-        assert new.machine.membership.evictions.announced & {*present, "d"} == {"d"} - set(present)
+    evicted = _first_eviction(CoordinatorHarness(term=3), _told_to_a_successor(old, vacancy=0.5), present)
+    assert evicted is None if "d" in present else 4 <= 1 + 0.5 + evicted < 4.2
 
 
-@pytest.mark.parametrize("working", [False, True])
-def test_a_second_successor_evicts_a_worker_that_never_reported_to_the_first(working: bool) -> None:
-    old, new, layer_states = CoordinatorHarness(vacancy=2.0), CoordinatorHarness(), dict(zip("abc", "011", strict=True))
-    for tick in range(10):
-        old.machine.tick(tick / 10, 0)
-        for worker, layer_state in layer_states.items() if old.machine.round.is_quiesce else ():
-            old.arrive(worker, _state(2, layer_state), last_workers="abcd")
-    inventory = _told_to_a_successor(old, layer_states, working)
-    for worker, layer_state in layer_states.items():
-        new.say(worker, inventory, _state(2, layer_state))
-    for tick in range(16):  # A live host gets 0.7 s to find a new coordinator.
-        new.machine.tick(tick / 20, 0)
-        assert tick > 13 or not new.machine.membership.evictions.announced
-    assert new.machine.membership.evictions.announced == {"d"}
+@pytest.mark.parametrize("successors", [1, 2, 3])
+def test_no_successor_starts_the_wait_anew_for_a_worker_that_never_reported_to_the_first(successors: int) -> None:
+    roster = m.Roster(m.first_generation(1, 0), frozenset("abcd"), age=0.3)
+    for term in range(2, 2 + successors):
+        old = CoordinatorHarness(term=term)
+        assert _first_eviction(old, roster, "abc", seconds=1) is None
+        roster = _told_to_a_successor(old)
+    assert 4 <= 0.3 + 0.95 * successors + _first_eviction(CoordinatorHarness(term=9), roster, "abc") < 4.3
 
 
-def test_a_third_successor_does_not_extend_the_wait_for_that_worker_again() -> None:
-    old, layer_states = CoordinatorHarness(vacancy=2.0), dict(zip("abc", "011", strict=True))
-    for tick in range(10):
-        old.machine.tick(tick / 10, 0)
-        for worker, layer_state in layer_states.items() if old.machine.round.is_quiesce else ():
-            old.arrive(worker, _state(2, layer_state), last_workers="abcd")
-    for _ in range(2):
-        assert not old.machine.membership.evictions.announced
-        inventory, old = _told_to_a_successor(old, layer_states, working=False), CoordinatorHarness()
-        for worker, layer_state in layer_states.items():
-            old.say(worker, inventory, _state(2, layer_state))
-    assert old.machine.membership.evictions.announced == {"d"}
-
-
-@pytest.mark.parametrize("order", ["sab", "asb", "abs"])
-def test_a_successor_goes_by_the_latest_layout_whoever_reports_first(order: str) -> None:
-    """Worker s has been frozen since before x was evicted, and before d fell silent."""
-    harness, planner, earlier = (
-        CoordinatorHarness(),
-        Planner(_SHAPE.profile(9), _LAYOUT_CONFIG),
-        m.first_generation(1, 0),
-    )
-
-    def inventory(last_workers: str, suspected: str, generation: int) -> m.Inventory:
-        layout, as_of = (
-            planner.plan([WorkerSpec(name, _MEMORY) for name in last_workers]).layout,
-            m.SequenceNumber(generation, 2),
-        )
-        return m.Inventory(None, None, m.RecentHistory(), layout, suspects=m.Suspects(tuple(suspected)), as_of=as_of)
-
-    said = {"s": inventory("absx", "", earlier + 1), **dict.fromkeys("ab", inventory("ab", "d", earlier + 5))}
-    held = {"s": _state(1, "0"), "a": _state(3, "0"), "b": _state(3, "1")}
-    for tick in range(40):
+@pytest.mark.parametrize("order", ["sa", "as"])
+def test_a_successor_goes_by_the_latest_roster_whichever_host_reports_first(order: str) -> None:
+    """Host s has been frozen since before x was evicted, and before d fell silent."""
+    harness, earlier = CoordinatorHarness(), m.first_generation(1, 0)
+    rosters = {
+        "s": m.Roster(earlier, frozenset("abdsx"), time=10),
+        "a": m.Roster(earlier, frozenset("abs"), {"d": 27}, time=30),
+    }
+    harness.machine.hear_host(order[0], rosters[order[0]])
+    assert _first_eviction(harness, rosters[order[1]], "abs") < 1.2
+    for tick in range(25, 100):
         harness.machine.tick(tick / 20, 0)
-        for worker in order:
-            harness.say(worker, said[worker] if harness.machine.round.is_quiesce else None, held[worker])
+        for worker in "abs":
+            harness.say(worker, None, m.StateHashes())
     assert harness.machine.membership.evictions.announced == {"d"}
 
 
@@ -622,3 +587,16 @@ def test_an_absent_worker_is_evicted_as_soon_as_its_replacement_reports() -> Non
     harness.machine.tick(1.1, 0)
     harness.effects += harness.machine.effects()
     assert harness.events().count(events.Evicted) == 1
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_flip_after_the_quiesce_is_not_blamed_on_the_workers_that_are_given_the_state(seed: int) -> None:
+    script = Script(scenario((1,), Shape(4, False, 6), LayoutConfig(1, 1), steps=12), seed)
+    script.until_event(events.Saved)
+    script.declare("join", "flip_bit")
+    script.run.add_host(3)
+    script.run.hosts[1].start_workers()
+    script.until(lambda: script.commands(m.Assign)[-1].transfers)
+    script.run.workers["h0-0-0"].trainer.flip()
+    script.finish()
+    assert script.evicted() == {"h0-0-0"}

@@ -8,6 +8,7 @@ from collections.abc import Callable
 import pytest
 
 from tests.simulation.arithmetic import Shape
+from tests.simulation.relayed.test_regressions import relay_and_leaf, with_relays
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.world import DEADLINE
 from unbroken import events
@@ -56,51 +57,13 @@ def test_a_frozen_worker_is_evicted_although_the_coordinator_died_while_etcd_is_
     expect(happens(script, script.evicted, within=2 * DEADLINE), "nobody was evicted in two deadlines")
 
 
-def test_no_healthy_worker_is_evicted_if_etcd_goes_away_just_after_an_election(seed: int) -> None:
-    script = training(seed, (1, 1, 1), steps=12)
-    script.declare("etcd_away", "freeze_coordinator")
+def test_an_eviction_is_in_time_with_relays_although_the_coordinator_freezes_just_before_it(seed: int) -> None:
+    script = with_relays(seed)
+    script.declare("freeze_worker", "freeze_coordinator")
+    relay_and_leaf(script)[1].workers[0].freeze()
+    script.wait(0.75 * DEADLINE)
     script.leader.freeze()
-    script.elect(script.run.hosts[1])
-    script.world.after(0.6 * DEADLINE, None, cut_off_etcd(script))
-    script.finish()
-    expect(not script.evicted(), f"{sorted(script.evicted())} were evicted")
-
-
-def test_a_dead_worker_is_reported_once_although_the_coordinator_dies_next(seed: int) -> None:
-    script = training(seed, (0, 1, 1, 1), steps=12)
-    script.declare("kill_worker", "kill_coordinator")
-    script.run.workers["h3-0-0"].kill()
-    script.until(script.evicted)
-    script.leader.kill()
-    script.finish()
-    evicted = [event.worker for event in script.events(events.Evicted)]
-    expect(evicted == ["h3-0-0"], f"{evicted} were evicted")
-
-
-def test_a_worker_that_two_unfinished_layouts_left_out_is_reported_when_it_dies(seed: int) -> None:
-    """The last `layout` event lists it. The second coordinator takes the first's unfinished layout for the last."""
-    script = training(seed, (0, 1, 1, 1), steps=12)
-    script.declare("lose_mount", "kill_worker", "kill_coordinator", "hiccup")
-    left_out, laid_out = script.run.workers["h3-0-0"], len(script.events(events.LaidOut))
-
-    def die_once_the_assign_has_arrived() -> None:
-        script.cut(script.run.workers, [script.leader.name], both_ways=False)
-        seq = script.commands(m.Assign)[-1].seq
-        script.until(lambda: all(worker.protocol.seq == seq for worker in script.dp_groups()[0]))
-        script.leader.kill()
-
-    script.run.errors.bad_host = "h3"
-    script.until_command(m.Assign)
-    script.run.errors.bad_host = ""
-    die_once_the_assign_has_arrived()
-    script.until_command(m.Assign)
-    assert left_out.name not in script.commands(m.Assign)[-1].layout.workers
-    die_once_the_assign_has_arrived()
-    left_out.kill()
-    assert len(script.events(events.LaidOut)) == laid_out
-    script.run.checks.unreported.tick = lambda _: None  # It would fail before `expect` does.
-    script.finish()
-    expect(left_out.name in script.evicted(), "it was never evicted")
+    expect(happens(script, script.evicted, within=0.25 * DEADLINE), "it was not evicted within the deadline")
 
 
 # Bad hosts.

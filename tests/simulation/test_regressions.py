@@ -13,7 +13,7 @@ import pytest
 from tests.simulation.arithmetic import Shape
 from tests.simulation.planted import BUGS, Bug
 from tests.simulation.script import JITTERS, Script, scenario
-from tests.simulation.world import DEADLINE, Violation
+from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.checkpoint.manifest import folder
 from unbroken.comm import messages as m
@@ -178,14 +178,12 @@ def upload_outlasts_its_aborted_checkpoint(seed: int) -> None:
     script.finish()
 
 
-def _evict_the_awaited_at_once(real: Any, rendezvous: Rendezvous, *arguments: Any) -> None:
-    give_up_at = rendezvous._give_up_at
-    real(rendezvous, *arguments)
-    rendezvous._give_up_at = give_up_at
+def _evict_the_awaited_at_once(real: Any, rendezvous: Rendezvous) -> set[str]:
+    return set(rendezvous._membership.awaited) if rendezvous._membership.now > 0.2 else set()
 
 
-def _forget_the_left_out(real: Any, membership: Membership, left_out: object = None) -> m.Suspects:
-    return real(membership)
+def _forget_the_left_out(real: Any, rendezvous: Rendezvous, roster: m.Roster) -> bool:
+    return False
 
 
 def _hold_against_the_step_itself(real: Any, record: blame.Blame, fault: m.Fault) -> Any:
@@ -227,9 +225,9 @@ _WITHOUT_THE_FIX = {
     worker_moves_to_a_rival_while_etcd_is_away: Bug(Coordinator, "disconnect", lambda *_: None, "healthy: "),
     update_always_raises: Bug(blame.Blame, "note", _hold_against_the_step_itself, "healthy: |in vain"),
     worker_and_coordinator_die_while_a_layout_drops_that_worker: Bug(
-        Membership, "suspects", _forget_the_left_out, "unreported: "
+        Rendezvous, "inherit", _forget_the_left_out, "unreported: "
     ),
-    latecomer_is_slow_to_find_a_second_successor: Bug(Rendezvous, "inherit", _evict_the_awaited_at_once, "healthy: "),
+    latecomer_is_slow_to_find_a_second_successor: Bug(Rendezvous, "overdue", _evict_the_awaited_at_once, "healthy: "),
     upload_outlasts_its_aborted_checkpoint: BUGS["uploads to an aborted checkpoint are not awaited"],
 }
 """For each script, the bug that its fix removed. `caught_by` is a pattern for how the script then fails."""
@@ -247,11 +245,6 @@ def test_a_script_passes_only_with_its_fix(
         play(seed)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=Violation,
-    reason="A successor goes by the latest layout that it hears of, and misses the workers of an earlier one.",
-)
 @pytest.mark.parametrize("seed", JITTERS)
 @pytest.mark.parametrize("checkpoint_every", [2, 50], ids=["seed 10000021989", "seed 10000022022"])
 def test_a_dead_worker_is_reported_although_only_a_frozen_one_knew_of_it(checkpoint_every: int, seed: int) -> None:

@@ -5,6 +5,7 @@ coordinator clears the mark. A coordinator marks its own claim as *weak* if it i
 standing.py says when a host replaces a live coordinator whose claim is not weak.
 """
 
+import math
 import random
 import threading
 import time
@@ -18,6 +19,7 @@ import zmq
 from unbroken.agent.connections import AgentConnections
 from unbroken.agent.election_backoff import ElectionBackoff, backoff
 from unbroken.agent.fork_client import CandidateRole, Child, ForkClient
+from unbroken.agent.roster_copy import RosterCopy
 from unbroken.agent.standing import Standing
 from unbroken.agent.startup_checks import refuses_connections
 from unbroken.comm import messages as m
@@ -29,6 +31,7 @@ from unbroken.errors import Refused, WentBack
 from unbroken.events import Event, LaidOut, Paused, workers_of
 
 # As multiples of the deadline.
+_HEARTBEAT = 0.1
 _WEAK_DOUBT_LIMIT = 0.7
 """After this much silence a weak claim is not doubted, since the coming challenge needs the entry unchanged."""
 _EARLY_CHALLENGE = 0.8
@@ -61,6 +64,7 @@ class CoordinatorClient:
         self._election, self._fork_client, self._warn = election, fork_client, warn
         self._candidacy = candidacy
         self._deadline = candidacy.settings.deadline
+        self._roster = RosterCopy(self._deadline)
         self._connected_to = ""  # The address that last answered, until its connection closes.
         self._answered = ""  # The same, but also after that.
         self._incumbent = ""  # The address of a coordinator that may be alive without a claim.
@@ -84,8 +88,21 @@ class CoordinatorClient:
         return self._now - self._heard
 
     @property
+    def roster(self) -> m.Roster | None:
+        """For the next heartbeat, in case it reaches a new coordinator."""
+        return self._roster.for_successor(self._now) if self._lost.is_set() else None
+
+    @property
+    def heartbeat_seconds(self) -> float:
+        """Heartbeats must be answered well within the doubt timeout."""
+        hurried = self._doubt_timeout < timings.doubt_seconds(self._deadline)
+        return min(_HEARTBEAT * self._deadline, self._doubt_timeout / 3 if hurried else math.inf)
+
+    @property
     def _doubt_timeout(self) -> float:
-        return timings.doubt_seconds(self._deadline, self._candidacy.hosts)
+        usual = timings.doubt_seconds(self._deadline, self._candidacy.hosts)
+        # A large run could neither bear more heartbeats nor elect in time.
+        return usual if self.connections.relays else self._roster.doubt_seconds(usual, self._now)
 
     @property
     def _backoff(self) -> ElectionBackoff:
@@ -137,6 +154,7 @@ class CoordinatorClient:
         self._connected_to = address
         if address == self.connections.coordinator:
             self._answered = address
+        self._roster.take(message, self._now)
         self._record_hosts(message.hosts)
         self._lost.clear()
         if message.after != self.seen and not message.catching_up:

@@ -8,6 +8,8 @@ from dataclasses import dataclass
 
 _SMALL_RUN = 100  # No election backoff for up to this many hosts.
 _EARLY_CANDIDATES = 8
+_LATER_WAVES = (32, 0.3), (128, 0.5)
+"""In case the early candidates are gone too: how many hosts may stand after how many deadlines. Then all may."""
 _POLLS_PER_SECOND = 400  # By all the other hosts together.
 _ELECTION_SECONDS = 0.5
 
@@ -28,4 +30,5 @@ def backoff(hosts: int, jitter: float, has_workers: bool, deadline: float) -> El
     if jitter * hosts < _EARLY_CANDIDATES:
         return ElectionBackoff(_ELECTION_SECONDS, 0.1, _ELECTION_SECONDS)
     interval = hosts / _POLLS_PER_SECOND
-    return ElectionBackoff(2 * _ELECTION_SECONDS + jitter * interval, interval, deadline)
+    wait = next((deadlines for most, deadlines in _LATER_WAVES if jitter * hosts < most), 1)
+    return ElectionBackoff(2 * _ELECTION_SECONDS + jitter * interval, interval, wait * deadline)

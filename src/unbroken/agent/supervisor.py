@@ -27,7 +27,7 @@ from unbroken.coordinator.election import Candidacy
 from unbroken.errors import JobFailed, UnbrokenError, WentBack, error_for
 
 _ECHO_SECONDS = 0.5  # A second SIGINT this soon is ignored, as a wrapper may forward the one that the terminal sent.
-_HEARTBEATS, _TICKS = 10, 100  # Per deadline.
+_TICKS = 100  # Per deadline.
 _IDLE_TICK_FACTOR = 2.5  # Ticks are this much longer when nothing is urgent. On one core, each interrupts training.
 _REPEAT_DEADLINES = 3  # How long an incident is repeated. A heartbeat can be lost with a relay or a coordinator.
 _VERDICT_DEADLINES = 2  # How long a host that has marked a failed spot check waits for the `failed` event.
@@ -254,7 +254,7 @@ class Supervisor:
     def _tick_seconds(self) -> float:
         """Ticks are short while workers need rotating or restarting, or while a heartbeat is unanswered."""
         tick, until_heartbeat = min(self._deadline / _TICKS, 0.05), self._heartbeat_at - self._clock.now
-        answered = self.client.silence <= self._deadline / _HEARTBEATS - until_heartbeat
+        answered = self.client.silence <= self.client.heartbeat_seconds - until_heartbeat
         idle = answered and len(self.workers.children) == self.candidacy.settings.workers <= 1
         return max(min(_IDLE_TICK_FACTOR * tick, until_heartbeat), tick) if idle else tick
 
@@ -277,12 +277,12 @@ class Supervisor:
             self._ended, self._heartbeat_at, self.client.may_stand = event, 0.0, False
 
     def _send_heartbeat(self, now: float, incidents: list[Incident]) -> None:
-        self._heartbeat_at = now + self._deadline / _HEARTBEATS
+        self._heartbeat_at = now + self.client.heartbeat_seconds
         recent = {one: time for one, time in self._incidents.items() if now - time < _REPEAT_DEADLINES * self._deadline}
         self._incidents = recent | dict.fromkeys(incidents, now)
         job, steps, workers = self.candidacy.job, self.candidacy.profile.steps, len(self.workers.children)
         heartbeat = HostHeartbeat(self.workers.name, job, steps, workers, self.client.seen, tuple(self._incidents))
-        self.client.connections.send(replace(heartbeat, checks=self._checks), now)
+        self.client.connections.send(replace(heartbeat, checks=self._checks, roster=self.client.roster), now)
 
 
 def _first_in_doubt(event: events.Event | None) -> float:

@@ -50,16 +50,18 @@ class PeerConnections:
         self._remote: dict[str, _Remote] = {}
         self._local: dict[str, Socket] = {}
         """Local connections never time out, so each has a socket of its own, which is safe to close at any time."""
+        self._waiting: dict[str, tuple[str, list[list[Any]]]] = {}
+        """For each peer whose name is being looked up: its address, and the messages for it."""
         self._shared: dict[str, Sender] = {}
         self._routes = (b"r%d" % number for number in itertools.count())
         """Routing ids are never reused, since ZeroMQ keeps an id until its connection has fully closed."""
 
     def __contains__(self, peer: str) -> bool:
-        return peer in self._local or peer in self._remote
+        return peer in self._local or self.is_remote(peer)
 
     def is_remote(self, peer: str) -> bool:
         """Whether there is a connection to the peer, and it leads to another host."""
-        return peer in self._remote
+        return peer in self._remote or peer in self._waiting
 
     def dial(self, peer: str, address: str) -> None:
         """Connects to the peer. Does nothing if there is a connection already, or if the address is invalid."""
@@ -70,8 +72,19 @@ class PeerConnections:
                 socket.copy_threshold, self._local[peer] = _COPIED_BYTES, socket
                 with suppress(OSError):
                     self._shared[peer] = Sender(self._network.folder, peer)
+            elif numeric := self._network.names.numeric(address):
+                self._remote[peer] = self._connect(numeric)
             else:
-                self._remote[peer] = self._connect(address)
+                self._waiting[peer] = address, []
+
+    def finish_dialling(self) -> None:
+        """Connects to the peers whose names have been looked up since. Call it often."""
+        for peer, (address, messages) in list(self._waiting.items()):
+            if self._network.names.numeric(address):
+                del self._waiting[peer]
+                self.dial(peer, address)
+                for message in messages:
+                    self.send(peer, message)
 
     def share(self, peer: str, message: list[Any]) -> bool:
         """Sends a header and at most one frame through shared memory, if it can. That may overtake earlier messages."""
@@ -88,11 +101,14 @@ class PeerConnections:
                 _send_frames(self._router, [remote.route, *message])
             elif peer in self._local:
                 _send_frames(self._local[peer], message)
+            elif peer in self._waiting:
+                self._waiting[peer][1].append(message)
         except zmq.ZMQError:
             self.hang_up(peer)
 
     def hang_up(self, peer: str) -> None:
         """Closes the connection. Queued messages may be lost, or arrive after later ones."""
+        self._waiting.pop(peer, None)
         if sender := self._shared.pop(peer, None):
             sender.close()
         if socket := self._local.pop(peer, None):

@@ -260,17 +260,6 @@ class Repair(msgspec.Struct, frozen=True):
         return passes_done >= (1 if pass_.kind == PassKind.FORWARD else 2) and pass_.kind != PassKind.WEIGHTS
 
 
-class Suspects(msgspec.Struct, frozen=True):
-    """Workers that the run is training without, but has not evicted yet. The next coordinator must learn of them."""
-
-    silent: tuple[str, ...] = ()
-    """They fell silent, so their deadline is running."""
-    awaited: tuple[str, ...] = ()
-    """They have not reported to this coordinator, and may only be slow to find it."""
-    extended: bool = False
-    """Whether this coordinator has already given some of `awaited` more time. That happens only once."""
-
-
 class Assign(_Message, frozen=True):
     """Tells each worker to take its place in a layout, with the state after `step`."""
 
@@ -288,7 +277,6 @@ class Assign(_Message, frozen=True):
     """The results of the steps whose updates are among the transfers."""
     force_zeromq: bool = False
     """Use the ZeroMQ backend whatever `--exchange` says, because torch.distributed keeps failing."""
-    suspects: Suspects = Suspects()
     open_checks: tuple[OpenChecks, ...] = ()
     blame: BlameRecord = BlameRecord()
 
@@ -328,7 +316,6 @@ class Work(_Message, frozen=True):
     """If set, these replace the layout's numbers of micro-batches per worker, from this step on."""
     evaluate: bool = False
     """Evaluate the state on the held-out set. Without `compute`, the vote has only that result."""
-    suspects: Suspects = Suspects()
     disputed: Disputed | None = None
     blame: BlameRecord | None = None
     """Set if it has changed."""
@@ -428,9 +415,8 @@ class Inventory(_Message, frozen=True):
     departed: tuple[str, ...] = ()
     logged_updates: tuple[tuple[int, str], ...] = ()
     """The entries of its update log, each a step and a layer state."""
-    suspects: Suspects = Suspects()
     as_of: SequenceNumber = SequenceNumber(0, 0)
-    """The last command for which `layout` and `suspects` were current."""
+    """The last command for which `layout` was current."""
     open_checks: tuple[OpenChecks, ...] = ()
     condemned: dict[str, int] = {}
     stateless_in: int = 0
@@ -599,6 +585,21 @@ class HostChecks(msgspec.Struct, frozen=True, omit_defaults=True):
     """Set once the host has marked `finding` in the store."""
 
 
+class Roster(msgspec.Struct, frozen=True):
+    """The workers that are neither leaving nor reported as evicted. Hosts keep it for the next coordinator."""
+
+    generation: int = 0
+    """The first generation of the coordinator that made it. Times are by that coordinator's clock."""
+    responsive: frozenset[str] = frozenset()
+    silent: dict[str, float] = {}
+    """When each of the other workers fell silent."""
+    outnumbered: bool = False
+    """Whether most workers are missing."""
+    time: float = 0.0
+    age: float = 0.0
+    """Set by a host: when it last heard that coordinator, and how many seconds ago that was."""
+
+
 class HostHeartbeat(_Message, frozen=True):
     """From an agent to the coordinator."""
 
@@ -615,6 +616,8 @@ class HostHeartbeat(_Message, frozen=True):
     ways: int = 0
     """The edition of the `RouteTable` that it has."""
     checks: HostChecks = HostChecks()
+    roster: Roster | None = None
+    """Set while the host is looking for a coordinator."""
 
 
 class RouteTable(msgspec.Struct, frozen=True):
@@ -637,6 +640,10 @@ class EventBatch(_Message, frozen=True):
     ways: RouteTable | None = None
     """Set if this agent's table is outdated."""
     start_relay: bool = False
+    roster: Roster | None = None
+    """Set if it has changed."""
+    time: float = 0.0
+    """By the coordinator's clock."""
 
 
 class Refusal(_Message, frozen=True):

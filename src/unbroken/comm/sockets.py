@@ -5,6 +5,7 @@ import hmac
 import math
 import os
 import zlib
+from collections import deque
 from contextlib import suppress
 from typing import Any, Generic, TypeVar
 
@@ -13,6 +14,7 @@ import zmq
 import zmq.utils.z85
 from zmq.utils.monitor import parse_monitor_message
 
+from unbroken.comm.names import Names
 from unbroken.comm.settings import Settings
 from unbroken.errors import Refused
 
@@ -25,6 +27,8 @@ _COMPRESSED, _COMPRESS_ABOVE = b"\xc1", 4096
 """Long messages are compressed, and marked with a byte that MessagePack never uses. They go to every worker."""
 _MAX_DRAINED = 4096
 """Messages read at a time, so that a flood does not starve the reader's other work."""
+_BACKLOG = 16
+"""Messages that may wait for a connection to the coordinator."""
 _EVENTS, _POLLIN = int(zmq.EVENTS), int(zmq.POLLIN)
 _LOCAL_BUFFER = 4 << 20
 """Bytes. A message that fits is handed over at once, without waking each side repeatedly."""
@@ -62,6 +66,7 @@ class Network:
         """Where this host's processes have their Unix sockets. It may be empty."""
         self.context: zmq.Context[Socket] = zmq.Context()
         self.context.max_sockets = 8192
+        self.names = Names()
 
     def listen(self, kind: int) -> tuple[Socket, str]:
         """A socket on a free port, and the address at which others reach it."""
@@ -112,10 +117,8 @@ class Network:
         socket.connect_timeout = int(max(1.0, self._deadline / 2) * 1000)
         return socket
 
-    def dial(self, kind: int, address: str, backlog: int = 0) -> Socket:
-        """`backlog` bounds the messages that wait for a connection. 0 is no bound."""
+    def dial(self, kind: int, address: str) -> Socket:
         socket = self.dialler(kind)
-        socket.sndhwm = backlog
         try:
             socket.connect(f"tcp://{address}")
         except zmq.ZMQError:
@@ -165,22 +168,22 @@ class Connection(Generic[T]):
 
     def __init__(self, network: Network, address: str, incoming: Any) -> None:
         self.address = address
-        self.socket = network.dial(zmq.DEALER, address, backlog=16)
+        self.socket, self._names, self._endpoint = network.dialler(zmq.DEALER), network.names, ""
+        self.socket.sndhwm = _BACKLOG
+        self._unsent: deque[bytes] = deque(maxlen=_BACKLOG)
+        """What is sent while the name is being looked up."""
         self._monitor = self.socket.get_monitor_socket(zmq.EVENT_DISCONNECTED | zmq.EVENT_HANDSHAKE_SUCCEEDED)
         self._codec = Codec[T](incoming)
         self._closed = self._dropped = False
+        self._connect()
 
     def send(self, message: msgspec.Struct) -> None:
         self._read_monitor()
-        try:
-            self.socket.send(pack(message), zmq.NOBLOCK)
-        except zmq.Again:
-            if self._closed:  # ZeroMQ may have given up: see `dialler`.
-                self._closed = False
-                self.socket.disconnect(f"tcp://{self.address}")
-                self.socket.connect(f"tcp://{self.address}")
+        self._unsent.append(pack(message))
+        self._flush()
 
     def receive(self) -> list[T]:
+        self._flush()
         messages = [self._codec.decode(frames[0]) for frames in drain(self.socket)]
         return [message for message in messages if message is not None]
 
@@ -194,6 +197,21 @@ class Connection(Generic[T]):
         self.socket.disable_monitor()
         self._monitor.close(linger=0)
         self.socket.close()
+
+    def _connect(self) -> bool:
+        if not self._endpoint and (numeric := self._names.numeric(self.address)):
+            self._endpoint = f"tcp://{numeric}"
+            self.socket.connect(self._endpoint)
+        return bool(self._endpoint)
+
+    def _flush(self) -> None:
+        while self._connect() and self._unsent:
+            try:
+                self.socket.send(self._unsent.popleft(), zmq.NOBLOCK)
+            except zmq.Again:
+                if self._closed:  # ZeroMQ may have given up: see `dialler`.
+                    self.socket.disconnect(self._endpoint)
+                    self._closed, self._endpoint = False, ""
 
     def _read_monitor(self) -> None:
         for event in drain(self._monitor):

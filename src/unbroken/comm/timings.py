@@ -2,6 +2,8 @@
 
 FIRST_CALL = 24
 """A layer's builder, or a first call that may compile, can take this many call timeouts."""
+DISCOVERY_SECONDS = 0.7
+"""A live host finds a new coordinator within this time of the other hosts, whatever the deadline."""
 
 
 def timeout_scale(world_size: int) -> float:
@@ -31,6 +33,11 @@ def doubt_seconds(deadline: float, hosts: int = 0) -> float:
     """
     usual = min(max(0.15 * deadline, 0.75), 0.35 * deadline)
     return max(usual, min(usual * timeout_scale(hosts), 0.2 * deadline))
+
+
+def shortest_doubt_seconds(deadline: float) -> float:
+    """What `doubt_seconds` may shrink to just before an eviction is due."""
+    return min(max(0.05 * deadline, 0.25), doubt_seconds(deadline))
 
 
 class Stopwatch:

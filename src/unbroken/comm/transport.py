@@ -245,6 +245,7 @@ class Transport:
     def receive(self, now: float) -> None:
         self._now, self._heartbeat_sent = now, self._heartbeat_began
         with self._lock:
+            self._connections.finish_dialling()
             self._collect()
 
     def probe(self, peers: Mapping[str, str]) -> None:

@@ -175,7 +175,6 @@ class CommitProtocol:
             compute=compute,
             quotas=self.balancer.rebalance_quotas() if decision and compute else (),
             evaluate=final_evaluation or (compute and held_out is not None and held_out.is_due(step, steps)),
-            suspects=self.membership.suspects(),
             disputed=self._disputes.of(step + 1),
             blame=self.recovery.blame.news(self.out.wall),
         )
@@ -302,7 +301,7 @@ class CommitProtocol:
         if command.rescale:
             raise nondeterminism_error(step)
         same = m.Work(self.round.next_seq(), self.log.history(), evaluate=command.evaluate)
-        self.round.start(replace(same, compute=True, rescale=True, suspects=self.membership.suspects()))
+        self.round.start(replace(same, compute=True, rescale=True))
 
     def _evaluation(self) -> events.Evaluated:
         answers, held_out = (report.answer for report in self.round.reports().values()), self.config.profile.held_out
@@ -380,9 +379,9 @@ class CommitProtocol:
             return None
         if rendezvous.should_wait(self.round.members, self.balancer.layout, state_is_held=state is not None):
             return None
-        rendezvous.wait_for_missing(self.balancer.layout)
-        # Planning a large run's layout takes so long that no eviction may have to wait for it.
-        membership.give_up(membership.awaited if state is None or membership.is_large_run else rendezvous.overdue())
+        self.evict_awaited()
+        if rendezvous.awaits_evictions(self.balancer.layout, state_is_held=state is not None):
+            return None
         if agreement.dissenters:
             return self._discard_state(agreement.dissenters)
         is_new = state and state.step > max(self.state.step, self.log.saved)
@@ -475,7 +474,6 @@ class CommitProtocol:
             repair=repair,
             results=results,
             force_zeromq=self.recovery.failures.groups_given_up,
-            suspects=self.membership.suspects(left_out),
             open_checks=self.open_checks.current(),
             blame=self.recovery.blame.record(self.out.wall),
         )
@@ -498,7 +496,6 @@ class CommitProtocol:
             out.emit(restored)
         self.state, self.balancer.layout, self.round.members = agreement.state, layout, set(layout.workers)
         self.dismiss(self.membership.leaving - self.round.members)
-        self.rendezvous.laid_out(previous)
         self._disputes.laid_out(layout.workers, command.step)
         self.membership.laid_out(layout.workers, previous.workers if previous else ())
         if self.laid_out is None and command.step > self.log.saved:
@@ -523,6 +520,15 @@ class CommitProtocol:
             self._remove(worker)
         if disturbed and not self.round.is_quiesce:
             self.quiesce()
+
+    def evict_awaited(self) -> None:
+        """Evicts the previous coordinator's workers that are dead or out of time, and reports withheld evictions."""
+        membership, known = self.membership, len(self.membership.evictions.announced)
+        membership.give_up(self.rendezvous.replaced(), Eviction(Reason.RESTARTED))
+        membership.give_up(self.rendezvous.overdue(), Eviction(Reason.NEVER_REPORTED))
+        membership.evictions.release()
+        if len(membership.evictions.announced) > known and isinstance(self.round.command, m.Work):
+            self.balancer.follow_eviction()
 
     def suspect(self, workers: Iterable[str]) -> None:
         """Continues without these members, instead of waiting for their eviction."""
@@ -583,6 +589,8 @@ class CommitProtocol:
     def finish(self, final_checkpoint: Manifest) -> None:
         if not self._final_checkpoint:
             self._final_checkpoint, self._finished_at = final_checkpoint, self.membership.now
+            if self.laid_out is None:
+                self.rendezvous.found_finished()
 
     def fail(self, error: UnbrokenError) -> None:
         if not (self._final_checkpoint or self.finding):

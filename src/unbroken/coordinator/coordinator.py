@@ -3,6 +3,7 @@
 It returns their effects for the server to carry out. It does no I/O itself, so the simulation runs this very code.
 """
 
+import math
 from collections.abc import Iterable
 from functools import cache
 
@@ -24,6 +25,7 @@ from unbroken.coordinator.open_checks import OpenCheckTracker
 from unbroken.coordinator.recovery import Recovery
 from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.coordinator.round import Round
+from unbroken.coordinator.self_check import SelfCheck
 from unbroken.coordinator.step_log import StepLog
 from unbroken.errors import JobFailed, UnbrokenError
 
@@ -38,6 +40,8 @@ _LATE_TICK = 0.06
 """A longer gap between two ticks means that the coordinator itself was delayed."""
 _MAX_BUSY = 0.3
 """At most this much of one computation counts as elapsed time. With more, unread reports would appear late."""
+_HURRY = 0.4
+"""From so far into a worker's silence, hosts may shorten their doubt timeouts: see agent/roster_copy.py."""
 _PAUSED_POLL_INTERVAL = 4
 """How often a paused coordinator asks the store whether a rival has finished the run and exited."""
 
@@ -52,6 +56,8 @@ class Coordinator:
         self.config = config
         self.out = out = EffectQueue(config.deadline, lambda: self.membership.now)
         self.membership: Membership = Membership(config.deadline, self._emit_eviction)
+        self.self_check = SelfCheck(config.deadline, self.membership)
+        self.membership.evictions.may_report = self.self_check.may_report
         self.round = Round(self.membership, out, config.generation)
         self.log = StepLog(config.profile.order)
         self.rendezvous = Rendezvous(config, self.membership)
@@ -63,9 +69,11 @@ class Coordinator:
         self.open_checks = OpenCheckTracker(config.deadline, self.membership, out)
         parts = self.membership, self.rendezvous, self.admission, self.catch_up, self.balancer, self.recovery
         self.commit = CommitProtocol(config, out, self.round, self.log, *parts, self.checkpointing, self.open_checks)
+        self._roster, self._roster_is_current = m.Roster(config.generation), False
+        self._hurry_until = 0.0
         self._marked: events.Failed | None = None
         """A failed spot check that a host has marked in the store."""
-        self._clock = Stopwatch(config.deadline)
+        self._clock, self._reading = Stopwatch(config.deadline), math.inf
         self._checked_at = self._plan_at = self._warned_timeout = 0.0
         self._inherited_from = m.SequenceNumber(0, 0)
         """The latest command of an earlier coordinator that a worker has reported. Its layout is the one inherited."""
@@ -82,6 +90,27 @@ class Coordinator:
     def weak(self) -> bool:
         """Whether a host that cannot reach this coordinator might be able to coordinate more workers."""
         return self.commit.paused is not None or self.membership.outnumbered()
+
+    @property
+    def yielding(self) -> bool:
+        return self.self_check.should_yield(self.hurried)
+
+    @property
+    def hurried(self) -> bool:
+        """Whether an eviction is so near that hosts may have shortened their doubt timeouts."""
+        return self.membership.now < self._hurry_until
+
+    @property
+    def roster(self) -> m.Roster:
+        """It stays the same object while nothing changes."""
+        if not self._roster_is_current:
+            membership, silent = self.membership, self.membership.silences()
+            responsive = frozenset(membership.live.keys() - membership.leaving - silent.keys())
+            roster = m.Roster(self.config.generation, responsive, silent, self.self_check.is_outnumbered())
+            self._roster, self._roster_is_current = self._roster if roster == self._roster else roster, True
+            if any(_HURRY < (membership.now - since) / self.config.deadline < 1 for since in silent.values()):
+                self._hurry_until = membership.now + (1 - _HURRY) * self.config.deadline
+        return self._roster
 
     @property
     def _idle(self) -> bool:
@@ -109,8 +138,12 @@ class Coordinator:
         `busy` is the seconds since the last tick that the coordinator spent computing, as opposed to frozen.
         """
         membership, before, deadline = self.membership, self.membership.now, self.config.deadline
+        paused, self._reading = reading - self._reading - busy, reading
         busy = min(busy, _MAX_BUSY * deadline)
         now = membership.now = self._clock.advance(reading, busy)
+        if (skipped := paused + busy - (now - before)) > _CHECK_INTERVAL * deadline:
+            membership.skipped += min(skipped, _MAX_BUSY * deadline)
+        self.self_check.was_paused(paused)
         self.out.wall = wall
         frozen = max(now - before - busy, 0) if now - before > _LATE_TICK * deadline else 0.0
         self.rendezvous.was_frozen(frozen)
@@ -120,7 +153,7 @@ class Coordinator:
         interval = min(_CHECK_INTERVAL * deadline, _MAX_CHECK_SECONDS) * min(timeout_scale(membership.world_size), 2)
         if self.ended or now - self._checked_at < interval:
             return
-        self._checked_at = now
+        self._checked_at, self._roster_is_current = now, False
         self._detect_failures(frozen)
         self.commit.hurry_stop()
         if isinstance(self.command, m.Work) and self.command.compute and now >= self._plan_at:
@@ -147,6 +180,7 @@ class Coordinator:
 
     def _detect_failures(self, frozen: float) -> None:
         membership, learners = self.membership, self.catch_up.learners
+        self.self_check.review(self.rendezvous.last_return)
         self.commit.evict(membership.stalled(unread=frozen))
         if not self.round.is_quiesce:
             layout = self.command.layout if isinstance(self.command, m.Assign) else self.balancer.layout
@@ -163,10 +197,7 @@ class Coordinator:
             if cut_off := membership.cut_off(placed, rank):
                 self.recovery.note_cuts(membership.cuts, self.command.seq.generation)
             self.commit.evict(cut_off)
-        if overdue := self.rendezvous.overdue():
-            membership.give_up(overdue)
-            if isinstance(self.command, m.Work):
-                self.balancer.follow_eviction()
+        self.commit.evict_awaited()
         for learner in membership.unresponsive(self.catch_up.being_fed()):
             self.catch_up.drop(learner)
         unresponsive = membership.unresponsive(self.round.members)
@@ -191,6 +222,8 @@ class Coordinator:
         was_live, was_suspected = worker in membership.live, worker in membership.suspected
         if self._resign_for_rival(report.seq.generation):
             return
+        if self.self_check.is_starved(report) and not (self.ended or self.commit.closing or self.commit.finding):
+            self.out.request(Resign(m.term_of(self.config.generation)))
         if not (left_behind := self._is_left_behind(report)):
             self.commit.halt_for(report.finding)
         if self.ended or left_behind:
@@ -198,6 +231,7 @@ class Coordinator:
         elif membership.hear(report, needed=self.commit.paused is not None):
             if not was_live:
                 self.rendezvous.arrived(report)
+                self._roster_is_current = False
             if was_suspected and worker not in membership.suspected and self.round.is_quiesce:
                 # The others have not moved on yet, so the worker keeps its place and its finished passes.
                 self.round.add({worker}.intersection(self.balancer.layout.workers if self.balancer.layout else ()))
@@ -224,6 +258,13 @@ class Coordinator:
         """The hosts have started this many workers."""
         self.rendezvous.expect(workers)
 
+    def hear_host(self, host: str, roster: m.Roster | None) -> None:
+        """Takes a host's heartbeat, with its copy of the previous coordinator's roster if it has just arrived."""
+        self.self_check.hear_host(host)
+        if roster and self.rendezvous.inherit(roster):
+            self.self_check.inherit(roster)
+            self._roster_is_current = False
+
     def hear_checks(self, host: str, checks: m.HostChecks, workers: int) -> None:
         """Takes the state of a host's spot checks, from its heartbeat."""
         self.open_checks.hear(host, checks, workers)
@@ -238,6 +279,7 @@ class Coordinator:
 
     def _emit_eviction(self, worker: str, reason: str) -> None:
         self.out.emit(events.Evicted(self.out.wall, worker, reason))
+        self._roster_is_current = False  # Hosts get both together, so that no successor reports the worker again.
 
     def _resign_for_rival(self, generation: int) -> bool:
         if superseded := m.coordinator_of(generation) > m.coordinator_of(self.config.generation):
@@ -297,7 +339,7 @@ class Coordinator:
         if (layout := inventory.layout) and (newer or self.balancer.layout is None):
             self.balancer.layout, self._inherited_from = layout, inventory.as_of
             membership.world_size = max(membership.world_size, m.size_of(layout))
-            self.rendezvous.inherit(layout, inventory.suspects, self.command.seq.generation == generation + 1)
+            self.rendezvous.inherit_layout(layout, self.command.seq.generation == generation + 1)
         if not self.checkpointing.is_current(report.writing):
             self.checkpointing.lose(report.peer.id)
 

@@ -96,8 +96,12 @@ class Dispatcher:
                 self._last_sent[route] = message, now
                 self._connections.send(route, message)
 
-    def flush(self, now: float, at_once: bool) -> None:
+    def tell_hosts(self, now: float, at_once: bool) -> None:
+        self.subscribers.take_roster(self._coordinator.roster, self._membership.now)
         self.subscribers.flush(now, at_once)
+
+    def flush(self, now: float, at_once: bool) -> None:
+        self.tell_hosts(now, at_once)
         self._connections.flush(timings.hold(self._coordinator.config.deadline, self._membership.world_size), now)
 
     def _take_report(self, route: RoutingId, report: m.Report, now: float, ping: m.Ping) -> None:
@@ -130,6 +134,9 @@ class Dispatcher:
             self._connections.send(route, m.Refusal(message))
         else:
             present = tuple(filter(None, (coordinator.commit.paused or coordinator.commit.laid_out, coordinator.ended)))
+            coordinator.hear_host(heartbeat.host, heartbeat.roster)
+            if heartbeat.roster:  # The answer replaces the host's copy, so it must not lack what that had.
+                self.subscribers.take_roster(coordinator.roster, self._membership.now)
             self.subscribers.hear(route, heartbeat, self._membership.now, present)
             coordinator.expect(self.subscribers.workers)
             coordinator.hear_checks(heartbeat.host, heartbeat.checks, heartbeat.workers)

@@ -9,7 +9,7 @@ import msgspec
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.messages import term_of
 from unbroken.comm.system import REAL_SYSTEM
-from unbroken.comm.timings import doubt_seconds, timeout_scale
+from unbroken.comm.timings import doubt_seconds, shortest_doubt_seconds, timeout_scale
 from unbroken.coordinator.election import Claim, Election, lease_seconds
 
 
@@ -25,15 +25,20 @@ class Lease:
         """Whether etcd answered the last request. If not, stepping down would leave the run with no coordinator."""
         self.lapsed = False
         """The claim has been missing from etcd, so a rival may have come and gone. The server clears this."""
-        self.contested = False
-        """The entry has been found empty. If that is because etcd lost its data, a rival may have won too."""
-        self._election, self._claim = election, claim
-        self.renewal_seconds = doubt_seconds(deadline) / 3
+        self.hurried = False
+        """Set while hosts may have shortened their doubt timeouts, so that a doubt must be cleared sooner."""
+        self.confirmed, self.confirmations = True, 1
+        """Whether the last renewal left the claim in etcd and undoubted, and how many have."""
+        self._election, self._claim, self._deadline = election, claim, deadline
         self._seconds = self._granted = lease_seconds(deadline)
         self._lease = 0
 
+    @property
+    def renewal_seconds(self) -> float:
+        return (shortest_doubt_seconds if self.hurried else doubt_seconds)(self._deadline) / 3
+
     def win(self, revision: int) -> bool:
-        self.contested, self.workers = revision == 0, self._claim.workers
+        self.workers = self._claim.workers
         try:
             self._lease = self._election.etcd.grant(self._seconds)
             return self._election.take(self._claim, revision, self._lease)
@@ -55,24 +60,25 @@ class Lease:
         try:
             leadership = self._election.look()
         except EtcdAway:
-            self.replaceable = False
+            self.replaceable = self.confirmed = False
             return 0
-        self.replaceable, claim = True, leadership.claim
+        self.replaceable, claim, confirmed = True, leadership.claim, False
         with suppress(EtcdAway):
             if claim and claim.generation > self._claim.generation:
                 return term_of(claim.generation)
             lapsed = claim is None or claim.generation != self._claim.generation
             self.lapsed |= lapsed
-            self.contested |= self.lapsed
             own = msgspec.structs.replace(self._claim, weak=self.weak, hosts=self.hosts - self.hosts % 50)
             own = msgspec.structs.replace(own, workers=self.workers, predecessor=self.predecessor)
             # A large run that starts can keep etcd busy for seconds, and any host would replace an expired claim.
             seconds = self._seconds * (2 if timeout_scale(self.hosts) > 1 else 1)
-            if seconds != self._granted or not self._election.etcd.renew(self._lease):
+            if new_lease := seconds != self._granted or not self._election.etcd.renew(self._lease):
                 self._lease, self._granted = self._election.etcd.grant(seconds), seconds
-            elif claim == own or (self.yielding and claim and claim.doubted and not lapsed):
-                return 0
-            self._election.take(own, leadership.revision, self._lease)
+            if new_lease or not (self.yielding and claim and claim.doubted and not lapsed):
+                unchanged = claim == own and not new_lease
+                # A write also fails if a host has just renewed its doubt. The next renewal shows if it was a rival.
+                confirmed = unchanged or self._election.take(own, leadership.revision, self._lease) or self.confirmed
+        self.confirmed, self.confirmations = confirmed, self.confirmations + confirmed
         return 0
 
     def doubt(self) -> int:

@@ -19,8 +19,6 @@ class Liveness(Enum):
     EVICTED = auto()
     AWAITED = auto()
     """Belonged to the previous coordinator's run, and has not reported to this coordinator yet."""
-    AWAITED_SUSPECT = auto()
-    """Awaited, and already suspected by the previous coordinator, so it gets less time."""
     GIVEN_UP = auto()
     """Evicted without ever having reported to this coordinator."""
 
@@ -34,14 +32,10 @@ TRANSITIONS = {
     (Liveness.EVICTED, Liveness.ACTIVE),  # It is healthy again, and its backoff is over.
     (Liveness.EVICTED, Liveness.UNKNOWN),  # It has been silent for so long that it is forgotten.
     # After a failover:
-    (Liveness.UNKNOWN, Liveness.AWAITED),  # Another worker's inventory names it.
-    (Liveness.UNKNOWN, Liveness.AWAITED_SUSPECT),
+    (Liveness.UNKNOWN, Liveness.AWAITED),  # A host's roster names it.
     (Liveness.AWAITED, Liveness.ACTIVE),  # It finds this coordinator.
-    (Liveness.AWAITED_SUSPECT, Liveness.ACTIVE),
-    (Liveness.AWAITED, Liveness.UNKNOWN),  # It had left on purpose, or a later inventory replaces that one.
-    (Liveness.AWAITED_SUSPECT, Liveness.UNKNOWN),
+    (Liveness.AWAITED, Liveness.UNKNOWN),  # It had left on purpose, or a later roster replaces that one.
     (Liveness.AWAITED, Liveness.GIVEN_UP),  # Its time is up.
-    (Liveness.AWAITED_SUSPECT, Liveness.GIVEN_UP),
     (Liveness.GIVEN_UP, Liveness.ACTIVE),  # It reports after all.
 }
 
@@ -82,10 +76,15 @@ class Reason(Enum):
     DEAF = "cut off from the coordinator: its reports arrive, but no command reaches it"
     CUT_OFF = "cut off from {}"
     NEVER_REPORTED = "it did not report to the new coordinator"
+    RESTARTED = "it died while the coordinator changed"
     ERRORS = "errors keep recurring on {}"
     CORRUPT = "corrupt: {}"
     OUTVOTED = "its host has other data or learning rates than most hosts"
     LEFT = "it left"
+
+
+SILENCES = frozenset({Reason.SILENT, Reason.STALE, Reason.DEAF, Reason.NEVER_REPORTED})
+"""The reasons that a coordinator would also find if it were itself cut off."""
 
 
 class Eviction(NamedTuple):
@@ -100,13 +99,26 @@ class EvictionLog:
         self.announced: set[str] = set()
         self.missing: dict[str, str] = {}
         """For `unbroken status`: evicted workers that have neither returned nor been replaced, with the reasons."""
+        self.withheld: dict[str, Eviction] = {}
+        """Evictions that `may_report` has not allowed yet. One is dropped if its worker returns."""
+        self.may_report: Callable[[str, Reason], bool] = lambda worker, reason: True
         self._emit = emit
 
     def announce(self, worker: str, eviction: Eviction) -> None:
-        if worker not in self.announced:
-            self.announced.add(worker)
-            self.missing[worker] = eviction.reason.value.format(eviction.detail)
-            self._emit(worker, self.missing[worker])
+        if worker in self.announced:
+            return
+        if not self.may_report(worker, eviction.reason):
+            self.withheld[worker] = eviction
+            return
+        self.announced.add(worker)
+        self.missing[worker] = eviction.reason.value.format(eviction.detail)
+        self._emit(worker, self.missing[worker])
+
+    def release(self) -> None:
+        """Announces the withheld evictions that may now be reported."""
+        withheld, self.withheld = self.withheld, {}
+        for worker, eviction in withheld.items():
+            self.announce(worker, eviction)
 
     def laid_out(self, workers: Sequence[str], previous: Sequence[str]) -> None:
         """A new layout is in force. Each new worker in it replaces one missing worker of the same machine."""

@@ -6,13 +6,13 @@ This module knows nothing about steps. It is the only one that changes a worker'
 import math
 import statistics
 from collections import Counter
-from collections.abc import Callable, Collection, Container, Iterable, Sequence, Set
+from collections.abc import Callable, Collection, Container, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from typing import Any
 
-from unbroken.comm.messages import Report, StateHashes, Suspects, host_of, slot_of
+from unbroken.comm.messages import Report, StateHashes, host_of, slot_of
 from unbroken.comm.timings import heartbeat, timeout_scale
-from unbroken.coordinator.liveness import Eviction, EvictionLog, Liveness, LivenessTable, Reason
+from unbroken.coordinator.liveness import SILENCES, Eviction, EvictionLog, Liveness, LivenessTable, Reason
 
 # Durations, as multiples of --deadline.
 SILENCE, _HEARTBEAT = 0.8, 0.1
@@ -33,9 +33,10 @@ _FIRST_BACKOFF, _MAX_BACKOFF = 0.04, 12
 _JUST_NOW = 0.002
 _ABSENCE = 3
 """How long it usually takes until an evicted worker is back, or has been restarted."""
+_LISTED = 0.07
+"""A worker is listed as silent once its heartbeat is this late."""
 
 _MISSED_HEARTBEATS, _MIN_PATIENCE_SECONDS = 3.5, 0.3
-_AWAITED = Liveness.AWAITED, Liveness.AWAITED_SUSPECT
 
 
 @dataclass
@@ -44,6 +45,8 @@ class _Record:
 
     report: Report
     heard_at: float
+    skipped: float = 0.0
+    """`Membership.skipped` when it last reported."""
     evicted_at: list[float] = field(default_factory=list)
     eviction: Eviction | None = None
     """Set while the worker is evicted."""
@@ -69,6 +72,8 @@ class Membership:
     def __init__(self, deadline: float, emit: Callable[[str, str], None] = lambda worker, reason: None) -> None:
         self.now = 0.0
         """The coordinator's clock: seconds since its election, without the time for which it was frozen."""
+        self.skipped = 0.0
+        """The seconds that this clock has left out."""
         self.resumed_at = 0.0
         """When the coordinator last resumed after a delay of its own. No worker is suspected for that delay."""
         self.liveness, self.evictions = LivenessTable(), EvictionLog(emit)
@@ -81,24 +86,22 @@ class Membership:
         """Workers known to have left on purpose since the last layout. No successor should wait for them."""
         self.turned_away: dict[str, str] = {}
         """Hosts that must exit, with the message for each. None of their workers is heard again."""
-        self.extended: frozenset[str] = frozenset()
-        """The workers that the previous coordinator was already waiting for."""
+        self.awaited: dict[str, float] = {}
+        """A previous coordinator's workers that have not reported yet, each with the time at which it fell silent."""
         self.world_size = 0
         """The most workers that the run is known to have had. It never falls, since workers would learn that late."""
         self._deadline = deadline
         self._records: dict[str, _Record] = {}
         self._false_alarms: list[tuple[float, str]] = []
         """When a suspected worker came back, and its id."""
+        self._lost_at: dict[str, float] = {}
+        """When each worker was evicted for silence. It is kept for a deadline, or until the eviction is reported."""
         self._cuts: dict[tuple[str, str], float] = {}
         """For each pair of workers of which one cannot hear the other, when that was first reported."""
 
     @property
     def is_large_run(self) -> bool:
         return timeout_scale(self.world_size) > 1
-
-    @property
-    def awaited(self) -> set[str]:
-        return {worker for state in _AWAITED for worker in self.liveness.workers(state)}
 
     # Transitions.
 
@@ -117,10 +120,13 @@ class Membership:
         # TCP delivers reports for a while after a one-way cut, so they count only if the worker hears the replies.
         stale = 0.0 if record.eviction else max(report.coordinator_silence - self._reply_interval(), 0.0)
         record.report, record.heard_at, record.relay_died_at = report, max(record.heard_at, self.now - stale), math.inf
+        record.skipped = self.skipped
         if worker not in self.live:
             if record.eviction and not self._may_return(record, needed):
                 return False
             record.eviction, record.must_reach = None, frozenset()
+            for missing in (self.awaited, self._lost_at, self.evictions.withheld):
+                missing.pop(worker, None)
             self.liveness.move(worker, Liveness.ACTIVE, self.now)
         elif worker in self.suspected and not stale:
             self.liveness.move(worker, Liveness.ACTIVE, self.now)
@@ -143,24 +149,31 @@ class Membership:
         record.eviction, record.evicted_at = eviction, [*(t for t in record.evicted_at if t > forgiven), self.now]
         record.must_reach = frozenset(a if b == worker else b for a, b in self._cuts if worker in (a, b))
         self._cuts = {pair: since for pair, since in self._cuts.items() if worker not in pair}
+        if eviction.reason in SILENCES:
+            self._lost_at[worker] = self.now
         del self.live[worker]
         self.leaving.discard(worker)
 
-    def wait_for(self, workers: Iterable[str], state: Liveness = Liveness.AWAITED) -> None:
-        """Awaits those of a previous coordinator's workers that are not accounted for."""
-        for worker in set(workers) - self.departed - self.evictions.announced:
+    def wait_for(self, silent_since: Mapping[str, float]) -> None:
+        """Awaits those of a previous coordinator's workers that are not accounted for, in place of any others."""
+        self.stop_waiting_for(list(self.awaited))
+        for worker in sorted(silent_since.keys() - self.departed - self.evictions.announced):
             if self.liveness.of(worker) is Liveness.UNKNOWN:
-                self.liveness.move(worker, state, self.now)
+                self.liveness.move(worker, Liveness.AWAITED, self.now)
+                self.awaited[worker] = silent_since[worker]
 
     def stop_waiting_for(self, workers: Iterable[str]) -> None:
         for worker in workers:
-            if self.liveness.of(worker) in _AWAITED:
+            if self.awaited.pop(worker, None) is not None:
                 self.liveness.move(worker, Liveness.UNKNOWN, self.now)
 
-    def give_up(self, awaited: Iterable[str]) -> None:
+    def give_up(self, awaited: Iterable[str], eviction: Eviction) -> None:
         for worker in sorted(awaited):
-            self.evictions.announce(worker, Eviction(Reason.NEVER_REPORTED))
+            self.evictions.announce(worker, eviction)
             self.liveness.move(worker, Liveness.GIVEN_UP, self.now)
+            del self.awaited[worker]
+            if eviction.reason in SILENCES:
+                self._lost_at[worker] = self.now
 
     def have_left(self, workers: Collection[str]) -> None:
         self.departed.update(workers)
@@ -207,6 +220,8 @@ class Membership:
 
         The reports of the last `unread` seconds are still waiting, so those seconds do not count as silence yet.
         """
+        withheld, recent = self.evictions.withheld, self.now - self._deadline
+        self._lost_at = {worker: time for worker, time in self._lost_at.items() if time > recent or worker in withheld}
         found, replies, usual = {}, self._reply_interval(), _HEARTBEAT * self._deadline
         for worker, record in list(self._records.items()):
             # In a large run heartbeats are further apart, so a cut may be older than it looks. That counts as silence.
@@ -257,17 +272,23 @@ class Membership:
         others = self.live.keys() - members - self.suspected
         return others - self.unresponsive(others)
 
-    def suspects(self, left_out: Set[str] = frozenset()) -> Suspects:
-        """The workers whose fate is still open, for a successor.
+    def silences(self) -> dict[str, float]:
+        """The silent workers that have not been reported as evicted, each with the time at which it fell silent.
 
-        `left_out` are those that an `Assign` drops. Until its layout takes effect, their death must still be reported.
+        This coordinator's pauses count here, since a successor will find out for itself whether the worker is back.
         """
-        silent = self.suspected | self.liveness.workers(Liveness.AWAITED_SUSPECT)
-        awaited = self.liveness.workers(Liveness.AWAITED) | ((left_out & self.live.keys()) - self.leaving - silent)
-        return Suspects(tuple(sorted(silent)), tuple(sorted(awaited)), not self.extended.isdisjoint(self.awaited))
+        late = self.now - heartbeat(self._deadline, self.world_size) - _LISTED * self._deadline
+        records = ((worker, self._records[worker]) for worker in self.live if worker not in self.leaving)
+        live = {w: record.heard_at - (self.skipped - record.skipped) for w, record in records if record.heard_at < late}
+        return live | self.awaited | {w: self._lost_at[w] - SILENCE * self._deadline for w in self.evictions.withheld}
+
+    def head_count(self) -> tuple[int, int]:
+        """How many workers are in touch, and how many are missing or were just evicted for that."""
+        present = sum(self.now - self._records[worker].heard_at < _RECENT * self._deadline for worker in self.live)
+        return present, len(self.live) - present + len(self.awaited) + len(self._lost_at)
 
     def has_suspects_from(self, time: float) -> bool:
-        return any(self.liveness.any_since(state, time) for state in (Liveness.SUSPECTED, *_AWAITED))
+        return any(self.liveness.any_since(state, time) for state in (Liveness.SUSPECTED, Liveness.AWAITED))
 
     def evicted_for(self, worker: str, *reasons: Reason) -> bool:
         return bool((record := self._records.get(worker)) and record.eviction and record.eviction.reason in reasons)
@@ -276,7 +297,7 @@ class Membership:
         """The workers that are awaited, or were evicted so recently that they or their successors may soon report."""
         since, evicted = self.now - _ABSENCE * self._deadline, self.liveness.workers(Liveness.EVICTED)
         recent = {worker for worker in evicted if self._records[worker].evicted_at[-1] > since}
-        return self.awaited | {worker for worker in recent if not self.evicted_for(worker, Reason.LEFT)}
+        return self.awaited.keys() | {worker for worker in recent if not self.evicted_for(worker, Reason.LEFT)}
 
     def to_probe(self, worker: str) -> dict[str, str]:
         """The peers that an evicted worker was cut off from, with their addresses."""
@@ -290,7 +311,7 @@ class Membership:
 
     def outnumbered(self) -> bool:
         """Whether most workers fell silent or never reported. Then the coordinator itself may be cut off."""
-        never_reported = self.liveness.workers(Liveness.GIVEN_UP) & self.evictions.missing.keys()
+        never_reported = self.liveness.workers(Liveness.GIVEN_UP) & {*self.evictions.missing, *self.evictions.withheld}
         silent = sum(self.evicted_for(w, Reason.SILENT, Reason.STALE) for w in self.liveness.workers(Liveness.EVICTED))
         return silent + len(never_reported) * (self.now < _EVICTION_MEMORY * self._deadline) > len(self.live)
 

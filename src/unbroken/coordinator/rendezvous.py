@@ -5,23 +5,25 @@ The wait before a layout starts again after a pause.
 
 from collections.abc import Set
 
-from unbroken.comm.messages import Report, Suspects, host_of, next_in_slot
-from unbroken.comm.timings import doubt_seconds
+from unbroken.comm.messages import Report, Roster, host_of, next_in_slot
+from unbroken.comm.timings import DISCOVERY_SECONDS, doubt_seconds
 from unbroken.coordinator.config import CoordinatorConfig
-from unbroken.coordinator.liveness import Liveness, Reason
+from unbroken.coordinator.liveness import Reason
 from unbroken.coordinator.membership import SILENCE, Membership
 from unbroken.plan.layout import Layout
 
-_DISCOVERY_SECONDS = 0.7
-"""A live host finds a new coordinator within this time of the other hosts, whatever the deadline."""
 _ETCD_POLL_SECONDS = 0.1
 """How often a host that has lost its coordinator looks in etcd."""
 _STRAGGLERS = 0.25
 """Deadlines to wait for the last few workers, when the rest hold the whole state."""
 _VOUCHED = 0.9
 """Deadlines that a large run waits for a worker whose peers still hear it."""
-_LONG_VACANCY_WAIT = 0.5
-"""Deadlines that a large run's workers get to report, if there was no coordinator for longer than the deadline."""
+_LAST_CALL = 0.9
+"""Deadlines into a worker's silence after which its eviction waits only briefly for hosts to find the coordinator."""
+_LONG_SILENCE = 0.4
+"""Deadlines. A worker that the previous coordinator had missed for so long is not just slow to find this one."""
+_LONG_VACANCY_WAIT, _LONG_VACANCY_WAIT_IF_LARGE = 0.3, 0.5
+"""Deadlines that workers get to report, if their hosts had no coordinator for far longer than an election takes."""
 _MANY_WORKERS = 6
 _FEW = 0.25
 """To start without more than this fraction of a large run costs more than to wait."""
@@ -38,15 +40,12 @@ class Rendezvous:
         self._expected, self._remembered = 0, sum(map(len, config.speeds.values()))
         self._last_arrival = 0.0
         """When a worker last arrived, or was announced by its host."""
-        self._last_return = 0.0
+        self.last_return = 0.0
         """When a former worker of the run last arrived. Only that suggests that more of them are about to."""
         self._in_a_hurry = doubt_seconds(config.deadline) < config.vacancy < config.deadline
         """The previous coordinator fell silent, so its workers' deadline is running. They may also just be slow."""
-        self._rest_of_deadline = SILENCE * config.deadline - config.vacancy
-        """A worker's silence counts from the start of the previous coordinator's silence."""
-        self._give_up_at = self._rest_of_deadline if self._in_a_hurry else 0.0
         self._frozen_seconds = 0.0
-        self._inherited = Suspects()
+        self._inherited, self._finished = Roster(), False
 
     def expect(self, workers: int) -> None:
         if workers > self._expected:
@@ -56,59 +55,79 @@ class Rendezvous:
     def arrived(self, report: Report) -> None:
         self._last_arrival = self._membership.now
         if report.seq.generation:
-            self._last_return = self._membership.now
+            self.last_return = self._membership.now
 
     def was_frozen(self, seconds: float) -> None:
         """Extends every wait, since no worker could arrive while the coordinator was frozen."""
         self._last_arrival += seconds
-        self._last_return += seconds
-        self._give_up_at += seconds
+        self.last_return += seconds
         self._frozen_seconds += seconds
-
-    def allow_for_a_rival(self) -> None:
-        """Awaited workers may be following a rival coordinator, and need time to find this one."""
-        self._give_up_at = max(self._give_up_at, self._rest_of_deadline)
 
     # The previous coordinator's workers.
 
-    def inherit(self, layout: Layout, suspects: Suspects, first_quiesce: bool) -> None:
-        """Takes the previous coordinator's latest known layout and suspects, in place of any earlier ones."""
-        self._inherited, self._membership.extended = suspects, frozenset(suspects.awaited)
-        # They may have reported to the previous coordinator since its last command. A second extension could make a
-        # dead worker's eviction miss the deadline.
-        if suspects.awaited and not suspects.extended:
-            self._give_up_at = max(self._give_up_at, self._frozen_seconds + _DISCOVERY_SECONDS)
+    def inherit(self, roster: Roster) -> bool:
+        """Awaits the workers of a host's roster, unless a later one is known. Returns whether it does."""
+        membership, known, deadline = self._membership, self._inherited, self._config.deadline
+        is_later = (known.generation, known.time) < (roster.generation, roster.time)
+        # A host that turns up long after the others knows only of workers whose fate has been settled.
+        is_late = self._finished or (known.generation and membership.now > deadline)
+        if not is_later or is_late or roster.generation == self._config.generation:
+            return False
+        self._inherited, heard_at = roster, membership.now - self._frozen_seconds - roster.age
+        membership.world_size = max(membership.world_size, len(roster.responsive))
+        silent = {worker: heard_at - (roster.time - since) for worker, since in roster.silent.items()}
+        membership.wait_for(dict.fromkeys(roster.responsive, self._silent_since(heard_at)) | silent)
+        return True
+
+    def inherit_layout(self, layout: Layout, first_quiesce: bool) -> None:
+        """Takes the previous coordinator's latest known layout. It stands in for a roster while no host has one."""
         # If only newcomers had reported so far, the wait for the workers that hold the state may have ended early.
         self._gathering |= first_quiesce
-        self._membership.stop_waiting_for(self._membership.awaited)
-        self._membership.wait_for(suspects.silent, Liveness.AWAITED_SUSPECT)  # Their deadline is running already.
-        if self._membership.is_large_run:  # Its quiesce may outlast the deadline, so evictions cannot wait for the end.
-            self.wait_for_missing(layout)
+        if not (self._inherited.generation or self._finished):
+            self._membership.wait_for(dict.fromkeys(layout.workers, self._silent_since(-self._config.vacancy)))
 
-    def wait_for_missing(self, layout: Layout | None) -> None:
-        """Starts to await the workers of the last `layout`, and the inherited suspects, that have not reported."""
-        self._membership.wait_for((*self._inherited.awaited, *(layout.workers if layout else ())))
+    def found_finished(self) -> None:
+        """The run has ended, so the previous coordinator may have dismissed its workers."""
+        self._finished = True
+        self._membership.stop_waiting_for(self._membership.awaited.keys() - self._inherited.silent.keys())
 
-    def laid_out(self, previous: Layout | None) -> None:
-        self.wait_for_missing(previous)
-        self._inherited = Suspects()
+    def replaced(self) -> set[str]:
+        """The awaited workers that are dead. A host starts the next worker in a slot only when the last has died."""
+        return {worker for worker in self._membership.awaited if next_in_slot(worker) in self._membership.live}
 
     def overdue(self) -> set[str]:
-        """The awaited workers to evict now."""
-        membership, deadline, awaited = self._membership, self._config.deadline, self._membership.awaited
+        """The awaited workers to evict now. Each one's deadline counts from the start of its own silence."""
+        membership, deadline = self._membership, self._config.deadline
         waited = membership.now - self._frozen_seconds
-        # A host starts the next worker in a slot only when the last one has died.
-        overdue = {worker for worker in awaited if next_in_slot(worker) in membership.live}
+        silences = {w: waited - since for w, since in membership.awaited.items() if waited - since > SILENCE * deadline}
+        if not silences:
+            return set()
         if not membership.is_large_run:
-            suspects = membership.liveness.workers(Liveness.AWAITED_SUSPECT)
-            time_is_up = membership.now >= self._give_up_at
-            return overdue | {w for w in awaited if (waited > _DISCOVERY_SECONDS if w in suspects else time_is_up)}
-        patience = self._rest_of_deadline if self._config.vacancy < deadline else _LONG_VACANCY_WAIT * deadline
-        if not awaited or waited < patience:
-            return overdue
+            one_host = len(set(map(host_of, silences))) == 1
+            lull = membership.now - self.last_return
+            return {w for w, silence in silences.items() if lull > self._last_chance(w, silence, waited, one_host)}
         # A large run takes seconds to find its coordinator. A worker that its peers hear has not stalled, and cannot
         # have been cut off from this coordinator since before the election, so its deadline counts from then.
-        return overdue | (awaited - membership.vouched_for() if waited < _VOUCHED * deadline else awaited)
+        if waited < DISCOVERY_SECONDS:
+            return set()
+        return silences.keys() - (membership.vouched_for() if waited < _VOUCHED * deadline else set())
+
+    def _last_chance(self, worker: str, silence: float, waited: float, one_host: bool) -> float:
+        """Seconds that an overdue worker gets after the last of the others has arrived."""
+        deadline, roster = self._config.deadline, self._inherited
+        if silence < _LAST_CALL * deadline or silence - waited > deadline:  # There is time, or it is too late anyway.
+            return DISCOVERY_SECONDS
+        if one_host or roster.time - roster.silent.get(worker, roster.time) > _LONG_SILENCE * deadline:
+            return _ETCD_POLL_SECONDS
+        return min(_STRAGGLERS * deadline, DISCOVERY_SECONDS)
+
+    def _silent_since(self, heard_at: float) -> float:
+        """For a worker that was responsive at `heard_at`. In a long vacancy it had nobody to report to."""
+        deadline = self._config.deadline
+        if -heard_at < max(SILENCE * deadline, 3 * doubt_seconds(deadline)):
+            return heard_at
+        wait = _LONG_VACANCY_WAIT_IF_LARGE if self._membership.is_large_run else _LONG_VACANCY_WAIT
+        return (wait - SILENCE) * deadline
 
     # The wait before a layout.
 
@@ -119,14 +138,26 @@ class Rendezvous:
     def should_wait(self, members: Set[str], layout: Layout | None, state_is_held: bool) -> bool:
         """`layout` is the run's last. `state_is_held` says that `members` hold every layer state between them."""
         now = self._membership.now
-        waited = now - (self._last_arrival if layout is None else self._last_return)
+        waited = now - (self._last_arrival if layout is None else self.last_return)
         if self._gathering and layout is not None and waited < self._large_run_patience(members, layout):
             return True
-        if self._in_a_hurry and layout is not None and now >= self._give_up_at and waited > _DISCOVERY_SECONDS:
+        is_due = now - self._frozen_seconds + self._config.vacancy >= SILENCE * self._config.deadline
+        if self._in_a_hurry and layout is not None and is_due and waited > DISCOVERY_SECONDS:
             self._gathering = False
         self._gathering = self._gathering and waited < self._patience(members, layout, state_is_held)
         self._in_a_hurry &= self._gathering or layout is None
         return self._gathering
+
+    def awaits_evictions(self, layout: Layout | None, state_is_held: bool) -> bool:
+        """Whether the next layout must wait until the awaited workers have reported or are evicted.
+
+        They may hold the missing state. And planning a large run's layout takes so long that it would delay evictions.
+        """
+        if self._membership.is_large_run:
+            return bool(self._membership.awaited)
+        return (
+            not state_is_held and layout is not None and not self._membership.awaited.keys().isdisjoint(layout.workers)
+        )
 
     def _patience(self, members: Set[str], layout: Layout | None, state_is_held: bool) -> float:
         """Seconds to wait after the last arrival."""
@@ -140,7 +171,7 @@ class Rendezvous:
         if all_here and state_is_held and self._in_a_hurry and len(set(map(host_of, missing))) == 1:
             return _ETCD_POLL_SECONDS  # Probably the previous coordinator's host. If not, going on evicts nobody.
         if all_here and (state_is_held or all(self._membership.evicted_for(w, Reason.CLOSED) for w in missing)):
-            return min(_STRAGGLERS * deadline, _DISCOVERY_SECONDS)
+            return min(_STRAGGLERS * deadline, DISCOVERY_SECONDS)
         return deadline * (_STRAGGLERS if state_is_held else 0.5)
 
     def _cold_start_patience(self, workers: int) -> float:
@@ -156,5 +187,5 @@ class Rendezvous:
         if not self._membership.is_large_run or not (missing := set(layout.workers) - members):
             return 0
         many = len(missing) > _FEW * len(layout.workers)
-        worth_it = many or self._membership.awaited & self._membership.vouched_for()
+        worth_it = many or self._membership.awaited.keys() & self._membership.vouched_for()
         return self._config.deadline * (1 if worth_it else _STRAGGLERS)

@@ -187,8 +187,7 @@ class _Server:
             self._resumed_at, last = now if now - last > _FREEZE * deadline else self._resumed_at, now
             if now - self._resumed_at > deadline:
                 self._lease.lapsed = False
-            if self._lease.contested:
-                coordinator.rendezvous.allow_for_a_rival()
+            coordinator.self_check.hear_lease(self._lease.confirmations, self._lease.confirmed)
             coordinator.tick(now, time.time(), busy.since_last())
             if self._agent.fileno() in ready:
                 poller.unregister(self._agent.fileno())
@@ -205,8 +204,8 @@ class _Server:
             self._carry_out(now)
             if now >= lease_due:
                 lease_due = now + _LEASE_UPDATE * deadline
-                self._lease.weak, self._lease.yielding = coordinator.weak, coordinator.membership.losing_touch()
-                self._lease.hosts = self._subscribers.size
+                self._lease.weak, self._lease.yielding = coordinator.weak, coordinator.yielding
+                self._lease.hosts, self._lease.hurried = self._subscribers.size, coordinator.hurried
             if taken < _BATCH and (timeout_scale := timings.timeout_scale(coordinator.membership.world_size)) > 1:
                 time.sleep(_NAP_SECONDS * timeout_scale)
         if not self._resigned:
@@ -238,7 +237,7 @@ class _Server:
                     self._subscribers.publish(effect.event)
                     self._saved = effect.event.step if isinstance(effect.event, events.Saved) else self._saved
                     if self._coordinator.ended:  # Before the workers are dismissed, or their hosts would restart them.
-                        self._subscribers.flush(now, at_once=True)
+                        self._dispatcher.tell_hosts(now, at_once=True)
                 case FindCheckpoint() | CommitCheckpoint() | MarkInDoubt():
                     self._storage.submit(effect)
                 case CleanUp():

@@ -7,7 +7,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from unbroken.comm.messages import EventBatch, HostHeartbeat, SequenceNumber
+from unbroken.comm.messages import EventBatch, HostHeartbeat, Roster, SequenceNumber
 from unbroken.comm.timings import timeout_scale
 from unbroken.coordinator.relays import Relays
 from unbroken.events import Event, Stepped
@@ -38,7 +38,8 @@ class Subscribers:
         self._backlog: deque[Event] = deque(maxlen=_BACKLOG)
         self._count = 0
         self._unsent: list[Event] = []
-        self._due = 0.0
+        self._due = self._time = 0.0
+        self._roster = self._sent_roster = Roster()
         self._hosts: dict[str, _Host] = {}
         self._expected = size if relays.table.relays else 0
         """Hosts that have yet to find this coordinator. If it exited, each would elect another to learn of the end."""
@@ -50,10 +51,16 @@ class Subscribers:
     def publish(self, event: Event) -> None:
         self._unsent.append(replace(event, examples=None) if isinstance(event, Stepped) else event)
 
+    def take_roster(self, roster: Roster, time: float) -> None:
+        """`time` is by the coordinator's clock."""
+        self._roster, self._time = roster, time
+
     def flush(self, now: float, at_once: bool = False) -> None:
-        if not self._unsent or (now < self._due and not at_once):
+        roster = None if self._roster is self._sent_roster else self._roster
+        if not (self._unsent or roster) or (now < self._due and not at_once):
             return
-        batch = EventBatch(SequenceNumber(self._generation, self._count), tuple(self._unsent), hosts=self.size)
+        after, self._sent_roster = SequenceNumber(self._generation, self._count), self._roster
+        batch = EventBatch(after, tuple(self._unsent), hosts=self.size, roster=roster, time=self._time)
         self._backlog += self._unsent
         self._count += len(self._unsent)
         self._unsent, self._due = [], now + _BATCH_SECONDS * (timeout_scale(self.size) - 1)
@@ -69,8 +76,9 @@ class Subscribers:
         self._hosts[heartbeat.host] = _Host(route, now, heartbeat, old)
         self.size = max(self.size, len(self._hosts))
         missed: tuple[Event, ...]
+        roster: Roster | None = self._roster
         if known and known.route == route:  # Any events that it has not seen are on their way.
-            start, missed = self._count, ()
+            start, missed, roster = self._count, (), None
         elif heartbeat.seen.generation == 0:
             missed = tuple(event for event in present if event not in self._unsent)
             start = self._count - len(missed)
@@ -81,7 +89,7 @@ class Subscribers:
         table = self._relays.table if heartbeat.ways != self._relays.table.edition else None
         start_relay = heartbeat.relay == "" and heartbeat.host in self._relays.appointed
         after = SequenceNumber(self._generation, start)
-        self._send(route, EventBatch(after, missed, True, self.size, table, start_relay))
+        self._send(route, EventBatch(after, missed, True, self.size, table, start_relay, roster, now))
 
     def review_relays(self, now: float) -> None:
         self._relays.review({name: (host.heartbeat, host.heard_at) for name, host in self._hosts.items()}, now)

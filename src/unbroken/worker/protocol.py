@@ -114,7 +114,7 @@ class WorkerProtocol:
         self._layout_known_to = -1
         """The coordinator under which `layout` has trained. It need not be sent the layout at each quiesce."""
         self._departed: tuple[str, ...] = ()
-        self._suspects, self._as_of = m.Suspects(), m.SequenceNumber(0, 0)
+        self._as_of = m.SequenceNumber(0, 0)
         self._steps: dict[int, Stepped] = {}
         self._recorded = self._saved = self._stateless_in = 0
         self._open_checks: tuple[m.OpenChecks, ...] = ()
@@ -137,7 +137,7 @@ class WorkerProtocol:
         elif isinstance(command, m.Assign | m.Work) and command.blame:
             self._blame = (command.blame,)
         if isinstance(command, m.Assign | m.Work):
-            self._suspects, self._as_of = command.suspects, command.seq
+            self._as_of = command.seq
         if not self._quiescing:
             self._unconfirmed = None
         # Corruption may have caused another worker's failure, so it is reported until the next layout.
@@ -225,7 +225,6 @@ class WorkerProtocol:
             progress=outcome.progress,
             departed=self._departed,
             logged_updates=outcome.logged_updates,
-            suspects=m.Suspects() if known else self._suspects,
             as_of=self._as_of,
             open_checks=() if known else self._open_checks,
             condemned={} if known else self._condemned,

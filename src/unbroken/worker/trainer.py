@@ -201,6 +201,8 @@ class Trainer:
             replica.attempt.generation = generation
         else:
             replica.attempt = None
+        if any(transfer.sender == transport.me for transfer in command.transfers):
+            replica.verify()  # A pause can be long, and a bit that flipped in it would be blamed on the receivers.
         loader = LayoutLoader(command, replica, transport, self.settings.memory)
         loader.run(self.reader, self.writer, self.trace)
         if command.force_zeromq or not loader.layers:

@@ -16,6 +16,8 @@ if TYPE_CHECKING:
 class UnreportedCheck:
     def __init__(self, run: "Run") -> None:
         self._run = run
+        self.reports: dict[str, list[tuple[float, Leader]]] = {}
+        """By worker, when each of its `evicted` events came, and from whom."""
         self._leader: Leader | None = None
         self._placed: set[str] = set()
         self._generation = 0
@@ -29,6 +31,7 @@ class UnreportedCheck:
     def evicted(self, leader: "Leader", worker: str) -> None:
         self._run.world.paths["eviction reported again"] += worker in self._reported and self._is_dead(worker)
         self._reported.add(worker)
+        self.reports.setdefault(worker, []).append((self._run.world.now, leader))
         if self._is_dead(worker):
             self._reported_dead[worker] = leader
         self._owed.pop(worker, None)
@@ -53,6 +56,9 @@ class UnreportedCheck:
     def tick(self, leader: "Leader") -> None:
         if leader is not self._leader:
             return
+        if not self._run.network.connects(leader, self._run.etcd):  # Then it may be the coordinator that is cut off.
+            now, withheld = leader.awake - leader.eviction_check.lost_time, leader.machine.membership.evictions.withheld
+            self._owed |= {name: (stopped, now) for name, (stopped, _) in self._owed.items() if name in withheld}
         for name, (stopped, since) in self._owed.items():
             worker, late = self._run.workers[name], leader.awake - leader.eviction_check.lost_time - since > DEADLINE
             if late and not worker.running and worker.stopped_at == stopped:

@@ -86,7 +86,7 @@ class RelayedLeader(Leader):
         if isinstance(effect, Emit) and self.alive:
             self.dispatcher.subscribers.publish(effect.event)
             if self.machine.ended:
-                self.dispatcher.subscribers.flush(self.world.now, at_once=True)
+                self.dispatcher.tell_hosts(self.world.now, at_once=True)
 
     def _command(self, worker: Worker, message: m.ToWorker) -> None:
         self.dispatcher.command(worker.name, message, self.world.now)

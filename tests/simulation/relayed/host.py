@@ -6,6 +6,8 @@ from functools import partial
 from types import SimpleNamespace
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from tests.simulation.coordinator import STOP_TIMEOUT
 from tests.simulation.host import Host
 from tests.simulation.relayed.coordinator import RelayedLeader
@@ -30,7 +32,7 @@ from unbroken.events import Event, Failed, Finished
 if TYPE_CHECKING:
     from tests.simulation.run import RelayedRun
 
-_POLL, _HEARTBEAT = DEADLINE / 100, DEADLINE / 10
+_POLL = DEADLINE / 100
 _LAST_RELAYING = 0.3 * DEADLINE
 
 
@@ -215,13 +217,11 @@ class RelayedHost(Host):
             for worker in self.workers:
                 self.world.after(0, worker, worker.follow, route)
         if now >= self._heartbeat_due or connections.heartbeat_due:
-            self._heartbeat_due = now + _HEARTBEAT
-            connections.send(
-                m.HostHeartbeat(
-                    self.name, self.job, self.run.profile.steps, len(self.workers), coordinator_client.seen
-                ),
-                now,
+            self._heartbeat_due = now + coordinator_client.heartbeat_seconds
+            heartbeat = m.HostHeartbeat(
+                self.name, self.job, self.run.profile.steps, len(self.workers), coordinator_client.seen
             )
+            connections.send(replace(heartbeat, roster=coordinator_client.roster), now)
         if next(self._life, True):
             self.world.note(self.name, "host exited")
             self.kill()

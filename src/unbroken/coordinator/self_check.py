@@ -1,0 +1,105 @@
+"""A coordinator's checks on itself. One that hears few workers, or keeps being paused, may be the one at fault.
+
+Such a coordinator still trains with the workers that it has. But it tells nobody of evictions for silence until etcd
+shows that it still leads, and it makes way for a host that may do better.
+"""
+
+import math
+
+from unbroken.comm.messages import Report, Roster, host_of
+from unbroken.comm.timings import DISCOVERY_SECONDS, doubt_seconds
+from unbroken.coordinator.liveness import SILENCES, Reason
+from unbroken.coordinator.membership import SILENCE, Membership
+
+# Durations, as multiples of --deadline.
+_IN_TOUCH = 0.5
+"""For so long after its last answer, etcd or a host counts as within reach."""
+_PAUSE, _MIN_PAUSE_SECONDS = 0.15, 0.5
+"""A shorter pause of the coordinator's process hardly delays an eviction, and is common on a busy machine."""
+_STARVED = 0.6
+"""Two pauses within so much running time show that the coordinator is starved."""
+_JUST_NOW = 0.05
+_FRESH_ROSTER = 2
+"""An older roster says nothing about why the previous coordinator was replaced."""
+_SETTLING = 3
+"""Doubt timeouts within which hosts that cannot reach the coordinator find its claim in etcd, and doubt it."""
+
+
+class SelfCheck:
+    def __init__(self, deadline: float, membership: Membership) -> None:
+        self._deadline, self._membership, self._doubt_seconds = deadline, membership, doubt_seconds(deadline)
+        self._is_last_resort = False
+        """Whether the previous coordinator was outnumbered too. If each made way for the next, none would stay."""
+        self._on_trial_until = self._settling = _SETTLING * self._doubt_seconds
+        """Until then, a coordinator that most workers have not reached assumes that it won while it was cut off."""
+        self._confirmations, self._confirmed_at = 0, math.inf
+        self._unconfirmed_at = self._blind_at = -math.inf
+        """When etcd last failed to confirm the leadership, and when half of the workers were missing as well."""
+        self._outnumbered_since, self._gathering = math.inf, True
+        self._hosts: dict[str, tuple[float, float]] = {}
+        """By host: since when it has been heard without a break, and when it was last heard."""
+        self._pause_seconds = max(_PAUSE * deadline, _MIN_PAUSE_SECONDS)
+        self._paused_at = self._starved_at = -math.inf
+
+    def inherit(self, roster: Roster) -> None:
+        self._is_last_resort = roster.outnumbered and roster.age < _FRESH_ROSTER * self._deadline
+        was_away = roster.age > self._settling  # For longer than an election takes.
+        self._on_trial_until = max(self._settling, SILENCE * self._deadline * was_away)
+
+    def hear_lease(self, confirmations: int, confirmed: bool) -> None:
+        """`Lease` describes the arguments."""
+        if confirmations != self._confirmations or not confirmed:
+            self._confirmations, self._confirmed_at = confirmations, self._membership.now if confirmed else -math.inf
+
+    def hear_host(self, host: str) -> None:
+        now = self._membership.now
+        since, last = self._hosts.get(host, (-math.inf, 0.0))
+        self._hosts[host] = since if now - last < _IN_TOUCH * self._deadline else now, now
+
+    def review(self, last_return: float) -> None:
+        """Call this before evicting. `last_return` is when a worker of the previous coordinator last arrived."""
+        now, (present, missing) = self._membership.now, self._membership.head_count()
+        self._gathering = now - last_return < self._doubt_seconds / 2
+        self._outnumbered_since = min(self._outnumbered_since, now) if missing > present else math.inf
+        if now - self._confirmed_at > _IN_TOUCH * self._deadline:
+            self._unconfirmed_at = now
+            self._blind_at = now if missing >= max(present, 1) else self._blind_at
+
+    def may_report(self, worker: str, reason: Reason) -> bool:
+        """Whether an eviction is known to be the worker's fault, and not that of the coordinator's own network."""
+        now, settling = self._membership.now, self._settling
+        since, last = self._hosts.get(host_of(worker), (now, -math.inf))
+        if reason not in SILENCES or (now - since > settling and now - last < _IN_TOUCH * self._deadline):
+            return True
+        if reason is Reason.NEVER_REPORTED and now - self._unconfirmed_at < DISCOVERY_SECONDS:
+            return False  # A host needs etcd to find a new coordinator.
+        # It is usual for most of a large run to be still on the way.
+        is_explained = self._is_last_resort or (self._gathering and self._membership.is_large_run)
+        if now < self._on_trial_until and self._outnumbered_since <= now and not is_explained:
+            return False
+        return now - self._blind_at > settling
+
+    def is_outnumbered(self) -> bool:
+        """Whether most workers have been missing for long enough to rule out that they are just slow to arrive."""
+        return self._membership.now - self._outnumbered_since > self._doubt_seconds / 2
+
+    def should_yield(self, hurried: bool) -> bool:
+        """Whether a host that cannot reach this coordinator is probably on the larger side, and may replace it."""
+        membership, stays = self._membership, self._gathering or self._is_last_resort
+        if hurried and 2 * len(membership.silences().keys() & membership.live.keys()) > len(membership.live):
+            return True
+        return membership.losing_touch() or (self.is_outnumbered() and not stays)
+
+    def was_paused(self, seconds: float) -> None:
+        """Notes that the process has just not run for so long. Its clock skips most of that, which delays evictions."""
+        if seconds > self._pause_seconds:
+            now = self._membership.now
+            self._starved_at = now if now - self._paused_at < _STARVED * self._deadline else self._starved_at
+            self._paused_at = now
+
+    def is_starved(self, report: Report) -> bool:
+        """Whether to step down. If the workers were paused too, or etcd is away, a successor would do no better."""
+        now = self._membership.now
+        if now - self._starved_at > _JUST_NOW * self._deadline or report.coordinator_silence < self._pause_seconds:
+            return False
+        return now - self._confirmed_at < _IN_TOUCH * self._deadline

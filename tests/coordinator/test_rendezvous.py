@@ -1,0 +1,47 @@
+"""How long a new coordinator waits for the workers of the last."""
+
+import pytest
+
+from tests.simulation.test_findings import CoordinatorHarness, _checkpoint, _state
+from unbroken import events
+from unbroken.agent.election_backoff import backoff
+from unbroken.comm import messages as m
+from unbroken.plan.layout import Chunk, Layout
+
+_EARLIER = m.first_generation(1, 0)
+
+
+@pytest.mark.parametrize(
+    ("replicas", "has_state"), [(1, True), (1, False), (150, True)], ids=["a small run", "a restore", "a large run"]
+)
+def test_a_successor_gives_time_to_a_worker_that_its_predecessor_still_awaited(replicas: int, has_state: bool) -> None:
+    groups = tuple(tuple(f"s{stage}r{replica}-0-0" for replica in range(replicas)) for stage in range(2))
+    layout = Layout((Chunk(0, 1, 0, 1), Chunk(1, 2, 1, 1)), groups, ((4, *(0,) * (replicas - 1)),) * 2, "1f1b")
+    harness, inventory = CoordinatorHarness(), m.Inventory(None, None, m.RecentHistory(), layout)
+    harness.machine.hear_host("host", m.Roster(_EARLIER, frozenset(layout.workers), {"late-0-0": 0}, time=2))
+    for stage, group in enumerate(groups):
+        for worker in group:
+            harness.say(worker, inventory, _state(3, str(stage)) if has_state else m.StateHashes())
+    for tick in range(43):
+        harness.machine.tick(tick / 20, 0)
+        for worker in layout.workers if tick % 10 == 0 else ():
+            harness.say(
+                worker,
+                inventory if harness.machine.round.is_quiesce else None,
+                harness.machine.membership.live[worker].state_hashes,
+            )
+        assert tick >= 40 or not harness.machine.membership.evictions.announced
+    assert harness.machine.membership.evictions.announced == {"late-0-0"}
+
+
+def test_a_successor_that_finds_the_run_finished_does_not_report_the_workers_that_were_dismissed() -> None:
+    harness = CoordinatorHarness()
+    harness.machine.hear_host("host", m.Roster(_EARLIER, frozenset("ab")))
+    harness.machine.found(_checkpoint(9))
+    harness.effects += harness.machine.effects()
+    assert harness.events() == [events.Finished]
+
+
+def test_a_large_run_elects_within_the_deadline_although_all_its_first_candidates_are_gone() -> None:
+    delays = sorted(backoff(1000, host / 1000, True, 5).candidacy_delay for host in range(1000))
+    assert delays[10] < 5

@@ -1,0 +1,175 @@
+"""Evictions around a failover: each comes once, within the deadline, and only for a worker that a fault has struck."""
+
+import pytest
+
+from tests.simulation.arithmetic import Shape
+from tests.simulation.failovers import FAILURES, STALLS, Failover
+from tests.simulation.run import simulate
+from tests.simulation.scenario import FAILOVERS
+from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.world import DEADLINE
+from unbroken import events
+from unbroken.comm import messages as m
+from unbroken.plan.layout import LayoutConfig
+
+_jittered = pytest.mark.parametrize("seed", JITTERS)
+
+
+def _training(seed: int, hosts: tuple[int, ...], steps: int = 200, stages: int = 1, relayed: bool = False) -> Script:
+    script = Script(scenario(hosts, Shape(4, False, 6), LayoutConfig(stages, stages), steps=steps), seed, relayed)
+    script.until_event(events.Saved)
+    return script
+
+
+def test_every_pair_of_faults_keeps_the_promise() -> None:
+    results = [simulate(seed) for seed in FAILOVERS[:100]]
+    assert [str(result) for result in results if result.check] == []
+    required = (*(f"stall: {stall}" for stall in STALLS), *(f"failure: {failure}" for failure in FAILURES))
+    assert [path for path in required if not any(path in result.paths for result in results)] == []
+
+
+@pytest.mark.parametrize(
+    ("target", "bug", "check"),
+    [
+        ("coordinator.rendezvous.SILENCE", 1.0, "deadline"),
+        ("coordinator.rendezvous.SILENCE", 0.2, "healthy"),
+        ("coordinator.rendezvous.Rendezvous.inherit", lambda *_: False, "deadline"),
+        ("agent.roster_copy.RosterCopy.doubt_seconds", lambda _, usual, now: usual, "deadline"),
+        ("coordinator.self_check.SelfCheck.may_report", lambda *_: True, "healthy"),
+        ("coordinator.self_check.SelfCheck.is_starved", lambda *_: False, "deadline"),
+    ],
+    ids=["late", "early", "no roster", "no hurry", "no self-doubt", "stays although starved"],
+)
+def test_a_late_or_false_eviction_is_caught(
+    target: str, bug: object, check: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(f"unbroken.{target}", bug)
+    assert check in (simulate(seed).check for seed in FAILOVERS[:300])
+
+
+@pytest.mark.parametrize("relayed", [False, True], ids=["stand-in", "real client"])
+@pytest.mark.parametrize("stages", [1, 4], ids=["with replicas", "sole holder"])
+@pytest.mark.parametrize("failure", ["kill", "freeze"])
+@pytest.mark.parametrize("delay", [0.6, 0.74, 0.79])
+def test_a_coordinator_that_fails_late_in_a_silence_costs_no_time(
+    delay: float, failure: str, stages: int, relayed: bool
+) -> None:
+    script = _training(0, (0, 1, 1, 1, 1), stages=stages, relayed=relayed)
+    script.declare("freeze_worker", f"{failure}_coordinator")
+    failover = Failover(script.run, "freeze", failure, delay * DEADLINE)
+    script.until(lambda: failover.is_over)
+
+
+@_jittered
+@pytest.mark.parametrize("etcd_away", [0, 0.5])
+@pytest.mark.parametrize("cut_for", [0, 0.85, 3])
+def test_a_winner_that_is_cut_off_reports_nobody_and_makes_way(cut_for: float, etcd_away: float, seed: int) -> None:
+    script = _training(seed, (1, 1, 1))
+    script.declare("partition", "kill_coordinator", "etcd_away")
+    script.cut(["h2"], ["h0", "h1"])
+    script.wait(cut_for * DEADLINE)
+    script.leader.kill()
+    script.world.after(etcd_away * DEADLINE, None, script.cut(["h0", "h1"], ["etcd"]))
+    script.elect(script.run.hosts[2])
+    start = script.world.now
+    script.until(lambda: script.leader.host != "h2" and script.leader.machine.commit.laid_out)
+    assert script.world.now - start < (etcd_away + 0.7) * DEADLINE
+    script.wait(2 * DEADLINE)
+    assert [event.worker for event in script.events(events.Evicted)] == ["h2-0-0"]
+
+
+@_jittered
+def test_hosts_that_are_all_outnumbered_do_not_make_way_for_each_other_for_ever(seed: int) -> None:
+    script = _training(seed, (1, 1, 1, 1, 1))
+    script.declare("partition", "kill_host")
+    script.cut(["h0"], ["h1"])
+    for host in script.run.hosts[2:]:
+        host.kill(quietly=True)
+    script.until(lambda: script.evicted() >= {"h2-0-0", "h3-0-0", "h4-0-0"}, within=1.2 * DEADLINE)
+    script.until_event(events.Stepped)
+
+
+@_jittered
+@pytest.mark.parametrize(("whole_host", "etcd"), [(True, True), (False, True), (False, False)])
+def test_most_workers_are_evicted_in_time_if_etcd_or_their_hosts_still_answer(
+    whole_host: bool, etcd: bool, seed: int
+) -> None:
+    script = _training(seed, (1, 1, 1))
+    script.declare("freeze_host", "etcd_away")
+    script.cut([] if etcd else ["etcd"], ["h0"])
+    for host in script.run.hosts[1:]:
+        for process in (*host.workers, *[host] * whole_host):
+            process.freeze()
+    script.until(lambda: len(script.evicted()) == 2, within=DEADLINE)
+
+
+@_jittered
+def test_evictions_that_were_withheld_while_etcd_was_away_are_reported_when_it_is_back(seed: int) -> None:
+    script = _training(seed, (1, 1, 1))
+    script.declare("kill_host", "etcd_away")
+    heal = script.cut(["etcd"], ["h0"])
+    for host in script.run.hosts[1:]:
+        host.kill(quietly=True)
+    script.wait(3 * DEADLINE)
+    assert not script.evicted() and len(script.events(events.LaidOut)[-1].workers) == 1
+    heal()
+    script.until(lambda: len(script.evicted()) == 2, within=0.6 * DEADLINE)
+
+
+@_jittered
+def test_workers_that_die_with_the_coordinator_are_reported_although_no_worker_knows_of_them(seed: int) -> None:
+    script = _training(seed, (2,), stages=2)
+    script.declare("kill_worker", "kill_coordinator")
+    script.leader.kill()
+    for worker in script.run.hosts[0].workers:
+        worker.kill()
+    script.until(lambda: script.evicted() == {"h0-0-0", "h0-1-0"}, within=DEADLINE)
+
+
+@_jittered
+def test_no_healthy_worker_is_evicted_if_etcd_goes_away_just_after_an_election(seed: int) -> None:
+    script = _training(seed, (1, 1, 1), steps=12)
+    script.declare("etcd_away", "freeze_coordinator")
+    script.leader.freeze()
+    script.elect(script.run.hosts[1])
+    script.world.after(0.6 * DEADLINE, None, script.cut(["etcd"], ["h0", "h1", "h2"]))
+    script.finish()
+    assert not script.evicted()
+
+
+@_jittered
+def test_a_dead_worker_is_reported_once_although_the_coordinator_dies_next(seed: int) -> None:
+    script = _training(seed, (0, 1, 1, 1), steps=12)
+    script.declare("kill_worker", "kill_coordinator")
+    script.run.workers["h3-0-0"].kill()
+    script.until(script.evicted)
+    script.leader.kill()
+    script.finish()
+    evicted = [event.worker for event in script.events(events.Evicted)]
+    assert evicted == ["h3-0-0"]
+
+
+@_jittered
+def test_a_worker_that_two_unfinished_layouts_left_out_is_reported_when_it_dies(seed: int) -> None:
+    """The last `layout` event lists it. The second coordinator takes the first's unfinished layout for the last."""
+    script = _training(seed, (0, 1, 1, 1), steps=12)
+    script.declare("lose_mount", "kill_worker", "kill_coordinator", "hiccup")
+    left_out, laid_out = script.run.workers["h3-0-0"], len(script.events(events.LaidOut))
+
+    def die_once_the_assign_has_arrived() -> None:
+        script.cut(script.run.workers, [script.leader.name], both_ways=False)
+        seq = script.commands(m.Assign)[-1].seq
+        script.until(lambda: all(worker.protocol.seq == seq for worker in script.dp_groups()[0]))
+        script.leader.kill()
+
+    script.run.errors.bad_host = "h3"
+    script.until_command(m.Assign)
+    script.run.errors.bad_host = ""
+    die_once_the_assign_has_arrived()
+    script.until_command(m.Assign)
+    assert left_out.name not in script.commands(m.Assign)[-1].layout.workers
+    die_once_the_assign_has_arrived()
+    left_out.kill()
+    assert len(script.events(events.LaidOut)) == laid_out
+    script.finish()
+    assert left_out.name in script.evicted()
