@@ -902,4 +902,5 @@ The case `opaque` now covers it. Both pass.
 | `test_few_hosts_of_a_large_run_stand_for_election_and_the_rest_ask_etcd_in_turns` | It required that only 8 hosts stand within a deadline, which contradicted an expected failure. It now requires 8, 32 and 128 in three waves. |
 | The simulation's `unreported` check | **Eased:** its clock stops while a coordinator withholds the event and cannot reach etcd. Such a coordinator may be the one that is cut off. |
 | The planted bug "a paused coordinator blames its workers" | It now also removes the coordinator's check on itself, which hides it. |
+| `test_a_frozen_worker_is_evicted_although_the_coordinator_that_suspected_it_dies` | Stricter: it counts from the worker's freeze, and no longer from the coordinator's death. |
 | The simulation's `healthy` check | Stricter: a failover while etcd is away no longer excuses an eviction. |

@@ -184,9 +184,10 @@ def test_a_frozen_worker_is_evicted_although_the_coordinator_that_suspected_it_d
         run = trial.run(4)
         layout = settled(run, 4)
         os.kill(victim := min(pids(layout)), signal.SIGSTOP)
+        frozen = time.time()
         settled(run, 3, without=[victim])
         os.kill(boss(layout), signal.SIGKILL)
-        evicted_in_time(run, victim, time.time())
+        evicted_in_time(run, victim, frozen)
         assert evictions(run).keys() == {victim}
         os.kill(victim, signal.SIGCONT)
         trial.finish(run)

@@ -57,6 +57,22 @@ def test_a_frozen_worker_is_evicted_although_the_coordinator_died_while_etcd_is_
     expect(happens(script, script.evicted, within=2 * DEADLINE), "nobody was evicted in two deadlines")
 
 
+@pytest.mark.parametrize(("fault", "delay"), [("cut_pair", 0.6), ("hang", 0.9)])
+def test_a_worker_that_still_reports_is_evicted_in_time_although_the_coordinator_freezes(
+    fault: str, delay: float, seed: int
+) -> None:
+    script = training(seed, (0, 1, 1, 1))
+    script.declare(fault, "freeze_coordinator")
+    if fault == "hang":
+        script.run.workers["h3-0-0"].hang = 10 * DEADLINE
+        script.until(lambda: script.run.workers["h3-0-0"].hung_since)
+    else:
+        script.cut(["h2"], ["h3"])
+    script.wait(delay * DEADLINE)
+    script.leader.freeze()
+    expect(happens(script, script.evicted, within=(1 - delay) * DEADLINE), "nobody was evicted within the deadline")
+
+
 def test_an_eviction_is_in_time_with_relays_although_the_coordinator_freezes_just_before_it(seed: int) -> None:
     script = with_relays(seed)
     script.declare("freeze_worker", "freeze_coordinator")
