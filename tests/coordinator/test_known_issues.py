@@ -25,5 +25,3 @@ def test_a_large_run_evicts_no_worker_that_its_peers_hear_while_its_first_packet
     if len(membership.vouched_for()) != 2:
         pytest.fail("The two late workers were to be heard by their peers.")
     assert not machine.rendezvous.overdue()
-
-
