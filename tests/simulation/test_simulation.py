@@ -244,7 +244,7 @@ def test_a_seed_gives_one_transcript_whatever_the_order_of_sets() -> None:
 
 _TRIED_FIRST = {
     "uploads to an aborted checkpoint are not awaited": 1207,
-    "new quotas ignore the memory for repairs": 6731,
+    "new quotas ignore the memory for repairs": 10529,
     "keepers of two generations mixed": 238,
     "a quiesce cuts an offload short": 3851,
     "an offload ignores the peer's memory": 3647,
