@@ -105,9 +105,6 @@ def test_the_coordinator_may_die_while_full_workers_trade_layers(directory: Path
         os.kill(layout["workers"][0]["pid"], signal.SIGTERM)
         eventually(gate.with_suffix(".waiting").exists, "layers to change hands")
         os.kill(layout["coordinator"]["pid"], signal.SIGKILL)
-        terms = directory / "history"
-        eventually(lambda: len({file.name.partition("-")[0] for file in terms.iterdir()}) > 1, "a successor")
-        gate.unlink()
         workers = trains_on(run, 3)["workers"]
         assert not run.all("restored") and max(map(peak, workers)) <= memory
 

@@ -1,8 +1,9 @@
 """Models that fill their workers, each with another kind of memory.
 
-While the file `gate` exists, a worker that builds a wide layer says so in a file beside it, and waits.
+While the file `gate` exists, a worker that builds a wide layer says so in a file beside it, and waits for a quiesce.
 """
 
+import gc
 import time
 from functools import partial
 from pathlib import Path
@@ -12,6 +13,7 @@ from torch import Tensor, nn
 from torch.utils.data import TensorDataset
 
 from unbroken import Job
+from unbroken.comm.transport import Transport
 
 WIDTH = 1536
 
@@ -36,13 +38,21 @@ class Spread(nn.Module):
         return self.factor * (inputs if inputs.shape[1] > WIDTH else inputs[:, :1].repeat(1, 1 << 22))
 
 
+def wait_for_a_quiesce(gate: Path) -> None:
+    transport = next(one for one in gc.get_objects() if type(one) is Transport)
+    generation = transport.generation
+    gate.with_suffix(".waiting").touch()
+    while transport.generation == generation and gate.exists():
+        time.sleep(0.01)
+    gate.unlink(missing_ok=True)
+
+
 def job(kind: str, size: int, steps: int = 10**6, fused: bool = False, gate: str = "/nonexistent") -> Job:
     """`size` is a table's MiB, or else the number of layers."""
 
     def wide() -> nn.Module:
-        while Path(gate).exists():
-            Path(f"{gate}.waiting").touch()
-            time.sleep(0.01)
+        if Path(gate).exists() and Path("/proc/self/comm").read_text() == "ub-worker\n":
+            wait_for_a_quiesce(Path(gate))
         layer = nn.Linear(WIDTH, WIDTH)
         layer.weight.requires_grad_(kind == "wide")
         return layer
