@@ -7,7 +7,7 @@ layout, or by restoring a checkpoint (restore.py).
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence, Set
-from functools import cache, partial
+from functools import cache, cached_property, partial
 from itertools import islice
 from typing import NamedTuple
 
@@ -124,16 +124,20 @@ class Recovery:
             needed.update({name for worker in unresponsive for name in live[worker].state_hashes.digests})
         return holders >= needed and bool(self._balancer.usable(members - unresponsive))
 
+    @cached_property
+    def _costs(self) -> Costs:
+        return Costs(self._profile)
+
     def _perhaps_freed(self, command: m.Assign, workers: Set[str]) -> Counter[str]:
         """The copies that these workers may have handed over and freed. They report that only once they have loaded."""
         sent: dict[str, set[str]] = defaultdict(set)
         for transfer in command.transfers:
             if transfer.sender in workers:
                 sent[transfer.sender].add(transfer.layer_state)
-        costs, layout, freed = Costs(self._profile), command.layout, Counter[str]()
+        layout, freed = command.layout, Counter[str]()
         for worker, names in sent.items():
             report = self._membership.live[worker]
-            if costs.must_free(layout, worker, names, report.peer.memory):
+            if self._costs.must_free(layout, worker, names, report.peer.memory):
                 needed = self._profile.layer_states(layout.layers_of(layout.stage_of(worker)))
                 freed.update(names.intersection(report.state_hashes.digests).difference(needed))
         return freed

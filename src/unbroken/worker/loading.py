@@ -54,7 +54,7 @@ class LayoutLoader:
 
     def __init__(self, command: m.Assign, replica: Replica, transport: Transport, memory: int) -> None:
         self._command, self._replica, self._transport = command, replica, transport
-        self._costs, self._memory = Costs(replica.profile), memory
+        self._memory = memory
         self._transfer = StateTransfer(replica, transport, command.seq.generation)
         self._agreed = m.StateHashes(command.step, command.digests)
         layout, me = command.layout, transport.me
@@ -68,7 +68,7 @@ class LayoutLoader:
         self.peers = {*(t.sender for t in self._incoming.values()), *(t.receiver for t in self._outgoing)}
         snapshots = [transfer for transfer in self._outgoing if not transfer.updates]
         self._hand_over = HandOver(replica, transport, command.seq.generation, snapshots)
-        self._is_tight = self._costs.must_free(layout, me, {t.layer_state for t in snapshots}, memory)
+        self._is_tight = bool(snapshots) and self._costs.must_free(layout, me, self._hand_over.owed, memory)
         """Whether this worker has no room to keep the layer states that it has handed over."""
 
     def run(self, reader: CheckpointReader, writer: Writer, trace: Trace) -> None:
@@ -171,6 +171,10 @@ class LayoutLoader:
             return True
         to_receive = [other for other in self._needed if other not in self._replica.state_hashes.digests]
         return self._is_in_a_ring and size(to_give) <= size(to_receive)
+
+    @cached_property
+    def _costs(self) -> Costs:
+        return Costs(self._replica.profile)
 
     @cached_property
     def _is_in_a_ring(self) -> bool:
