@@ -861,7 +861,7 @@ With one generator, a script in `test_known_issues.py` missed its own preconditi
 | change | verdict |
 |---|---|
 | `halt_during_a_move_loses_the_state` had `--memory 790MiB`, where its first form had 710 | As strict, by a reader who did not write it. A worker's footprint rose by 78 MiB when [optimizers were no longer patched](device-layer.md), since the fork server now imports PyTorch's compiler. Three workers need 763 MiB instead of 685, so 710 lets no layer move at all. The room above the plan was 25 MiB and is 27, so old and new layers still do not fit together, and the script showed the bug. Avoiding the import again would take the patch back, and hooks for the two settings of the compiler that are now made at the start. Its successor takes its limit from `plan`, with the same room. |
-| The trap "giving-in-a-quiesce" is on `HandOver._send_pieces` | To be checked. `LayoutLoader._send` is gone. It still fires in a sender of a new layout, before its first piece. |
+| The trap "giving" is on `snapshots.cut`, and "giving-in-a-quiesce" on `HandOver._send_pieces` | To be checked. The first still fires once for each snapshot, to a learner or in a new layout. `LayoutLoader._send` is gone. The second still fires in a sender of a new layout, before its first piece. |
 | `send_snapshot` has lost its argument `copy`, and the simulation's stand-ins have three more methods | To be checked. No assertion changed. |
 | The six scripts of large state are now `test_full_workers.py`, `test_hand_over.py` and `test_large_shards.py` | To be checked. The tensor of 2 GiB with `--deadline 1` would fail on a busy machine, so one test measures how long another thread is kept from running, and another saves and restores 256 MiB in a real run. |
 

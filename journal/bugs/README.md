@@ -201,6 +201,7 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [After --from-save, the metrics named a checkpoint that was set aside, and ignored the new ones](metrics-name-a-checkpoint-that-was-set-aside.md) | fixed |
 | [After a clean stop, status could say that the run was killed](clean-stop-reported-as-killed.md) | fixed |
 | [After a coordinator's crash, a worker was evicted for under a second of silence](healthy-worker-evicted-after-a-crash.md) | fixed |
+| [An error that every host had counted towards the eviction of one of them](shared-error-counts-against-one-host.md) | fixed |
 | [An object in a batch that notes its process was taken for other data](process-id-in-a-batch.md) | fixed |
 | [Errors and crashes in the job's code can go uncounted](failures-of-the-job-go-uncounted.md) | fixed |
 | [If only slow workers held a layer whose time was too long, the layout could change for ever](slow-workers-hide-a-wrong-layer-time.md) | fixed |

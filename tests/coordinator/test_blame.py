@@ -55,6 +55,14 @@ def test_only_errors_that_come_often_evict_and_the_backoff_grows(gap: int, backo
     assert seen == backoffs
 
 
+def test_an_error_that_every_host_had_counts_against_none() -> None:
+    record = Record("a-0-0", "b-0-0")
+    for step, workers in ((1, ["a-0-0"]), (2, ["a-0-0", "b-0-0"]), (3, ["a-0-0"])):
+        for worker in workers:
+            record.fails_job(worker, "raised", step, step)
+        assert record.blame.completed(step, {"b-0-0"}) == []
+
+
 @pytest.mark.parametrize("call", ["a layer", "the builder"])
 def test_a_bad_host_does_not_fail_the_job_although_the_other_has_two_transient_errors(call: str) -> None:
     record, transient = Record("bad-0-0", "good-0-0"), [call, call]

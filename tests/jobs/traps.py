@@ -97,7 +97,7 @@ PHASES = {
     "saving": Point("unbroken.checkpoint.writer", "write_shard", after=True),
     "quiescing": Point("unbroken.worker.trainer:Trainer", "_leave_stage"),
     "loading": Point("unbroken.worker.trainer:Trainer", "_load"),
-    "giving": Point("unbroken.worker.catch_up:StateTransfer", "send_snapshot"),
+    "giving": Point("unbroken.worker.snapshots", "cut"),
     "giving-in-a-quiesce": Point("unbroken.worker.hand_over:HandOver", "_send_pieces", lambda own: own.owed),
     "joining": Point("unbroken.numerics.layer_state:LayerState", "load", after=True),
     "building": Point("unbroken.numerics.model:Model", "build"),
