@@ -6,7 +6,7 @@ Severity: broken promise. Status: fixed.
 
 **Cause.** Every exception counted towards the three that bar a host.
 
-**Fix.** An exception does not count if a worker that has completed the step had it too, in the same call and attempt.
+**Fix.** An exception does not count if a worker that has completed the step had it too, in the same call and step.
 
 **Test.** `tests/coordinator/test_blame.py::test_an_error_that_every_host_had_counts_against_none`
 

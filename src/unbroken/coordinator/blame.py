@@ -153,9 +153,9 @@ class Blame:
         """The `placed` workers have voted on `step`. Returns the new bars, widest first, each with its last fault."""
         closed = self._close(lambda fault: fault.step <= step and fault.kind != "unwritten")
         self._forget(step)
-        # An exception that these workers had too, in the same call and attempt, says nothing about another host.
-        shared = {(f.call, f.generation) for f in self.faults if f.kind == "raised" and f.worker in placed}
-        own = [f for f in self.faults if f.kind != "raised" or (f.call, f.generation) not in shared]
+        # An exception that these workers had too, in the same call and step, says nothing about another host.
+        shared = {(f.call, f.step) for f in self.faults if f.kind == "raised" and f.worker in placed}
+        own = [f for f in self.faults if f.kind != "raised" or (f.call, f.step) not in shared]
         recent, bars = by_scope(own), []
         for scope, faults in sorted(by_scope(closed).items()):
             # The gravest kind decides, since a bar for wrong results must not give way to one for an exception.
