@@ -827,8 +827,8 @@ of prose, so it may have only lines of up to 40 words, as that reader proposed.
 ## The scripts of the stops that were fixed
 
 An independent reader compared the 13 scripts that eed7056 removed with the tests that replaced them. Eight are covered. The two for `--stop-timeout` allowed
-30% and 40% more, and `test_the_whole_stop_has_one_stop_timeout` allowed 100%. It now allows 30%. **Still weaker:** a stop in a long step and the status after a
-clean stop are tested only on the coordinator's rules, the stalled reader without a whole host, and no stop is tested with a write that hangs.
+30% and 40% more, and `test_the_whole_stop_has_one_stop_timeout` allowed 100%. It now allows 30%. A stop in a long step, the status after a clean stop, a stalled reader
+and a write that hangs were at first tested more weakly than by their scripts. `tests/agent/test_stopping.py` now plays each with a whole host, within the scripts' limits.
 
 ## Two-way pipelines
 
@@ -904,3 +904,11 @@ The case `opaque` now covers it. Both pass.
 | The planted bug "a paused coordinator blames its workers" | It now also removes the coordinator's check on itself, which hides it. |
 | `test_a_frozen_worker_is_evicted_although_the_coordinator_that_suspected_it_dies` | Stricter: it counts from the worker's freeze, and no longer from the coordinator's death. |
 | The simulation's `healthy` check | Stricter: a failover while etcd is away no longer excuses an eviction. |
+
+## Loops and missed failures
+
+The script for failed loads made a folder in `job()`. A host now loads the job twice before it starts a worker, so that is refused at once, and no worker was
+reached. `test_a_job_that_passes_the_preflight_and_then_fails_to_load_ends_the_run` makes the folder only in workers, and also requires the job's error in the message.
+The script for a host that misses a failure cut it off with a firewall. Its test freezes the host until the coordinator has forgotten it, which needs no root.
+The two stop tests that were expected to fail keep their cases and limits, and now also require the last step and the reference's bits.
+Two tests that build a `Supervisor` pass it one more mock.

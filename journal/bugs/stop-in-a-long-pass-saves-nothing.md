@@ -1,13 +1,13 @@
-# A stop saves nothing if one forward or backward pass outlasts --stop-timeout
+# A stop saved nothing if one forward or backward pass outlasted --stop-timeout
 
-Severity: lost work. Status: open.
+Severity: lost work. Status: fixed.
 
 **How it showed.** A layer's call took an hour, within `--call-timeout`, when SIGTERM came. The host warned and exited after `--stop-timeout`, with no checkpoint.
 
-**Cause.** A worker abandons a step only between passes, and the same thread copies its state for a checkpoint.
+**Cause.** A worker abandons a step only between passes, and the same thread copied its state for a checkpoint.
 
-**Fix.** None. Native code cannot be interrupted, and a copy taken beside a running layer could catch a buffer half changed. The steps since the last checkpoint are computed again, with the same bits. Set `--stop-timeout` above the longest pass plus the time for a checkpoint.
+**Fix.** A pass changes no state, so after a fifth of `--stop-timeout` another thread answers the quiesce and copies the state (`worker/stand_in.py`). The pass is not interrupted. The coordinator saves without a layout, and as always commits only shards that have the agreed hashes, so a half-changed buffer cannot get in.
 
-**Test.** `tests/agent/test_stopping.py::test_a_stop_checkpoints_although_one_pass_outlasts_the_stop_timeout`, which is expected to fail.
+**Test.** `tests/agent/test_stopping.py::test_a_stop_checkpoints_although_the_step_outlasts_the_stop_timeout`, and `tests/agent/test_stopping.py::test_a_host_that_leaves_saves_although_another_hosts_pass_lasts_and_that_one_goes_on`.
 
-**Cost.** None.
+**Cost.** One idle thread in each worker. An optimizer's update that outlasts the timeout still prevents the save, since that worker holds no whole state meanwhile.

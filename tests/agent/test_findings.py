@@ -127,7 +127,7 @@ def exiting(host: Host, record: Callable[[Finding, int], Failed], tick: Callable
     candidacy = Mock(settings=Mock(deadline=0.01, stop_timeout=0.0))
     marker = Marker(record, host.warnings.append, Mock())
     workers, client = Mock(children=[]), Mock(candidates=[], connections=Mock(in_use=False))
-    supervisor = Supervisor(candidacy, workers, host.checkers, client, Mock(), signals, None, Mock(), marker)
+    supervisor = Supervisor(candidacy, workers, host.checkers, client, Mock(), signals, None, Mock(), marker, Mock())
     supervisor._tick, supervisor._step = tick, 500
     supervisor._handle_event(Failed(0.0, "Then resume with --from-save 400.", 1, (401, 501)))
     return supervisor

@@ -1,5 +1,6 @@
 """A host that is told to stop hands its work over, and a run that is told to stop writes a checkpoint first."""
 
+import fcntl
 import json
 import os
 import signal
@@ -14,9 +15,11 @@ import psutil
 import pytest
 
 from tests.support.checkpoint_runs import JOB, UNHURRIED, assert_exact, last, run, start, step_on
+from tests.support.fault_trial import Trial, pids, settled
 from tests.support.harness import PATIENCE, Command, Event
 from tests.support.servers import EtcdCluster, eventually
 from unbroken.checkpoint.catalog import saved_steps
+from unbroken.checkpoint.records.run import read_status
 from unbroken.checkpoint.store import open_store
 from unbroken.observe.status import status
 
@@ -253,28 +256,127 @@ with display(as_json=True) as show:
         assert process.wait(PATIENCE) == status
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stop-with-no-coordinator-saves-nothing.md")
-def test_a_stop_checkpoints_although_the_coordinator_and_etcd_are_gone(tmp_path: Path) -> None:
-    with EtcdCluster(tmp_path / "etcd", size=1) as etcd:
-        flags = ("--etcd", etcd.endpoints, "--save-every", "1h", "--stop-timeout", 5)
-        with start(tmp_path / "run", *flags, command="join") as host:
-            coordinator = laid_out(host, 1)["coordinator"]["pid"]
-            etcd.kill(0)
-            os.kill(coordinator, signal.SIGKILL)
-            host.process.terminate()
-            host.wait(None)
-    assert saved_steps(open_store(str(tmp_path / "run")))
+def test_a_host_whose_reader_has_stalled_saves_and_exits(tmp_path: Path) -> None:
+    timeout, directory = 5, tmp_path / "run"
+    words = ("run", JOB, "--dir", directory, "--json", "--save-every", "1h", "--stop-timeout", timeout, "--deadline", 4)
+    reader, writer = os.pipe()
+    size = fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 4096)
+    host = subprocess.Popen([sys.executable, "-m", "unbroken", *map(str, words)], stdout=writer, start_new_session=True)
+    with host, open(reader), open(writer, "w"):
+        try:
+            eventually((directory / "status.json").exists, "a status")
+            # Each step's event has a hash of 32 bytes or more.
+            eventually(lambda: read_status(open_store(str(directory))).step > size / 32, "the pipe to be full")
+            processes = psutil.Process(host.pid).children(recursive=True)
+            host.terminate()
+            assert host.wait(timeout + 7) == TERMINATED
+        finally:
+            host.kill()
+    eventually(lambda: not any(map(is_running, processes)), "its etcd and its fork server to end")
+    assert saved_steps(open_store(str(directory)))[-1] > size / 32
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stop-in-a-long-pass-saves-nothing.md")
-def test_a_stop_checkpoints_although_one_pass_outlasts_the_stop_timeout(tmp_path: Path) -> None:
-    words = ("run", JOB, "--dir", tmp_path / "run", "--json", "--save-every", "1h", "--call-timeout", "1h")
-    trap = {"only": None, "spare": [], "name": "fired", "again": False, "action": "sleep", "argument": 3600}
-    with Command(*words, "--stop-timeout", 3, env={"TRAPS": str(tmp_path)}) as host:
-        step_on(host)
-        (tmp_path / "unarmed").write_text(json.dumps(trap))
-        (tmp_path / "unarmed").rename(tmp_path / "forward")
-        eventually(lambda: any(tmp_path.glob("fired *")), "the pass to begin")
+def is_running(process: psutil.Process) -> bool:
+    with suppress(psutil.Error):
+        return process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+HANGING_WRITE = """
+import os, sys, time
+
+def hang(event, arguments):
+    if event in ("os.link", "os.rename") and str(arguments[1]).endswith({name!r}):
+        open({proof!r}, "w").close()
+        time.sleep(3600)
+
+sys.addaudithook(hang)
+"""
+
+
+@pytest.mark.parametrize("name", ["manifest.json", ".safetensors"])
+def test_a_stop_ends_in_time_although_a_write_hangs(name: str, tmp_path: Path) -> None:
+    timeout = 10
+    (tmp_path / "sitecustomize.py").write_text(HANGING_WRITE.format(name=name, proof=str(tmp_path / "hangs")))
+    words = ("run", JOB, "--dir", tmp_path / "run", "--json", "--save-every", "1h", "--stop-timeout", timeout)
+    with Command(*words, "--workers", 2, "--max-stages", 1, env=UNHURRIED | {"PYTHONPATH": str(tmp_path)}) as host:
+        laid_out(host, 2)
         host.process.terminate()
-        host.wait(None)
-    assert saved_steps(open_store(str(tmp_path / "run")))
+        host.process.wait(timeout + 3)
+        host.wait(TERMINATED)
+    assert (tmp_path / "hangs").exists() and host.all("saved") == [] and "knows of no checkpoint" in warnings(host)
+
+
+def test_the_status_says_stopped_although_the_stop_has_ended_etcd_just_after_an_election(tmp_path: Path) -> None:
+    """The signal reaches the run's own etcd too, which comes back empty. That was a race, hence the twelve tries."""
+    for attempt in range(12):
+        with start(tmp_path / f"run-{attempt}", "--workers", 3, "--save-every", "1h") as host:
+            host.wait_for("step", lambda event, step=attempt % 4 + 1: event["step"] >= step)
+            terminate_every_process(host)
+            host.wait(TERMINATED)
+        assert status(str(tmp_path / f"run-{attempt}")).state == "stopped"
+
+
+@pytest.mark.parametrize("stopped", ["one of one", "both", "one of two", "long after"])
+def test_a_stop_checkpoints_although_the_coordinator_and_etcd_are_gone(stopped: str, tmp_path: Path) -> None:
+    size = 1 if stopped == "one of one" else 2
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as stack:
+        flags = ("--etcd", etcd.endpoints, "--save-every", "1h", "--stages", size, "--schedule", "1f1b")
+        flags += ("--stop-timeout", 5) if size == 1 else ()
+        hosts = [stack.enter_context(start(tmp_path / "run", *flags, command="join")) for _ in range(size)]
+        coordinator = [laid_out(host, size) for host in hosts][-1]["coordinator"]["pid"]
+        etcd.kill(0)
+        os.kill(coordinator, signal.SIGKILL)
+        if stopped == "long after":
+            hosts[0].wait_for("warning", lambda event: "cannot elect" in event["message"])
+        for host in hosts:
+            host.process.terminate()
+            if stopped == "one of two":
+                host.wait(TERMINATED)
+        for host in hosts:
+            host.wait(TERMINATED)
+    reached = max(last(host, "step") for host in hosts)
+    assert saved_steps(open_store(str(tmp_path / "run"))) == [reached] == [max(last(host, "saved") for host in hosts)]
+    assert_exact(tmp_path / "run", tmp_path, *hosts)
+
+
+def sleep_in(folder: Path, phase: str, seconds: float, again: bool) -> None:
+    trap = {"only": None, "spare": [], "name": "fired", "again": again, "action": "sleep", "argument": seconds}
+    (folder / "unarmed").write_text(json.dumps(trap))
+    (folder / "unarmed").rename(folder / phase)
+    eventually(lambda: any(folder.glob("fired *")), "the pass to begin")
+
+
+@pytest.mark.parametrize(
+    ("phase", "seconds", "workers", "timeout"),
+    [("forward", 3600, 1, 3), ("backward", 3600, 3, 10), ("forward", 1, 1, 10)],
+    ids=["a forward pass", "a backward pass among three workers", "a step of short passes"],
+)
+def test_a_stop_checkpoints_although_the_step_outlasts_the_stop_timeout(
+    phase: str, seconds: float, workers: int, timeout: float, tmp_path: Path
+) -> None:
+    words = ("run", JOB, "--dir", tmp_path / "run", "--json", "--save-every", "1h", "--call-timeout", "1h")
+    flags = ("--stop-timeout", timeout, "--workers", workers, "--stages", min(workers, 2))
+    with Command(*words, *flags, env={"TRAPS": str(tmp_path)}) as host:
+        laid_out(host, workers)
+        sleep_in(tmp_path, phase, seconds, again=seconds < timeout)
+        host.signal_all(signal.SIGINT)
+        host.process.wait(timeout + 3)
+        host.wait(128 + signal.SIGINT)
+    assert saved_steps(open_store(str(tmp_path / "run"))) == [last(host, "step")] and host.all("evicted") == []
+    assert_exact(tmp_path / "run", tmp_path, host)
+
+
+def test_a_host_that_leaves_saves_although_another_hosts_pass_lasts_and_that_one_goes_on(tmp_path: Path) -> None:
+    flags = ("--stages", 2, "--schedule", "1f1b", "--save-every", "1h", "--call-timeout", "1h", "--stop-timeout", 15)
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, Trial(tmp_path, *flags) as trial:
+        stays = trial.join(etcd.endpoints, 1)
+        stays.wait_for("paused")  # So it coordinates.
+        leaves = trial.join(etcd.endpoints, 1)
+        (own,) = (pid for pid in pids(settled(stays, 2)) if psutil.Process(pid).ppid() == stays.process.pid)
+        trial.arm("forward", "await a file", str(tmp_path / "go on"), only=own).fired()
+        leaves.process.terminate()
+        leaves.wait(TERMINATED)
+        assert stays.wait_for("saved")["step"] == last(stays, "step")
+        (tmp_path / "go on").touch()
+        trial.finish(stays, trial.join(etcd.endpoints, 1))

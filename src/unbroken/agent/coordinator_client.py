@@ -61,6 +61,9 @@ class CoordinatorClient:
         self.candidates: list[Child] = []
         """This host's live candidates. All but the last have been replaced, and will notice that when they wake."""
         self.may_stand = True
+        self.crashed: list[Child] = []
+        """The candidates that have crashed or been killed, until the supervisor takes them."""
+        self._winner: Child | None = None
         self._election, self._fork_client, self._warn = election, fork_client, warn
         self._candidacy = candidacy
         self._deadline = candidacy.settings.deadline
@@ -78,6 +81,7 @@ class CoordinatorClient:
         self._challenge_backoff = 0.0
         self._challenged = 0  # The generation of the last claim that this host has set out to replace.
         self._doubted_revision, self._doubted_since = 0, 0.0
+        self._etcd_is_away = False
         self._lost = threading.Event()
         self._lost.set()
         self._inbox = self._start_etcd_poller()
@@ -97,6 +101,11 @@ class CoordinatorClient:
         """Heartbeats must be answered well within the doubt timeout."""
         hurried = self._doubt_timeout < timings.doubt_seconds(self._deadline)
         return min(_HEARTBEAT * self._deadline, self._doubt_timeout / 3 if hurried else math.inf)
+
+    @property
+    def lacks_etcd(self) -> bool:
+        """Whether the coordinator is lost, and no other can be elected."""
+        return self._lost.is_set() and self._etcd_is_away
 
     @property
     def _doubt_timeout(self) -> float:
@@ -139,6 +148,32 @@ class CoordinatorClient:
     def mark_run_started(self) -> None:
         self._candidacy = msgspec.structs.replace(self._candidacy, started=None)
 
+    def abstain(self, turns: int) -> None:
+        """Leaves the coming elections to the other hosts, for longer with more `turns`."""
+        self._stand_at = self._now + 2 * turns * self._doubt_timeout
+
+    def follow_for_a_stop(self, claim: Claim) -> None:
+        """See stop_election.py. Any thread may call this."""
+
+        def follow() -> None:
+            if self.lacks_etcd and self._is_on_this_timeline(claim.generation):
+                self._record_term(claim)
+                self._connect(claim.address)
+
+        self._inbox.post(follow)
+
+    def stand_for_a_stop(self, predecessor: int) -> None:
+        """Likewise. The other hosts look for the winner only now, so their workers get a whole deadline."""
+
+        def stand() -> None:
+            if self.lacks_etcd and self.may_stand and all(child.frozen for child in self.candidates):
+                term = max(self._candidacy.term, m.term_of(predecessor))
+                candidacy = msgspec.structs.replace(self._candidacy, term=term, made=time.monotonic())
+                candidacy = msgspec.structs.replace(candidacy, stops_after=predecessor, relays=self.connections.relays)
+                self.candidates.append(self._fork_client.start(CandidateRole(candidacy)))
+
+        self._inbox.post(stand)
+
     def _take(self, address: str, message: m.EventBatch | m.Refusal) -> tuple[Event, ...]:
         """Returns a batch's unseen events. A batch that does not follow on from the last one is ignored."""
         if isinstance(message, m.Refusal):
@@ -157,6 +192,7 @@ class CoordinatorClient:
         self._roster.take(message, self._now)
         self._record_hosts(message.hosts)
         self._lost.clear()
+        self._etcd_is_away = False  # It is asked anew at the next loss.
         if message.after != self.seen and not message.catching_up:
             return ()
         same = message.after.generation == self.seen.generation
@@ -175,13 +211,15 @@ class CoordinatorClient:
                 if claim.address and self._follows_newer(claim):
                     child.kill()  # If this host switched to the older one, only etcd could lead it back.
                 elif claim.address:
-                    self.connections.own_coordinator = claim.address
+                    self.connections.own_coordinator, self._winner = claim.address, child
                     self._connect(claim.address)
                 elif claim.weak:
                     self._warn("This host cannot write to the store, so another host will run the coordinator.")
                     self._stand_at = self._now + 2 * self._doubt_timeout
-            if child.poll() is not None:
+            if (status := child.poll()) is not None:
                 self.candidates.remove(child)
+                if status and (child is self._winner or not child.gave_up):
+                    self.crashed.append(child)
 
     def _follows_newer(self, claim: Claim) -> bool:
         """Whether this host follows a newer coordinator than `claim`. Two candidates can both win if etcd is wiped."""
@@ -203,13 +241,13 @@ class CoordinatorClient:
                 continue
             try:
                 began, leadership = time.monotonic(), self._election.look()
-                latency = time.monotonic() - began
+                latency, self._etcd_is_away = time.monotonic() - began, False
                 inbox.post(partial(self._consider, leadership, self._is_dead(leadership)))
                 # A starting host does not yet know the run's size, so it polls less often if etcd is slow.
                 time.sleep(0 if self.connections.route else min(4 * latency, 1))
                 away_since, warned = None, False
             except EtcdAway as error:
-                away_since = away_since or time.monotonic()
+                away_since, self._etcd_is_away = away_since or time.monotonic(), True
                 if not warned and time.monotonic() - away_since > self._deadline:
                     warned = True
                     self._warn(f"This host has no coordinator, and cannot elect one. {error}")

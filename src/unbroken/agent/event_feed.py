@@ -12,14 +12,14 @@ from unbroken.checkpoint import timelines
 from unbroken.checkpoint.catalog import newest_checkpoint
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import read_backwards, read_steps
-from unbroken.checkpoint.records.run import read_status
+from unbroken.checkpoint.records.run import read_status, standing_failure
 from unbroken.checkpoint.store import Store
 from unbroken.checkpoint.store.timeouts import CancellableStore, ReadThreads
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.settings import Settings
 from unbroken.comm.system import REAL_SYSTEM
 from unbroken.errors import UnbrokenError
-from unbroken.events import Evaluated, Event, Finished, Restored, Saved, Stepped, Warned, is_overtaken
+from unbroken.events import Evaluated, Event, Failed, Finished, Restored, Saved, Stepped, Warned, is_overtaken
 
 T = TypeVar("T")
 
@@ -108,14 +108,18 @@ class EventFeed:
 
 
 class FinishWatcher:
-    """Sets `event` if the store shows that the run has finished.
+    """Sets `event` if the store shows that the run has finished, or has failed without this host.
 
     A `run` stops its etcd when it finishes, so a host that joined late, or was frozen, has no other way to find out.
     Likewise, it sets `went_back` if the store shows a later timeline than this host's.
     """
 
     def __init__(self, store: Store, settings: Settings, steps: int) -> None:
-        self.event: Finished | None = None
+        self.event: Finished | Failed | None = None
+        self.resumes: Failed | None = None
+        """The failure after which this host was started."""
+        self.paused = False
+        self.last_step: Stepped | None = None
         self.went_back = False
         self._store, self._settings, self._steps = store, settings, steps
 
@@ -130,17 +134,25 @@ class FinishWatcher:
         return None
 
     def watch(self, silence: Callable[[], float], timeline: int) -> None:
-        """Checks the store whenever the coordinator is silent. It uses a thread, since the store may hang."""
+        """Checks the store while the coordinator is silent or paused. It uses a thread, since the store may hang."""
 
         def check_while_silent() -> None:
             while self.event is None:
                 time.sleep(self._settings.deadline)
-                if silence() > _SILENT_DEADLINES * self._settings.deadline:
+                if silent := silence() > _SILENT_DEADLINES * self._settings.deadline:
                     with suppress(UnbrokenError):
                         self.went_back = timelines.current(self._store) > timeline
                         self._check_store()
+                if (silent or self.paused) and self.event is None:
+                    with suppress(UnbrokenError):
+                        self._check_for_failure()
 
         REAL_SYSTEM.start("finish-watcher", check_while_silent, is_vital=True)
+
+    def _check_for_failure(self) -> None:
+        status, step = standing_failure(self._store), self.last_step
+        if status and status.failure != self.resumes and not (step and status.is_overtaken_by(step.step, step.time)):
+            self.event = status.failure
 
     def _check_store(self) -> None:
         with suppress(UnbrokenError):

@@ -124,9 +124,11 @@ class DataNotReproducible(Refused):
 class Child:
     """A process that the agent has started, and a private socket to it."""
 
-    def __init__(self, pid: int, link: socket.socket) -> None:
-        self.pid = pid
+    def __init__(self, pid: int, link: socket.socket, last_words: int | None = None) -> None:
+        self.pid, self._last_words = pid, last_words
         self.status: int | None = None  # Once it has ended: its exit status, or minus the signal's number.
+        self.error: UnbrokenError | None = None  # The exception that ended it, if any.
+        self.gave_up = False  # Whether that was an `UnbrokenError`, and so not a crash.
         self.link = link
         link.setblocking(False)
 
@@ -177,7 +179,16 @@ class Child:
         if self.status is None and (ended := os.waitpid(self.pid, options))[0]:
             self.status = os.waitstatus_to_exitcode(ended[1])
             self.link.close()
+            self._read_last_words()
         return self.status
+
+    def _read_last_words(self) -> None:
+        if self._last_words is None:
+            return
+        with suppress(msgspec.DecodeError):
+            status, message = msgspec.msgpack.decode(read_whole(self._last_words), type=tuple[int, str])
+            self.error, self.gave_up = error_for(status, message), status != os.EX_SOFTWARE
+        os.close(self._last_words)
 
 
 class ForkClient:
@@ -204,11 +215,12 @@ class ForkClient:
             self._has_started_workers = True
             self._kill_orphans(programs_too=False)
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        last_words = os.memfd_create("unbroken-error")
         with theirs, open(os.memfd_create("unbroken-role"), "wb", buffering=0) as request:
             request.write(msgspec.msgpack.encode(role))
             for _ in range(2):
-                if pid := self._request_fork([request.fileno(), theirs.fileno(), *descriptors]):
-                    self._children = [*(c for c in self._children if c.status is None), Child(pid, ours)]
+                if pid := self._request_fork([request.fileno(), last_words, theirs.fileno(), *descriptors]):
+                    self._children = [c for c in self._children if c.status is None] + [Child(pid, ours, last_words)]
                     return self._children[-1]
                 self._stop()
                 self._start()

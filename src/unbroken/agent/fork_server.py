@@ -27,7 +27,7 @@ from unbroken.comm.settings import Settings
 from unbroken.comm.system import set_urgent
 from unbroken.comm.timings import FIRST_CALL
 from unbroken.coordinator.server import stand
-from unbroken.errors import UnbrokenError
+from unbroken.errors import UnbrokenError, user_traceback
 from unbroken.numerics.split_backward import backward
 from unbroken.torch_private import forbid_eager_fallback
 from unbroken.worker.process import work
@@ -52,7 +52,7 @@ def serve(
     """
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
     while descriptors := socket.recv_fds(requests, 1, 8)[1]:
-        request, *rest = descriptors
+        request, last_words, *rest = descriptors
         role = msgspec.msgpack.decode(read_whole(request), type=roles)
         os.close(request)
         set_urgent(isinstance(role, fork_client.CandidateRole | fork_client.RelayRole))
@@ -62,10 +62,10 @@ def serve(
                     os.setsid()
                 requests.send(str(os.getpid()).encode())
                 requests.close()
-                _child_main(partial(run, role, socket.socket(fileno=rest[0]), rest[1:]))
+                _child_main(partial(run, role, socket.socket(fileno=rest[0]), rest[1:]), last_words)
         except ChildProcessError:
             requests.send(b"0")  # Zero, in place of a pid, reports the failure.
-        for descriptor in rest:
+        for descriptor in (last_words, *rest):
             os.close(descriptor)
         set_urgent(True)
 
@@ -80,15 +80,18 @@ def warm_up() -> None:
     gc.enable()
 
 
-def _child_main(run: Callable[[], int | None]) -> NoReturn:
+def _child_main(run: Callable[[], int | None], last_words: int) -> NoReturn:
+    """Writes the error that ends the process to the descriptor `last_words`, for `Child.error`."""
     status = 1
     try:
         status = run() or 0
     except DataNotReproducible:
         status = DataNotReproducible.worker_status
     except UnbrokenError as error:
+        os.write(last_words, msgspec.msgpack.encode((error.status, str(error))))
         print(error, file=sys.stderr)
-    except BaseException:
+    except BaseException as error:
+        os.write(last_words, msgspec.msgpack.encode((os.EX_SOFTWARE, user_traceback(error))))
         traceback.print_exc()
     finally:
         os._exit(status)

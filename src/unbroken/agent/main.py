@@ -1,5 +1,6 @@
 """Starts an agent, for `unbroken run` and `unbroken join`: makes the start-up checks, then runs the supervisor."""
 
+import math
 import random
 import tempfile
 import time
@@ -11,7 +12,7 @@ import zmq
 from msgspec.structs import replace
 
 from unbroken import events
-from unbroken.agent import going_back
+from unbroken.agent import going_back, last_failure
 from unbroken.agent import startup_checks as checks
 from unbroken.agent.addresses import check_addresses, with_addresses
 from unbroken.agent.connections import AgentConnections
@@ -24,6 +25,7 @@ from unbroken.agent.relay import RelayProcess
 from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
 from unbroken.agent.spot_checks.marking import Marker
 from unbroken.agent.spot_checks.source_snapshot import read_sources
+from unbroken.agent.stop_election import StopElection
 from unbroken.agent.supervisor import StopSignals, Supervisor
 from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.checkpoint import catalog, timelines
@@ -48,11 +50,11 @@ from unbroken.comm.messages import Finding, first_term, term_of
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.shared_flags import shared_flags
 from unbroken.comm.sockets import Keys, Network
-from unbroken.comm.system import set_urgent
+from unbroken.comm.system import REAL_SYSTEM, set_urgent
 from unbroken.coordinator.binding import Binding
 from unbroken.coordinator.election import Candidacy, Election
 from unbroken.coordinator.registration import Registered, Registration
-from unbroken.errors import Damaged, Refused, WentBack
+from unbroken.errors import Damaged, Refused, WentBack, error_for
 from unbroken.numerics.job_file import JobFile
 from unbroken.plan.planner import Planner
 from unbroken.preflight.fingerprint import BitsIdentity, PreflightResult
@@ -67,8 +69,12 @@ def run_agent(
     show: Callable[[events.Event], None],
     fork_client_type: type[ForkClient] = ForkClient,
     dashboard: str | None = None,
+    launched: float = math.inf,
 ) -> int:
-    """Returns the exit status. With no `settings.etcd` this is `run`, which starts its own etcd on loopback."""
+    """Returns the exit status. With no `settings.etcd` this is `run`, which starts its own etcd on loopback.
+
+    `launched` is the Unix time at which the command began.
+    """
     signals, local = StopSignals(settings.stop_timeout), not settings.etcd
     with ExitStack() as stack:
         settings = replace(check_addresses(settings), folder=_socket_folder(stack))
@@ -158,6 +164,10 @@ def run_agent(
         timeline = start.timeline if start else retry(lambda: timelines.current(store))
         started = start or retry(lambda: _started_event(settings, preflight.profile.steps, store, dashboard))
         retry(lambda: _announce(started, flag, store, feed))
+        if failure := None if local else retry(lambda: last_failure.shared_failure(store, launched)):
+            feed.put(failure)
+            raise error_for(failure.status, failure.message)
+        resumes = retry(lambda: last_failure.resume_after_failure(store))
         for warning in unchecked:
             feed.warn(warning)
         _warn_of_risks(settings, etcd, feed, local)
@@ -175,11 +185,15 @@ def run_agent(
             client.try_first(last.coordinator)
         checkers = CheckDispatcher(partial(fork_client.start, checker), connections.poller, settings, feed.warn)
         finish = FinishWatcher(store, settings, preflight.profile.steps)
+        finish.resumes = resumes
         if not local:
             finish.watch(lambda: client.silence, timeline)
         places = checks.places_for_findings(lasting_etcd, credentials, settings.directory)
         marker = _marker(store, places, candidacy, feed.warn)
-        supervisor = Supervisor(candidacy, workers, checkers, client, feed, signals, server, finish, marker)
+        stop_election = StopElection(store, client, settings)
+        REAL_SYSTEM.start("stop-election", stop_election.run, is_vital=True)
+        parts = workers, checkers, client, feed, signals, server, finish, marker, stop_election
+        supervisor = Supervisor(candidacy, *parts)
         if not local:
             confirmed = retry(lambda: catalog.last_confirmed(store))
             registration.keep_note(lambda: Registered(run.id, *max(confirmed, (timeline, supervisor.reported_save))))

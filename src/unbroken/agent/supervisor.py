@@ -19,6 +19,7 @@ from unbroken.agent.etcd_server import EtcdServer
 from unbroken.agent.event_feed import EventFeed, FinishWatcher
 from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
 from unbroken.agent.spot_checks.marking import Marker
+from unbroken.agent.stop_election import StopElection
 from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.comm.messages import HostChecks, HostHeartbeat, Incident
 from unbroken.comm.settings import CHECK_SECONDS, DOUBT_STEPS
@@ -86,11 +87,14 @@ class Supervisor:
     etcd: EtcdServer | None  # The private etcd of `unbroken run`.
     finish: FinishWatcher
     marker: Marker
+    stop_election: StopElection
 
     def __post_init__(self) -> None:
         self._deadline = self.candidacy.settings.deadline
         self._clock = Stopwatch(self._deadline)
         self._ended: events.Finished | events.Failed | None = None
+        self._error: UnbrokenError | None = None
+        """Why this host stops of its own accord."""
         self._heartbeat_at = 0.0
         self._incidents: dict[Incident, float] = {}
         """The recent ones, with their times."""
@@ -98,7 +102,7 @@ class Supervisor:
         self._saved = self.candidacy.started.from_step if self.candidacy.started else 0
         self.reported_save = 0
         """The step of the last `saved` event."""
-        self._paused = False
+        self._paused, self._unpaused_at = False, 0.0
         self._checks, self._marked_at = HostChecks(), math.inf
 
     def run(self) -> int:
@@ -114,6 +118,8 @@ class Supervisor:
         if marked := self.marker.marked:
             self._handle_event(marked)
             self._ended = min(self._ended, marked, key=_first_in_doubt)  # This host may have widened the mark.
+        if self._error and not self._ended:
+            self._handle_event(events.Failed(time.time(), str(self._error), self._error.status))
         if isinstance(self._ended, events.Failed):
             raise error_for(self._ended.status, self._ended.message)
         return 0 if self._ended else 128 + self.signals.received
@@ -141,7 +147,9 @@ class Supervisor:
             self.workers.ask_to_leave()
             if self._clock.now - start > self._deadline:
                 self.workers.kill_frozen()
-            return bool(self._ended) or not self.workers.children or self.client.silence > 2 * self._deadline
+            self.stop_election.stands = unsaved = self._step > self._saved
+            silence = min(self.client.silence, self._clock.now - start if unsaved else math.inf)
+            return bool(self._ended) or not self.workers.children or silence > 2 * self._deadline
 
         timeout = self.candidacy.settings.stop_timeout
         allowed = timeout - min(_WIND_UP * timeout, _MAX_WIND_UP_SECONDS)
@@ -233,6 +241,7 @@ class Supervisor:
         self._tend_checks(now)
         for event in self.client.tend(now, ready):
             self._handle_event(event)
+        self._tend_setbacks(now)
         if self.finish.went_back:
             raise WentBack
         if self.finish.event:
@@ -240,6 +249,19 @@ class Supervisor:
         self.workers.follow(self.client.connections.route)
         if incidents or now >= self._heartbeat_at or self.client.connections.heartbeat_due:
             self._send_heartbeat(now, incidents)
+
+    def _tend_setbacks(self, now: float) -> None:
+        client, setbacks, owns_etcd = self.client, self.workers.setbacks, self.candidacy.owns_etcd
+        while client.crashed:
+            if setbacks.coordinator_died(self.workers.name, client.crashed.pop(), owns_etcd):
+                client.abstain(turns=0 if owns_etcd else len(setbacks.crashes) - 1)
+        setbacks.memory_kills.tend(now)
+        self._unpaused_at = self._unpaused_at if self._paused else now
+        error = setbacks.reason_to_exit(now, paused_for=now - self._unpaused_at)
+        if error and not (self._ended or self.signals.received):
+            self._error = error
+            client.may_stand &= not setbacks.crashes
+            signal.raise_signal(signal.SIGTERM)  # An orderly stop, since the other workers may hold unsaved steps.
 
     def _tend_checks(self, now: float) -> None:
         self.marker.take(self.checkers.finding, self._step)
@@ -260,7 +282,7 @@ class Supervisor:
 
     def _handle_event(self, event: events.Event) -> None:
         if isinstance(event, events.Paused | events.LaidOut):
-            self._paused = isinstance(event, events.Paused)
+            self._paused = self.finish.paused = isinstance(event, events.Paused)
         if isinstance(event, events.Saved | events.Restored):
             self._saved = max(self._saved, event.step)
         if isinstance(event, events.Saved):
@@ -270,7 +292,8 @@ class Supervisor:
             return  # A host that is leaving does not wait for workers to join.
         self.feed.put(event)
         if isinstance(event, events.Stepped):
-            self._step = event.step
+            self._step, self.finish.last_step = event.step, event
+            self.workers.setbacks.stepped(event.step)
         if isinstance(event, events.LaidOut):
             self.client.mark_run_started()
         if isinstance(event, events.Finished | events.Failed):
@@ -282,6 +305,7 @@ class Supervisor:
         self._incidents = recent | dict.fromkeys(incidents, now)
         job, steps, workers = self.candidacy.job, self.candidacy.profile.steps, len(self.workers.children)
         heartbeat = HostHeartbeat(self.workers.name, job, steps, workers, self.client.seen, tuple(self._incidents))
+        heartbeat = replace(heartbeat, setbacks=self.workers.setbacks.current)
         self.client.connections.send(replace(heartbeat, checks=self._checks, roster=self.client.roster), now)
 
 

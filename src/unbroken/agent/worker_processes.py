@@ -7,21 +7,23 @@ import signal
 import socket
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Literal
 
 from unbroken.agent.core_rotation import CoreRotation
 from unbroken.agent.fork_client import Child, DataNotReproducible, ForkClient, WorkerRole
-from unbroken.comm.messages import Incident, Route
+from unbroken.agent.setbacks import Setbacks
+from unbroken.comm.messages import Incident, Route, Setback
 from unbroken.comm.settings import Settings
 from unbroken.comm.sockets import encode
-from unbroken.errors import OUT_OF_MEMORY
+from unbroken.errors import OUT_OF_MEMORY, JobFailed
 from unbroken.numerics.names import BETWEEN_CALLS
-from unbroken.worker.watchdog import CallWatchdog
+from unbroken.worker.watchdog import Call, CallWatchdog
 
 _FIRST_BACKOFF, _MAX_BACKOFF = 0.1, 30.0
 _SHORT_LIFE = 10.0  # Seconds. A worker's restart backoff doubles each time it dies younger than this.
 _HUNG_TIMEOUTS = 2  # A worker whose call takes this many timeouts is killed, if it may be restarted.
 _EXTERNAL_EXITS = (0, -signal.SIGKILL)
-"""The exit statuses of a worker that was dismissed or killed. The call that it was in is not to blame."""
+"""The exit statuses of a worker that was dismissed or killed. The call is to blame only if that keeps recurring."""
 _CAUSES = {
     os.EX_SOFTWARE: "an error in Unbroken's own code, whose traceback is on standard error,",
     OUT_OF_MEMORY: "a MemoryError, whose traceback is on standard error,",
@@ -64,6 +66,7 @@ class WorkerProcesses:
         self._route: Route | None = None
         self._restarting = True
         self._rotation = CoreRotation()
+        self.setbacks = Setbacks(settings.deadline)
 
     @property
     def children(self) -> list[Child]:
@@ -114,11 +117,25 @@ class WorkerProcesses:
         if self._route:
             slot.child.tell(encode(self._route))
 
+    def _note_death(self, slot: _Slot, child: Child, call: Call, step: int, now: float) -> None:
+        if not self._restarting or slot.overrun:
+            return  # This host has asked for it.
+        lacked_memory = child.status == -signal.SIGKILL and self.setbacks.memory_kills.has_risen()
+        if call.generation and child.status in _EXTERNAL_EXITS:
+            kind: Literal["memory", "killed"] = "memory" if lacked_memory else "killed"
+            self.setbacks.note(Setback(kind, slot.name, call.name, step, call.generation))
+        elif not call.generation and (cause := self.setbacks.cause_of_death(child)):
+            error = child.error or JobFailed(f"While it was loading the job, {cause}.")
+            self.setbacks.failed_to_start(slot.name, error, now, is_final=not self._may_restart(slot))
+
     def _watch(self, slot: _Slot, child: Child, watchdog: CallWatchdog, now: float) -> list[Incident]:
         status, call = child.poll(), watchdog.read()
         if status == DataNotReproducible.worker_status and slot.starts == 1 and not call.name:
             raise DataNotReproducible
+        if call.generation:
+            self.setbacks.started(slot.name)
         if status is not None:
+            self._note_death(slot, child, call, watchdog.step, now)
             watchdog.close()
             slot.vacate(now)
             culprit = _CAUSES.get(status, call.name)

@@ -9,7 +9,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from unbroken.cli import flags
+from unbroken.cli import LAUNCHED, flags
 from unbroken.cli.display import display
 from unbroken.cli.parser import AddCommand
 from unbroken.cli.watched import watched
@@ -67,7 +67,7 @@ def _run_agent(args: Namespace, token: str) -> int:
         display(args.json) as print_event,
         sidecars(settings.directory, args.dashboard, args.tensorboard, print_event) as (show, url),
     ):
-        return run_agent(settings, token, show, dashboard=url)
+        return run_agent(settings, token, show, dashboard=url, launched=LAUNCHED)
     # A new process keeps nothing of the timeline that the run has left, and loads and checks the job afresh.
     os.dup2(stdout, sys.stdout.fileno())
     return os.execv(sys.executable, [sys.executable, "-P", "-m", "unbroken", *sys.argv[1:]])

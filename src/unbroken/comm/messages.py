@@ -224,6 +224,8 @@ class Quiesce(_Message, frozen=True):
     """Ends the run. Each worker passes it to its host, and to any later coordinator."""
     writers: dict[str, tuple[str, ...]] = {}
     """Starts a checkpoint for a stop that has too few workers for a layout. By layer state, who shares its writing."""
+    for_a_stop: bool = False
+    """A host is waiting to exit, so a worker answers even from within a long pass."""
     blame: BlameRecord = BlameRecord()
 
 
@@ -421,6 +423,8 @@ class Inventory(_Message, frozen=True):
     condemned: dict[str, int] = {}
     stateless_in: int = 0
     """The last generation in which the worker held no state."""
+    in_pass: bool = False
+    """Its pass is still running. Until it answers without this, it can only write a checkpoint."""
     blame: tuple[BlameRecord, ...] = ()
     unconfirmed_in: int = 0
     """The generation that gave it its state, unless it has heard that its peer replicas have the same. Otherwise 0."""
@@ -573,6 +577,34 @@ class Incident(msgspec.Struct, frozen=True):
     """The worker has crashed, and will not be restarted."""
 
 
+class Setback(msgspec.Struct, frozen=True, array_like=True):
+    """A process of a host has died, and the run has not got past that step since. The kinds:
+
+    killed        a worker got SIGKILL, or exited without being asked to
+    memory        the kernel killed a worker for lack of memory
+    coordinator   a coordinator crashed
+    """
+
+    kind: Literal["killed", "memory", "coordinator"]
+    process: str
+    """A worker's slot, or a coordinator's host."""
+    what: str
+    """The call that the worker was in, if any, or the coordinator's error."""
+    step: int
+    """The last step before it."""
+    attempt: int
+    """The worker's generation, or the number of the crash on its host."""
+    final: bool = False
+    """The run cannot do without this host, so its crashes suffice."""
+
+    def describe_crashes(self, count: int) -> str:
+        return (
+            f"The run failed after step {self.step}: its coordinator crashed {count} times with no step in between. "
+            f"This is an error in Unbroken's own code, or a faulty machine. See standard error on {self.process}, "
+            f"where the last crash was: {self.what}"
+        )
+
+
 class HostChecks(msgspec.Struct, frozen=True, omit_defaults=True):
     """The state of a host's spot checks."""
 
@@ -618,6 +650,7 @@ class HostHeartbeat(_Message, frozen=True):
     checks: HostChecks = HostChecks()
     roster: Roster | None = None
     """Set while the host is looking for a coordinator."""
+    setbacks: tuple[Setback, ...] = ()
 
 
 class RouteTable(msgspec.Struct, frozen=True):

@@ -341,14 +341,24 @@ class CommitProtocol:
 
     def hurry_stop(self) -> None:
         """Abandons a step or an evaluation that keeps a stop waiting. The step before it is whole, and can be saved."""
-        asked = self.closing or not self.membership.leaving.isdisjoint(self.round.members)
+        asked, command = self._stop_is_asked(), self.round.command
         self._stop_asked_at = min(self._stop_asked_at, self.membership.now) if asked else math.inf
-        command = self.round.command
-        if not (asked and isinstance(command, m.Work)) or self.out.ended or self._final_checkpoint:
+        if not asked or self.out.ended or self._final_checkpoint:
             return
-        if (command.compute or command.evaluate) and self._stop_is_overdue():
+        computes = isinstance(command, m.Work) and (command.compute or command.evaluate)
+        waits_for_passes = isinstance(command, m.Quiesce) and not command.for_a_stop and self.round.unanswered
+        if (computes or waits_for_passes) and self._stop_is_overdue():
             self.recovery.may_repair &= self._stopping()  # A repair would keep the leaving workers in their places.
             self.quiesce()
+
+    def _stop_is_asked(self) -> bool:
+        return self.closing or not self.membership.leaving.isdisjoint(self.round.members)
+
+    @property
+    def waits_for_a_pass(self) -> bool:
+        """Whether a member has answered a stop's quiesce from within a pass."""
+        answers = (report.answer for report in self.round.reports().values())
+        return any(isinstance(answer, m.Inventory) and answer.in_pass for answer in answers)
 
     def _stop_is_overdue(self) -> bool:
         patience = _STOP_PATIENCE if self._stopping() else _HAND_OVER_PATIENCE
@@ -363,6 +373,7 @@ class CommitProtocol:
         discard, departed = sorted(self.recovery.corrupt), sorted(self.membership.departed | self.membership.leaving)
         command = m.Quiesce(seq, self.log.history(full=True), decisions, tuple(discard), tuple(departed))
         command = replace(command, condemned=self.recovery.condemned, finding=self.finding, writers=writers or {})
+        command = replace(command, for_a_stop=self._stop_is_asked())
         self.round.start(replace(command, blame=self.recovery.blame.record(self.out.wall)))
 
     def _after_quiesce(self, command: m.Quiesce) -> None:
@@ -399,6 +410,8 @@ class CommitProtocol:
         if failure := self.recovery.failure:
             return self.end(events.Failed(self.out.wall, failure.message, failure.status))
         self.checkpointing.abandon_if_unagreed()
+        if self.waits_for_a_pass:
+            return self._stop_beside_a_pass(state)
         return self._assign(state) if membership.now >= self.recovery.not_before else None
 
     def _call_in_outsiders(self, state_is_held: bool) -> bool:
@@ -424,6 +437,16 @@ class CommitProtocol:
         if (profile := self.config.profile).held_out and state.step >= profile.steps and not self._evaluated_at_end:
             self.owes_evaluation = True
         self.quiesce(writers)
+
+    def _stop_beside_a_pass(self, state: m.StateHashes | None) -> None:
+        """No layout can be made until the pass ends. So those that are leaving save the state, and not hand it over."""
+        if self.checkpointing.checkpoint or not self._stop_is_asked():
+            return
+        if state and state.step > self.log.saved:
+            self._save_without_layout(state)
+        elif self.membership.leaving:
+            self.dismiss(self.membership.leaving)
+            self.quiesce()
 
     def _pause(self, state: m.StateHashes | None) -> None:
         """There are too few workers for one pipeline."""

@@ -121,7 +121,7 @@ class Coordinator:
         if self.commit.finding:
             return False
         stuck = self.commit.paused and not self.round.unanswered
-        done = stuck or (self._idle and self.log.progress <= self.log.saved)
+        done = stuck or (self.log.progress <= self.log.saved and (self._idle or self.commit.waits_for_a_pass))
         return self.commit.closing and bool(self.checkpointing.checkpoint or (self.round.members and not done))
 
     def effects(self) -> list[Effect]:
@@ -275,6 +275,10 @@ class Coordinator:
     def incident(self, incident: m.Incident) -> None:
         current = self.commit.state.step if self.commit.laid_out else self.log.progress
         if message := self.recovery.incident(incident, current):
+            self.fail(JobFailed(message))
+
+    def hear_setbacks(self, host: str, setbacks: tuple[m.Setback, ...]) -> None:
+        if message := self.recovery.loops.hear(host, setbacks):
             self.fail(JobFailed(message))
 
     def _emit_eviction(self, worker: str, reason: str) -> None:

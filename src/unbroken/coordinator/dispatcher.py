@@ -140,6 +140,7 @@ class Dispatcher:
             self.subscribers.hear(route, heartbeat, self._membership.now, present)
             coordinator.expect(self.subscribers.workers)
             coordinator.hear_checks(heartbeat.host, heartbeat.checks, heartbeat.workers)
+            coordinator.hear_setbacks(heartbeat.host, heartbeat.setbacks)
             for incident in heartbeat.incidents:
                 coordinator.incident(incident)
 

@@ -2,10 +2,13 @@
 
 import hmac
 import os
+from contextlib import suppress
 from dataclasses import dataclass
 
 import msgspec
 
+from unbroken.checkpoint.catalog import LARGEST_RECORD
+from unbroken.checkpoint.store import Store
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.shared_flags import SharedFlags
@@ -45,6 +48,8 @@ class Candidacy(msgspec.Struct, frozen=True):
     """When the agent created this candidacy, by the machine's monotonic clock."""
     timeline: int = 0
     """The timeline on which the host started. It never takes part in another."""
+    stops_after: int = 0
+    """Set if etcd is away, and the candidate is only to save for a stop. The generation of the lost coordinator."""
     was_member: bool = False
     """Whether the host has been part of a run with workers, which will need some time to find this candidate."""
     stopped: int = 0
@@ -133,6 +138,26 @@ class Election:
 
     def _signature(self, body: bytes) -> bytes:
         return self._keys.sign(b"claim " + body).hex().encode()
+
+
+def claim_stop(store: Store, predecessor: int, claim: Claim) -> bool:
+    """An election without etcd, for a stop. Each coordinator can have one successor in the store."""
+    return store.create(_stop_path(predecessor), msgspec.json.encode(claim))
+
+
+def last_stop_claim(store: Store, generation: int) -> Claim | None:
+    """The last in the line of such successors."""
+    claim = None
+    with suppress(msgspec.DecodeError):
+        while data := store.get(_stop_path(generation), LARGEST_RECORD):
+            if (successor := msgspec.json.decode(data, type=Claim)).generation <= generation:
+                break
+            claim, generation = successor, successor.generation
+    return claim
+
+
+def _stop_path(predecessor: int) -> str:
+    return f"stops/{predecessor}.json"
 
 
 def directory_tag(directory: str) -> str:

@@ -45,7 +45,7 @@ class FailureCounter:
         hosts = (own for scope, own in by_scope(same_call).items() if scope[0] == m.HOST and own != same_call)
         repeats = min((attempts(f for f in same_call if f not in own) for own in hosts), default=_LIMIT)
         same_step = [fault for fault in errors if fault.step == error.step]
-        return (repeats >= _LIMIT and self._blames_job(same_call, _LIMIT)) or self._blames_job(same_step, _ANY_CALL)
+        return (repeats >= _LIMIT and self.blames_job(same_call, _LIMIT)) or self.blames_job(same_step, _ANY_CALL)
 
     def incident(self, incident: m.Incident, step: int, current: int) -> str | None:
         """Counts a crash or a hang, and returns the error message if the job has failed. Hosts repeat incidents.
@@ -64,7 +64,7 @@ class FailureCounter:
             return (other.kind, other.call) == (fault.kind, fault.call) and other.step > current - (not crashed) * 2
 
         none_left = sum(map(is_alike, self._gone.values())) > 1 and not self._replaceable((m.SLOT, slot))
-        if not (none_left or (is_new and self._blames_job(list(filter(is_alike, self._blame.faults)), _LIMIT))):
+        if not (none_left or (is_new and self.blames_job(list(filter(is_alike, self._blame.faults)), _LIMIT))):
             return None
         if crashed:
             return f"The job failed at step {step + 1}: {incident.call} crashed one worker after another."
@@ -86,9 +86,9 @@ class FailureCounter:
     def corruption(self, latest: m.Fault, step: int) -> str | None:
         """Returns the error message if there have been too many corruptions since `step`, the furthest reached."""
         alike = [f for f in self._blame.faults if f.kind in ("corrupt", "wrong") and f.step >= latest.step]
-        return describe_corruption(alike, step + 1) if self._blames_job(alike, _LIMIT + 1) else None
+        return describe_corruption(alike, step + 1) if self.blames_job(alike, _LIMIT + 1) else None
 
-    def _blames_job(self, alike: Sequence[m.Fault], limit: int) -> bool:
+    def blames_job(self, alike: Sequence[m.Fault], limit: int) -> bool:
         """Whether `limit` attempts have failed, whichever host is excused of those that the run can do without."""
         if not limit <= attempts(alike) < _ANY_HOST:
             return attempts(alike) >= limit

@@ -20,6 +20,7 @@ from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.effects import EffectQueue
 from unbroken.coordinator.failure_counter import FailureCounter, describe_corruption
 from unbroken.coordinator.liveness import Eviction, Reason
+from unbroken.coordinator.loops import LoopDetector
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.repair import RepairPlan, plan_repair
 from unbroken.coordinator.restore import Restore
@@ -96,6 +97,7 @@ class Recovery:
         self.restore = Restore(log, out)
         self.blame = Blame(config.deadline, lambda: membership.now)
         self.failures = FailureCounter(config.deadline, self.blame, self._is_replaceable)
+        self.loops = LoopDetector(self.failures.blames_job)
         self.not_before = 0.0
         """The earliest time for the next attempt."""
         self.corrupt: set[str] = set()
@@ -275,6 +277,7 @@ class Recovery:
 
     def completed(self, step: int, placed: Set[str]) -> None:
         """Only now that a step has completed without them is it known that faults were the hosts', not the job's."""
+        self.loops.stepped(step)
         told: set[str] = set()
         for bar, fault in self.blame.completed(step, placed):
             if fault.worker in told:

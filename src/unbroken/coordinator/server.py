@@ -31,7 +31,7 @@ from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.dispatcher import CHECK_SECONDS, Dispatcher
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, Emit, FindCheckpoint, MarkInDoubt, Resign, Send
-from unbroken.coordinator.election import Candidacy, Claim, Election, directory_tag
+from unbroken.coordinator.election import Candidacy, Claim, Election, claim_stop, directory_tag
 from unbroken.coordinator.lease import Lease
 from unbroken.coordinator.registration import Registered, Registration
 from unbroken.coordinator.status import describe
@@ -71,7 +71,7 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
     election = Election(Etcd(settings.etcd, timeout=max(1.0, settings.deadline / 5)), credentials.run, keys)
     claim = replace(candidacy.claim(generation, address), directory=directory_tag(settings.directory))
     lease = Lease(election, claim, settings.deadline)
-    if lease.win(candidacy.revision):
+    if claim_stop(store, candidacy.stops_after, claim) if candidacy.stops_after else lease.win(candidacy.revision):
         agent.send(encode(Claim(generation, address)))
         if timings.timeout_scale(candidacy.hosts) > 1:  # A large run slows etcd and the store, and that time counts.
             candidacy = replace(candidacy, vacancy=candidacy.vacancy + time.monotonic() - candidacy.made)
@@ -145,6 +145,7 @@ class _Server:
         """The step of the last checkpoint that this coordinator has reported."""
         self._candidacy, self._lease, self._agent = candidacy, lease, agent
         self._coordinator = Coordinator(_config(candidacy, claim.generation, store))
+        self._coordinator.commit.closing = bool(candidacy.stops_after)
         self._inbox, self._listener = Inbox(), Listener(router)
         self._storage = StorageThread(store, self._coordinator, self._inbox.post, candidacy.settings.keep_saves)
         self._dispatcher = Dispatcher(candidacy, self._coordinator, lease, self._listener, claim.address)

@@ -33,6 +33,8 @@ def describe(coordinator: Coordinator, time: float, routes: RouteTable, etcd: st
         relays=routes.relays,
         speeds=coordinator.balancer.host_speeds(),
         generation=coordinator.config.generation,
+        stepped_at=log.last.time if log.last else 0.0,
+        failure=ended if isinstance(ended := coordinator.ended, Failed) and not ended.in_doubt else None,
     )
 
 

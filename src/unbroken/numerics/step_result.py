@@ -1,7 +1,9 @@
 """Combines the workers' step statistics into the step's loss, count and norm. Their order does not matter."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
+from contextlib import suppress
+from fractions import Fraction
 
 import msgspec
 
@@ -65,6 +67,20 @@ def data_hash(hashes: Iterable[int]) -> int:
     return sum(hashes) % 2**64
 
 
+def totals(losses: Collection[tuple[float, float]]) -> tuple[float, float]:
+    """The summed loss and the summed count. Each is NaN if it is not finite."""
+    return _sum([loss for loss, _ in losses]), _sum([count for _, count in losses])
+
+
+def _sum(values: Sequence[float]) -> float:
+    if all(map(math.isfinite, values)):
+        with suppress(OverflowError):
+            return math.fsum(values)
+        with suppress(OverflowError):  # Only a partial sum may have overflowed, which depends on the order.
+            return float(sum(map(Fraction, values)))
+    return math.nan
+
+
 def combine_step_stats(
     step: int, all_stats: Sequence[StepStats], clip_norm: float | None, rates_before: int = 0
 ) -> StepResult | None:
@@ -78,8 +94,10 @@ def combine_step_stats(
         raise JobFailed(f"The job failed at step {step}: the loss or a gradient is not finite.{detail}")
     if not all(stats.fits for stats in all_stats):
         return None
-    losses = [pair for stats in all_stats for pair in stats.losses.values()]
-    count = math.fsum(count for _, count in losses)
+    loss, count = totals([pair for stats in all_stats for pair in stats.losses.values()])
+    if math.isnan(loss) or math.isnan(count):
+        what = "losses" if math.isnan(loss) else "counts"
+        raise JobFailed(f"The job failed at step {step}: the sum of the micro-batches' {what} is not finite.")
     divisor = count or 1.0
     norms = {name: norm for stats in all_stats for name, norm in stats.norms.items()}
     norm = math.hypot(*(norms[name] for name in sorted(norms))) / divisor
@@ -91,7 +109,7 @@ def combine_step_stats(
     )
     return StepResult(
         step=step,
-        loss=math.fsum(loss for loss, _ in losses) / divisor,
+        loss=loss / divisor,
         count=_as_int(count),
         grad_norm=norm,
         factor=clip / divisor,
@@ -104,11 +122,9 @@ def combine_step_stats(
 
 def evaluation_loss(shares: Iterable[Losses]) -> tuple[float | None, int | float]:
     """The loss and count of an evaluation. A loss that is not finite is None, and does not stop the training."""
-    losses = [pair for share in shares for pair in share.values()]
-    count = math.fsum(count for _, count in losses)
-    finite = all(math.isfinite(loss) for loss, _ in losses)
-    mean = math.fsum(loss for loss, _ in losses) / (count or 1.0) if finite else math.nan
-    return mean if math.isfinite(mean) else None, _as_int(count)
+    loss, count = totals([pair for share in shares for pair in share.values()])
+    mean = loss / (count or 1.0)
+    return mean if math.isfinite(mean) else None, 0 if math.isnan(count) else _as_int(count)
 
 
 def _as_int(count: float) -> int | float:

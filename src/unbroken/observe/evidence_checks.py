@@ -1,6 +1,5 @@
 """Checks the evidence (each worker's log of its updates) against other workers and the coordinators' reports."""
 
-import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain, pairwise
@@ -10,6 +9,7 @@ from unbroken.checkpoint.records.run import RunRecord
 from unbroken.comm.messages import coordinator_of
 from unbroken.events import Event, Evicted, Failed, LaidOut, Restored, Stepped
 from unbroken.numerics.digests import Digests, model_hash
+from unbroken.numerics.step_result import totals
 from unbroken.observe.promises import Finding, Promise
 
 
@@ -131,6 +131,6 @@ class EvidenceCheck:
         if after.keys() >= set(self._run.layer_states) and model_hash(after) != report.hash:
             yield Promise.REPLICAS, f"the hash reported for step {report.step} does not match the workers' weights"
         if len(losses) >= self._run.job.order.micro_batches:
-            count = math.fsum(count for _, count in losses)
-            if (math.fsum(loss for loss, _ in losses) / (count or 1.0), count) != (report.loss, report.count):
+            loss, count = totals(losses)
+            if (loss / (count or 1.0), count) != (report.loss, report.count):
                 yield Promise.EXACT, f"the loss reported for step {report.step} is not what the workers computed"

@@ -28,7 +28,7 @@ from unbroken.comm.distributed.backend import TorchBackend
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.sockets import Keys, Network
 from unbroken.comm.spot_checks import SpotCheckResult
-from unbroken.comm.system import Inbox, do_nothing, hurry_sockets
+from unbroken.comm.system import REAL_SYSTEM, Inbox, do_nothing, hurry_sockets
 from unbroken.comm.timings import Stopwatch
 from unbroken.comm.transport import Transport
 from unbroken.device.interface import default_device
@@ -46,6 +46,7 @@ from unbroken.worker.protocol import Apply, Task, WorkerProtocol
 from unbroken.worker.replica import Numerics, Replica
 from unbroken.worker.spot_checks import SpotChecks
 from unbroken.worker.stall_timer import StallTimer
+from unbroken.worker.stand_in import StandIn
 from unbroken.worker.trainer import LoadGivenUp, Trainer
 from unbroken.worker.watchdog import CallWatchdog
 
@@ -79,7 +80,7 @@ def work(
     peer = m.Peer(name, socket.gethostname(), os.getpid(), transport.address, settings.memory, _machine_id())
     protocol, inbox = WorkerProtocol(peer), Inbox()
     timer = CallTimer(deadline, settings.call_timeout, preflight.call_times, restarted)
-    training = _TrainingThread(transport, CallWatchdog(watchdog), timer)
+    training = _TrainingThread(transport, CallWatchdog(watchdog), timer, StandIn(settings.stop_timeout))
 
     device = default_device()
     model = Model(job, Calls(job.seed, device, training.announce_call), device)
@@ -94,17 +95,23 @@ def work(
     reader = CheckpointReader(store, deadline)
     trainer = Trainer(settings, Replica(model, profile, Numerics()), transport, backend, reader, writer, spot_checks)
 
-    thread = _NetworkThread(trainer, protocol, inbox, training.tasks, network, agent, CallWatchdog(watchdog), timer)
+    thread = _NetworkThread(trainer, protocol, inbox, training, network, agent, CallWatchdog(watchdog), timer)
     signal.signal(signal.SIGTERM, do_nothing)  # The job may have set another handler.
     signal.signal(_GIVE_UP_LOAD, training.give_up_load)
     signal.set_wakeup_fd(thread.signal_pipe)  # Python's handlers run on the training thread, which may be busy.
     threading.Thread(target=vital, args=(thread.run,), name="network", daemon=True).start()
+
+    def stand_in_for(task: Task) -> None:
+        inbox.post(partial(protocol.finished, task, trainer.perform_beside_a_pass(task)))
+
+    REAL_SYSTEM.start("stand-in", partial(training.stand_in.run, stand_in_for), is_vital=True)
     vital(partial(training.run, trainer, protocol, inbox))
 
 
 class _TrainingThread:
-    def __init__(self, transport: Transport, watchdog: CallWatchdog, timer: CallTimer) -> None:
+    def __init__(self, transport: Transport, watchdog: CallWatchdog, timer: CallTimer, stand_in: StandIn) -> None:
         self.tasks: queue.SimpleQueue[Task] = queue.SimpleQueue()
+        self.stand_in = stand_in
         self._transport, self._watchdog, self._timer = transport, watchdog, timer
         self._generation, self._is_loading = 0, False
 
@@ -117,19 +124,26 @@ class _TrainingThread:
                 continue
             self._generation = task.seq.generation
             self.announce_call("")
+            self._watchdog.step = trainer.replica.state_hashes.step
             if isinstance(task, Apply):
                 self._timer.begin_update()
-            inbox.post(partial(protocol.finished, task, trainer.perform(task)))
+            if self.stand_in.begin(task):
+                inbox.post(partial(protocol.finished, task, trainer.perform(task)))
 
     def announce_call(self, call: str) -> None:
         """Runs before each call into the user's code with the call's name, and after it with an empty name."""
+        if self.stand_in.is_this_thread:
+            return
         self._is_loading = False
+        self.stand_in.announce(in_call=False)
         if call:
             self._transport.yield_to_heartbeat()
         # A new command interrupts the building of layers, but not a pass, which still counts if the step is repaired.
         if call.startswith(BUILDING):
             self._transport.check(self._generation)
         self._watchdog.write(self._generation, call, self._timer.announce(call))
+        if call:
+            self.stand_in.announce(in_call=True)
         self._is_loading = call in LOADING
 
     def give_up_load(self, *_: object) -> None:
@@ -147,7 +161,7 @@ class _NetworkThread:
         trainer: Trainer,
         protocol: WorkerProtocol,
         inbox: Inbox,
-        tasks: "queue.SimpleQueue[Task]",
+        training: _TrainingThread,
         network: Network,
         agent: socket.socket,
         watchdog: CallWatchdog,
@@ -155,7 +169,7 @@ class _NetworkThread:
     ) -> None:
         self._transport, self._backend = trainer.transport, trainer.backend
         self._writer, self._spot_checks = trainer.writer, trainer.spot_checks
-        self._protocol, self._inbox, self._tasks = protocol, inbox, tasks
+        self._protocol, self._inbox, self._training = protocol, inbox, training
         self._agent, self._watchdog, self._timer = agent, watchdog, timer
         self._deadline = trainer.settings.deadline
         self._shortest_timeout = min(self._deadline, trainer.settings.call_timeout or math.inf)
@@ -224,7 +238,9 @@ class _NetworkThread:
                     tasks = self._protocol.obey(message)
                     self._transport.begin(self._protocol.seq.generation)
                     for task in tasks:
-                        self._tasks.put(task)
+                        self._training.tasks.put(task)
+                    if isinstance(message, m.Quiesce) and message.for_a_stop:
+                        self._training.stand_in.offer(tasks)
                     answered |= not tasks and message.seq == self._protocol.seq
         return answered
 

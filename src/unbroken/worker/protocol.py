@@ -89,6 +89,7 @@ class Outcome:
     progress: m.Progress | None = None
     logged_updates: tuple[tuple[int, str], ...] = ()
     """The entries of the update log."""
+    in_pass: bool = False
 
 
 class WorkerProtocol:
@@ -229,6 +230,7 @@ class WorkerProtocol:
             open_checks=() if known else self._open_checks,
             condemned={} if known else self._condemned,
             stateless_in=self._stateless_in,
+            in_pass=outcome.in_pass,
             blame=() if known else self._blame,
             unconfirmed_in=self._unconfirmed.generation if self._unconfirmed else 0,
         )

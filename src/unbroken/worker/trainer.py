@@ -98,6 +98,16 @@ class Trainer:
         progress = replica.attempt.progress() if replica.attempt and isinstance(task, Stop) else None
         return Outcome(replica.state_hashes, vote, problem, progress, tuple(replica.update_log.updates))
 
+    def perform_beside_a_pass(self, task: Task) -> Outcome:
+        """For stand_in.py. It only reads the state, and leaves the rest of a `Stop` to the training thread."""
+        problem = None
+        try:
+            if isinstance(task, SnapshotWithoutLayout):
+                self._snapshot_without_layout(task)
+        except UnbrokenError as error:
+            problem = m.Problem("broken", str(error), task.seq.generation)
+        return Outcome(self.replica.state_hashes, problem=problem, in_pass=True)
+
     def _dispatch(self, task: Task) -> m.Vote | None:
         if isinstance(task, Compute) and task.disputed:  # For good, since padding that differed once will do so again.
             self.replica.model.loads_into_zeros = True
@@ -110,6 +120,7 @@ class Trainer:
                 self._apply(task.decision)
             case SnapshotWithoutLayout():
                 self._snapshot_without_layout(task)
+                self.replica.verify()
             case Snapshot() if self.stage:
                 with self.trace("save"):
                     self._snapshot(self.stage, task)
@@ -185,7 +196,6 @@ class Trainer:
             shards |= share_of({name: state}, writers.index(self.transport.me), len(writers))
         self.writer.save(task.seq, replica.state_hashes.step, shards, room=0)
         self.spot_checks.settle_updates(kept=True)  # The coordinator has agreed on this state.
-        replica.verify()
 
     def _load(self, command: m.Assign) -> None:
         """Takes this worker's place in a new layout: fetches its layer states, and connects to its peers."""

@@ -12,9 +12,12 @@ _CALL = struct.Struct("QQd240p")
 """Written by the training thread."""
 _TICK = struct.Struct("QQQ")
 """Written by the network thread: a counter, a call's serial, and how many of its timeouts that call has lasted."""
+_STEP = struct.Struct("Q")
+"""Written by the training thread."""
 _POLLS = struct.Struct("Q")
 """Written by the agent: a counter."""
-_SIZE = _TICK.size + _CALL.size + _POLLS.size
+_STEP_AT = _TICK.size + _CALL.size
+_SIZE = _STEP_AT + _STEP.size + _POLLS.size
 _OVERRUN = 0.97
 """The fraction of `Call.may_block` at which a call that holds the GIL is reported."""
 
@@ -72,6 +75,15 @@ class CallWatchdog:
         if not call.may_block:
             return 0
         return int((now - self._since) / (_OVERRUN * call.may_block)) + (int(overrun) if serial == call.serial else 0)
+
+    @property
+    def step(self) -> int:
+        """The step of the worker's state when its current task began."""
+        return int(_STEP.unpack_from(self._page, _STEP_AT)[0])
+
+    @step.setter
+    def step(self, step: int) -> None:
+        _STEP.pack_into(self._page, _STEP_AT, step)
 
     def restart_clock(self) -> None:
         self._seen = (0, 0)

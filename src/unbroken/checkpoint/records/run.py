@@ -14,7 +14,7 @@ from unbroken.checkpoint.store import Owner, Store, open_store
 from unbroken.comm.messages import timeline_of
 from unbroken.device.arithmetic import EARLY_REVISIONS
 from unbroken.errors import Damaged, JobFailed, Refused
-from unbroken.events import LaidOut
+from unbroken.events import Failed, LaidOut
 from unbroken.numerics.job_file import JobFile
 from unbroken.preflight.fingerprint import BitsIdentity, JobIdentity, PreflightResult, bits_differences, job_differences
 
@@ -23,6 +23,7 @@ RunState = Literal["starting", "training", "recovering", "paused", "stopped", "f
 
 _RUN, _BITS, _STATUS = RUN_RECORD, "arithmetic.json", "status.json"
 _ENDING = "ending.json"  # A copy of the last status that was not live, which no late write of a live one can replace.
+_FAILURE = "failure.json"  # A copy of the status with which the run failed, until a host is started to resume it.
 _LARGEST = LARGEST_RECORD
 
 
@@ -57,11 +58,17 @@ class Status(msgspec.Struct, frozen=True):
     """For each host, its workers' speeds in the last step. A run that lost all its processes starts from these."""
     generation: int = 0  # The first of the coordinator that wrote this.
     job: str = ""  # As in `SharedFlags`.
+    stepped_at: float = 0.0  # The Unix time of the last step that this coordinator knows of.
+    failure: Failed | None = None  # Not set for a failed spot check, which has its own mark.
 
     @property
     def live(self) -> bool:
         """Whether the run was still going when this status was written."""
         return self.state not in ("stopped", "finished", "failed")
+
+    def is_overtaken_by(self, step: int, time: float) -> bool:
+        """Whether a step at this Unix time shows that the run has gone on after this status."""
+        return step > self.step and time > self.time
 
 
 def register_run(
@@ -128,7 +135,31 @@ def read_bits(store: Store) -> BitsIdentity | None:
 def read_status(store: Store) -> Status | None:
     """None also if the run has gone back since the status was written."""
     status = _later_status(store)
+    if status and status.state != "failed" and (failed := _read_status(store, _FAILURE)):
+        # A host that has missed the failure elects a coordinator of its own, which must not hide it.
+        status = status if _has_gone_on(status, failed) else failed
     return status if status and timeline_of(status.generation) >= timelines.current(store) else None
+
+
+def standing_failure(store: Store) -> Status | None:
+    """The status with which the run failed, unless it has been resumed, or has gone on in another partition."""
+    status = read_status(store) if _read_status(store, _FAILURE) else None
+    return status if status and status.failure else None
+
+
+def record_failure(store: Store, status: Status) -> None:
+    store.put(_FAILURE, _encode(status))
+
+
+def forget_failure(store: Store) -> None:
+    if store.get(_FAILURE, _LARGEST) is not None:
+        store.delete(_FAILURE)
+
+
+def _has_gone_on(status: Status, failed: Status) -> bool:
+    if status.state == "finished" or timeline_of(status.generation) > timeline_of(failed.generation):
+        return True
+    return status.saved > max(failed.step, failed.saved) or failed.is_overtaken_by(status.step, status.stepped_at)
 
 
 def _later_status(store: Store) -> Status | None:

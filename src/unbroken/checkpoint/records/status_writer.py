@@ -6,7 +6,7 @@ The earlier one is ahead if it has lost only etcd, and a newcomer with few worke
 import time
 from collections.abc import Callable
 
-from unbroken.checkpoint.records.run import Status, read_status, write_status
+from unbroken.checkpoint.records.run import Status, read_status, record_failure, write_status
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import timeline_of
 
@@ -20,7 +20,7 @@ class StatusWriter:
         self._store, self._clock = store, clock
         self._found: Status | None = None
         self._found_since = 0.0
-        self._has_written = False
+        self._has_written = self._has_failed = False
 
     def write(self, status: Status) -> None:
         """Writes nothing if the store has a better status from another coordinator."""
@@ -29,6 +29,9 @@ class StatusWriter:
         if found is None or not self._yields(status, found):
             write_status(self._store, status)
             self._has_written = True
+            if status.failure and not self._has_failed:  # Only once, since a host may resume the run at any moment.
+                record_failure(self._store, status)
+                self._has_failed = True
 
     def _yields(self, own: Status, other: Status) -> bool:
         if own.generation == other.generation or timeline_of(own.generation) != timeline_of(other.generation):

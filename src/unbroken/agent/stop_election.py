@@ -1,0 +1,54 @@
+"""Finds a coordinator for a stop while the last one is gone and etcd is away, so that the stop can still save.
+
+The store takes etcd's place. A host that is told to stop stands there, and every host that is lost follows the winner,
+which writes one checkpoint and trains no further.
+"""
+
+import socket
+import time
+from contextlib import suppress
+from typing import NoReturn
+
+from unbroken.agent.coordinator_client import CoordinatorClient
+from unbroken.agent.startup_checks import refuses_connections
+from unbroken.checkpoint.store import Store
+from unbroken.comm.settings import Settings
+from unbroken.coordinator.election import last_stop_claim
+from unbroken.errors import UnbrokenError
+
+_POLLS = 10  # Per deadline.
+_PATIENCE = 0.25  # The fraction of --stop-timeout for which a silent coordinator may yet come back.
+
+
+class StopElection:
+    def __init__(self, store: Store, client: CoordinatorClient, settings: Settings) -> None:
+        self.stands = False
+        """Set while this host is stopping with steps that no checkpoint has."""
+        self._store, self._client = store, client
+        self._patience = min(settings.deadline, _PATIENCE * settings.stop_timeout)
+        self._interval = min(settings.deadline / _POLLS, self._patience / 2, 1.0)
+
+    def run(self) -> NoReturn:
+        """Needs a thread of its own, since the store may hang."""
+        while True:
+            time.sleep(self._interval)
+            if self._client.lacks_etcd and (route := self._client.connections.route):
+                with suppress(UnbrokenError):
+                    self._look(route.generation)
+
+    def _look(self, followed: int) -> None:
+        client = self._client
+        if client.silence < self._patience and not refuses_connections(client.connections.coordinator):
+            return
+        claim = last_stop_claim(self._store, followed)
+        if claim and _accepts_connections(claim.address):
+            client.follow_for_a_stop(claim)
+        elif self.stands:
+            client.stand_for_a_stop(claim.generation if claim else followed)
+
+
+def _accepts_connections(address: str) -> bool:
+    host, _, port = address.rpartition(":")
+    with suppress(OSError, ValueError, OverflowError), socket.create_connection((host, int(port)), timeout=1.0):
+        return True
+    return False

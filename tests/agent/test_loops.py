@@ -1,0 +1,212 @@
+"""A failure that repeats with no step in between ends the run and names its cause. A storm or one bad host does not."""
+
+import math
+import signal
+from collections.abc import Iterable
+from contextlib import ExitStack
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+
+from tests.support.checkpoint_runs import JOB, UNHURRIED, step_on
+from tests.support.fault_trial import Trial, settled
+from tests.support.harness import Command, sets, unbroken
+from tests.support.servers import EtcdCluster
+from unbroken.agent.setbacks import OutOfMemoryKills, Setbacks
+from unbroken.comm.messages import HOST, Setback
+from unbroken.coordinator.blame import Blame
+from unbroken.coordinator.failure_counter import FailureCounter
+from unbroken.coordinator.loops import LoopDetector
+from unbroken.errors import Refused
+from unbroken.numerics.step_result import evaluation_loss, totals
+from unbroken.observe.status import status
+
+
+def verdict(setbacks: Iterable[Setback], needed: bool = False) -> str | None:
+    """What a new coordinator makes of the hosts' heartbeats. `needed` says whether the run needs each host."""
+    counter = FailureCounter(5.0, Blame(5.0, lambda: 0.0), lambda scope: scope[0] >= HOST and not needed)
+    detector, hosts = LoopDetector(counter.blames_job), {}
+    for setback in setbacks:
+        hosts.setdefault(setback.process.removesuffix("-0"), []).append(setback)
+    return next(filter(None, [detector.hear(host, tuple(own)) for host, own in hosts.items()]), None)
+
+
+def kills(count: int, hosts: int, calls: int = 1, steps: int = 1, kind: str = "killed") -> list[Setback]:
+    return [Setback(kind, f"m-h{n % hosts}-0", f"layer {n % calls}", 7 + n % steps, n + 1) for n in range(count)]
+
+
+def test_kills_in_one_call_at_one_step_fail_the_job() -> None:
+    assert "at step 8: one worker after another got SIGKILL, or exited, in layer 0" in verdict(kills(9, hosts=9))
+    assert verdict(kills(8, hosts=1), needed=True) and not verdict(kills(7, hosts=1), needed=True)
+
+
+def test_kills_by_the_kernel_fail_the_job_wherever_they_strike() -> None:
+    assert "lack of memory, the last in layer 4" in verdict(kills(5, hosts=5, calls=5, steps=5, kind="memory"))
+
+
+@pytest.mark.parametrize(
+    "setbacks",
+    [kills(200, 50, calls=2), kills(140, 50, steps=20), kills(24, 1), kills(24, 1, kind="memory")],
+    ids=["in two calls", "at many steps", "on one host", "one host lacks memory"],
+)
+def test_a_storm_of_kills_or_one_bad_host_does_not_fail_the_job(setbacks: list[Setback]) -> None:
+    detector = LoopDetector(FailureCounter(5.0, Blame(5.0, lambda: 0.0), lambda s: s[0] >= HOST).blames_job)
+    for count, latest in enumerate(setbacks, 1):
+        own = tuple(setback for setback in setbacks[:count] if setback.process == latest.process)
+        assert detector.hear(latest.process, own) is None
+
+
+def test_only_a_step_beyond_a_kill_clears_it() -> None:
+    setbacks = Setbacks(5.0)
+    setbacks.note(kills(1, 1)[0])
+    for step in (5, 6, 7, 8):  # After a restore.
+        assert setbacks.current
+        setbacks.stepped(step)
+    assert not setbacks.current
+
+
+def test_crashes_of_coordinators_fail_the_run_unless_one_host_has_them() -> None:
+    def crashes(*hosts: int) -> list[Setback]:
+        return [Setback("coordinator", f"m-h{host}", "KeyError: 3", 7, n) for n, host in enumerate(hosts)]
+
+    assert verdict(crashes(0, 0, 0, 0, 0, 0, 0, 1, 2)) is None
+    assert verdict(crashes(0, 1, 2, 3)).endswith("KeyError: 3")
+
+
+def test_a_killed_coordinator_counts_only_if_the_kernel_lacked_memory(monkeypatch: pytest.MonkeyPatch) -> None:
+    setbacks, child = Setbacks(5.0), Mock(status=-signal.SIGKILL, error=None)
+    assert not setbacks.coordinator_died("host", child, owns_etcd=False) and not setbacks.current
+    monkeypatch.setattr(OutOfMemoryKills, "_read", staticmethod(lambda: 10**9))
+    assert setbacks.coordinator_died("host", child, owns_etcd=False) and "memory" in setbacks.current[0].what
+
+
+def test_a_host_gives_up_on_a_worker_only_after_many_failed_starts_and_a_long_pause() -> None:
+    setbacks = Setbacks(1.0)
+    for now in range(5):
+        assert setbacks.reason_to_exit(100.0, paused_for=100.0) is None
+        setbacks.failed_to_start("slot", Refused("No such file."), now, is_final=False)
+    assert not setbacks.reason_to_exit(11.0, paused_for=100.0) and not setbacks.reason_to_exit(100.0, paused_for=11.0)
+    assert isinstance(setbacks.reason_to_exit(13.0, paused_for=13.0), Refused)
+    setbacks.started("slot")
+    assert setbacks.reason_to_exit(100.0, paused_for=100.0) is None
+
+
+def test_a_sum_of_losses_overflows_in_every_order_or_in_none() -> None:
+    huge = 1.5e308
+    assert totals([(huge, 1), (huge, 1), (-huge, 1)]) == totals([(huge, 1), (-huge, 1), (huge, 1)]) == (huge, 3)
+    assert math.isnan(totals([(huge, 1), (huge, 1)])[0])
+    assert evaluation_loss([{0: (huge, 1), 1: (huge, 1)}]) == (None, 2)
+
+
+ODD_JOB = """
+import os, signal
+from pathlib import Path
+import torch
+from unbroken import Job
+
+class Data:
+    def __init__(self, habit):
+        self.habit = habit
+    def __len__(self):
+        return 4096
+    def __getitem__(self, index):
+        if self.habit == "exit" and index == 161:
+            os._exit(0)
+        return torch.ones(2).double(), torch.tensor(float(self.habit == "huge loss" and 32 <= index < 40))
+
+def loss(output, huge):
+    return output.square().sum() + huge.max().double() * 1.5e308, len(huge)
+
+def job(habit):
+    if habit == "does not load" and Path("/proc/self/comm").read_text().strip() == "ub-worker":
+        os.mkdir(Path(__file__).with_name("out"))
+    return Job(
+        layers=[lambda: torch.nn.Linear(2, 2).double()] * 2, dataset=Data(habit), loss=loss, shuffle=False, steps=30,
+        optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=1e-3), global_batch=8, micro_batch=4,
+    )
+"""
+
+
+def odd_run(tmp_path: Path, habit: str, status: int, *flags: object) -> str:
+    """Returns the message of the `failed` event."""
+    (job := tmp_path / "odd.py").write_text(ODD_JOB)
+    words = ("run", job, "--dir", tmp_path / "run", "--json", "--workers", 2, *flags, *sets(habit=habit))
+    host = unbroken(*words, status=status)
+    message = host.all("failed")[0]["message"]
+    assert message in host.errors
+    return str(message)
+
+
+def test_losses_whose_sum_overflows_fail_the_job(tmp_path: Path) -> None:
+    assert "at step 5: the sum of the micro-batches' losses is not finite" in odd_run(tmp_path, "huge loss", 1)
+
+
+def test_an_example_that_ends_every_worker_fails_the_job_although_the_steps_before_it_repeat(tmp_path: Path) -> None:
+    assert "at step 21: one worker after another got SIGKILL, or exited, in the data" in odd_run(tmp_path, "exit", 1)
+
+
+@pytest.mark.parametrize("loads", [0, 1], ids=["in any worker", "in the second worker"])
+def test_a_job_that_passes_the_preflight_and_then_fails_to_load_ends_the_run(loads: int, tmp_path: Path) -> None:
+    if not loads:
+        (tmp_path / "out").mkdir()
+    message = odd_run(tmp_path, "does not load", 2, "--stages", 2, "--deadline", 2)
+    assert "keeps failing to start" in message and "FileExistsError" in message
+
+
+def test_a_layer_in_which_every_worker_is_killed_fails_the_job(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--max-stages", 1, "--save-every", 5) as trial:
+        settled(host := trial.run(2), 2)
+        trial.arm("forward", "kill", again=True)
+        assert "got SIGKILL, or exited, in the forward pass of layer 0" in host.wait(1).all("failed")[0]["message"]
+    assert status(str(trial.directory)).state == "failed"
+
+
+BUG_IN_THE_COORDINATOR = """
+import os, pkgutil, sys
+
+def plant():
+    def fail(*_):
+        raise KeyError("planted")
+    if "unbroken.coordinator.server" in sys.modules:
+        setattr(pkgutil.resolve_name("unbroken.coordinator." + {owner!r}), {method!r}, fail)
+
+os.register_at_fork(after_in_child=plant)
+"""
+AT_EACH_STEP = "commit:CommitProtocol", "_decide"
+
+
+def planted(tmp_path: Path, owner: str, method: str) -> dict[str, str]:
+    """The environment of a host whose coordinators raise in this method."""
+    (folder := tmp_path / "planted").mkdir()
+    (folder / "sitecustomize.py").write_text(BUG_IN_THE_COORDINATOR.format(owner=owner, method=method))
+    return {"PYTHONPATH": str(folder)}
+
+
+def join(tmp_path: Path, etcd: EtcdCluster, env: dict[str, str], *flags: object) -> Command:
+    words = ("join", JOB, "--dir", tmp_path / "run", "--json", "--etcd", etcd.endpoints, "--deadline", 4, *flags)
+    return Command(*words, env=UNHURRIED | {"UNBROKEN_TOKEN": "the secret of a test"} | env)
+
+
+@pytest.mark.parametrize("where", [AT_EACH_STEP, ("coordinator:Coordinator", "tick")], ids=["in a step", "at once"])
+def test_a_coordinator_that_keeps_crashing_fails_the_run(where: tuple[str, str], tmp_path: Path) -> None:
+    host = unbroken("run", JOB, "--dir", tmp_path / "run", "--json", status=1, env=planted(tmp_path, *where))
+    message = host.all("failed")[0]["message"]
+    assert "its coordinator crashed" in message and message.endswith("KeyError: 'planted'")
+
+
+def test_coordinators_that_crash_on_every_host_fail_the_run(tmp_path: Path) -> None:
+    env = planted(tmp_path, *AT_EACH_STEP)
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as stack:
+        for host in [stack.enter_context(join(tmp_path, etcd, env, "--stages", 2)) for _ in range(2)]:
+            assert "KeyError: 'planted'" in host.wait(1).all("failed")[0]["message"]
+    assert status(str(tmp_path / "run")).state == "failed"
+
+
+def test_a_host_whose_coordinators_crash_leaves_the_elections_to_another(tmp_path: Path) -> None:
+    env = planted(tmp_path, *AT_EACH_STEP)
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, join(tmp_path, etcd, env, "--stages", 2) as bad:
+        bad.wait_for("paused")  # So it coordinates.
+        with join(tmp_path, etcd, {}, "--stages", 2):
+            step_on(bad, 20)
+            assert "planted" in bad.errors and bad.all("failed") == []
