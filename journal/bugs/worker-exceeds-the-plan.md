@@ -9,7 +9,7 @@ for relatives, we found 1,375 MiB against 1,281 for one table of 128 MiB, and 1,
 plan also left out AdamW's two temporaries, and all copies of the tensors between layers: the frames, the copy to send, and the spot checks' recordings.
 
 **Fix.** Building, loading and a parameter's first update allocate outside the heap (`Device.lasting_memory`). The plan counts the temporaries, and counts the
-copies where its margins do not cover them. The three jobs now take 1,715 MiB of 1,754, 1,376 of 1,409, and 1,242 of 1,391.
+copies where its margins do not cover them. The three jobs now take 1,744 MiB of 1,763, 1,376 of 1,409, and 1,242 of 1,391.
 
 **Test.** `tests/worker/test_full_workers.py::test_training_keeps_to_the_plan`
 

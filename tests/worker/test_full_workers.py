@@ -53,10 +53,11 @@ def trains_on(run: Command, workers: int, since: int = 0) -> Event:
     ("kind", "size", "layout"),
     [
         ("wide", 30, ("--workers", 3, "--max-stages", 1)),
+        ("wide", 60, ("--workers", 1)),
         ("table", 128, ("--workers", 1)),
         ("activations", 2, ("--workers", 2, "--stages", 2, "--schedule", "1f1b")),
     ],
-    ids=["holes in the heap", "an optimizer's temporaries", "tensors between stages"],
+    ids=["holes in the heap", "one worker's heap", "an optimizer's temporaries", "tensors between stages"],
 )
 def test_training_keeps_to_the_plan(directory: Path, kind: str, size: int, layout: tuple[object, ...]) -> None:
     memory = just_enough(*(job := full(kind, size)), *layout)

@@ -9,6 +9,7 @@ which of their tensors would share memory or an autograd graph in a plain loop: 
 
 import math
 from collections.abc import Container, Sequence, Set
+from contextlib import nullcontext
 from functools import cached_property
 from statistics import median_low
 from typing import Any
@@ -205,7 +206,9 @@ class Step:
                 continue
             for trainable in layer_state.trainables:
                 view = self._views[id(trainable.parameter)]
-                trainable.parameter.grad = view.gradient(result.factor)
+                # In the heap, a first gradient would leave a hole that the optimizer's new state pins.
+                with nullcontext() if trainable.was_updated else self._device.lasting_memory():
+                    trainable.parameter.grad = view.gradient(result.factor)
                 trainable.scale = fixed_point.next_scale(trainable.scale, view.amax)
             if layer_state.optimizer is not None:
                 with model.calls(f"the update of {describe_state(name)}", where, "update", self.number, name):
