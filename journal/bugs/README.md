@@ -175,6 +175,7 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [After --from-save, a JSON reader that has only doubles rounds a layout's generation](generation-beyond-a-double.md) | **not a bug** |
 | [A --from-save that is still on the restart line is obeyed again if a later finding advises the same step](restart-line-lifts-a-finding.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
+| [A worker with many equal layers still exceeds the plan in some runs](holes-left-by-gradients.md) | **open** |
 | [An eviction for a cut between two workers, or for a hung call, is late if the coordinator changes meanwhile](late-complaint-in-a-failover.md) | **open** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |
 | [In a large run, a failover can evict healthy workers whose first packets are slow](failover-in-a-large-run.md) | **open** |
