@@ -189,6 +189,7 @@ class CoordinatorClient:
         self._connected_to = address
         if address == self.connections.coordinator:
             self._answered = address
+        self._challenged = 0
         self._roster.take(message, self._now)
         self._record_hosts(message.hosts)
         self._lost.clear()
@@ -358,6 +359,7 @@ class CoordinatorClient:
             vacancy=self.silence,
             relays=self.connections.relays,
             made=time.monotonic(),
+            challenged=self._challenged,
             was_member=self.standing.workers > 0,
         )
         self.candidates.append(self._fork_client.start(CandidateRole(candidacy)))

@@ -50,6 +50,8 @@ class Candidacy(msgspec.Struct, frozen=True):
     """The timeline on which the host started. It never takes part in another."""
     stops_after: int = 0
     """Set if etcd is away, and the candidate is only to save for a stop. The generation of the lost coordinator."""
+    challenged: int = 0
+    """The generation of a live coordinator that the host has set out to replace."""
     was_member: bool = False
     """Whether the host has been part of a run with workers, which will need some time to find this candidate."""
     stopped: int = 0

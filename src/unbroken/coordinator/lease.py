@@ -37,10 +37,13 @@ class Lease:
     def renewal_seconds(self) -> float:
         return (shortest_doubt_seconds if self.hurried else doubt_seconds)(self._deadline) / 3
 
-    def win(self, revision: int) -> bool:
+    def win(self, revision: int, challenged: int = 0) -> bool:
+        """A claim of the generation `challenged` is replaced even if doubts have changed its revision meanwhile."""
         self.workers = self._claim.workers
         try:
             self._lease = self._election.etcd.grant(self._seconds)
+            if challenged and (now := self._election.look()).claim and now.claim.generation == challenged:
+                revision = now.revision
             return self._election.take(self._claim, revision, self._lease)
         except EtcdAway:
             return False

@@ -71,7 +71,8 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
     election = Election(Etcd(settings.etcd, timeout=max(1.0, settings.deadline / 5)), credentials.run, keys)
     claim = replace(candidacy.claim(generation, address), directory=directory_tag(settings.directory))
     lease = Lease(election, claim, settings.deadline)
-    if claim_stop(store, candidacy.stops_after, claim) if candidacy.stops_after else lease.win(candidacy.revision):
+    win = partial(lease.win, candidacy.revision, candidacy.challenged)
+    if claim_stop(store, candidacy.stops_after, claim) if candidacy.stops_after else win():
         agent.send(encode(Claim(generation, address)))
         if timings.timeout_scale(candidacy.hosts) > 1:  # A large run slows etcd and the store, and that time counts.
             candidacy = replace(candidacy, vacancy=candidacy.vacancy + time.monotonic() - candidacy.made)

@@ -98,7 +98,7 @@ class _Candidate:
         generation = m.first_generation(max(term + 1 - host.forgets_terms, 1), host.world.random.getrandbits(32))
         leader = self._leader = RelayedLeader(host, generation, candidacy, self._said.append)
         host.forgets_terms = False
-        if not leader.lease.win(candidacy.revision):
+        if not leader.lease.win(candidacy.revision, candidacy.challenged):
             return leader.kill()
         run.world.paths["two coordinators at once"] += any(other.alive for other in run.leaders.values())
         run.world.paths["a relay was elected"] += host.connections.relaying

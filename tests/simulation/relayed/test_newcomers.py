@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.simulation.arithmetic import Shape
+from tests.simulation.etcd import ElectionClient
 from tests.simulation.relayed.host import RelayedHost
 from tests.simulation.relayed.newcomers import add_misfit, add_unreachable
 from tests.simulation.run import simulate
@@ -18,6 +19,7 @@ from unbroken.agent.standing import Standing
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
 from unbroken.coordinator.election import Claim
+from unbroken.coordinator.lease import Lease
 from unbroken.plan.layout import LayoutConfig
 
 
@@ -135,12 +137,18 @@ def test_newcomers_that_are_paused_do_not_keep_the_leadership_among_themselves()
     script = _training((2, 2), 0, stages=2)
     members, (first, _) = script.run.hosts[:], [add_unreachable(script.run) for _ in range(2)]
     _let_win(script, first)
-    for host in members:
-        host.may_stand = False
-    script.until(lambda: len(script.run.leaders) == 4)
-    for host in members:
-        host.may_stand = True
-    _until_the_members_lead(script, (2, 2), 2 * DEADLINE)
+    script.until(lambda: script.leader.home in members, 0.95 * DEADLINE)  # After a deadline, it would be a race.
+    _until_the_members_lead(script, (2, 2), DEADLINE)
+
+
+def test_a_challenge_succeeds_although_another_host_s_doubts_have_changed_the_entry() -> None:
+    script = _training((1, 1), 0)
+    election = ElectionClient(script.run.etcd, script.run.etcd)
+    seen = election.look()
+    election.doubt(seen.claim, seen.revision)
+    lease = Lease(election, Claim(m.first_generation(9, 0), "here"), DEADLINE)
+    assert not lease.win(seen.revision, challenged=seen.claim.generation - 1)
+    assert lease.win(seen.revision, challenged=seen.claim.generation)
 
 
 def test_the_invariants_hold_in_random_runs_with_newcomers() -> None:
