@@ -1,6 +1,8 @@
 """A host that misses the run's failure exits with it, the status keeps it, and a restart still resumes the run."""
 
 import signal
+import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -51,6 +53,19 @@ def test_only_a_host_that_was_launched_before_the_failure_shares_in_it(store: St
 def test_a_clock_that_is_behind_does_not_prevent_a_restart(store: Store) -> None:
     StatusWriter(store).write(replace(FAILED, failure=replace(FAILURE, time=time.time() + 3600)))
     assert shared_failure(store, launched=time.time()) is None
+
+
+@pytest.mark.parametrize("after_a_command", [False, True])
+def test_a_launch_counts_from_the_start_of_the_process_unless_that_ran_other_commands(after_a_command: bool) -> None:
+    script = f"""
+import os, time
+time.sleep(0.1)
+{"os.system('true')" if after_a_command else ""}
+now = time.time()
+from unbroken.cli.train import _launch_time
+print(_launch_time() > now)
+"""
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == f"{after_a_command}\n"
 
 
 HELD_UP = """

@@ -2,5 +2,5 @@
 
 import time
 
-LAUNCHED = time.time()
-"""When the command began, ahead of the slow imports. Its process may be far older, as the shell that became it."""
+IMPORTED = time.time()
+"""When the command began, ahead of the slow imports."""

@@ -1,15 +1,18 @@
 """The commands that train: `run`, `join` and `reference`."""
 
 import os
+import resource
 import secrets
 import sys
+import time
 from argparse import Namespace
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 
 from msgspec.structs import replace
 
-from unbroken.cli import LAUNCHED, flags
+from unbroken.cli import IMPORTED, flags
 from unbroken.cli.display import display
 from unbroken.cli.parser import AddCommand
 from unbroken.cli.watched import watched
@@ -55,7 +58,17 @@ def _token() -> str:
     return os.environb.get(b"UNBROKEN_TOKEN", b"").decode(errors="backslashreplace")
 
 
+def _launch_time() -> float:
+    """The Unix time at which this process began, unless it has run other commands, as a shell may before an `exec`."""
+    if not resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt:
+        with suppress(OSError, ValueError, IndexError):
+            ticks = int(Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19]) + 1
+            return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK")
+    return IMPORTED
+
+
 def _run_agent(args: Namespace, token: str) -> int:
+    launched = _launch_time()
     from unbroken.agent.main import run_agent
     from unbroken.agent.startup_checks import memory_share
     from unbroken.observe.sidecars import sidecars
@@ -67,7 +80,7 @@ def _run_agent(args: Namespace, token: str) -> int:
         display(args.json) as print_event,
         sidecars(settings.directory, args.dashboard, args.tensorboard, print_event) as (show, url),
     ):
-        return run_agent(settings, token, show, dashboard=url, launched=LAUNCHED)
+        return run_agent(settings, token, show, dashboard=url, launched=launched)
     # A new process keeps nothing of the timeline that the run has left, and loads and checks the job afresh.
     os.dup2(stdout, sys.stdout.fileno())
     return os.execv(sys.executable, [sys.executable, "-P", "-m", "unbroken", *sys.argv[1:]])
