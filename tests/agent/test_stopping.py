@@ -15,7 +15,7 @@ import psutil
 import pytest
 
 from tests.support.checkpoint_runs import JOB, UNHURRIED, assert_exact, last, run, start, step_on
-from tests.support.fault_trial import Trial, pids, settled
+from tests.support.fault_trial import Trial, boss, pids, settled
 from tests.support.harness import PATIENCE, Command, Event
 from tests.support.servers import EtcdCluster, eventually
 from unbroken.checkpoint.catalog import saved_steps
@@ -380,3 +380,17 @@ def test_a_host_that_leaves_saves_although_another_hosts_pass_lasts_and_that_one
         assert stays.wait_for("saved")["step"] == last(stays, "step")
         (tmp_path / "go on").touch()
         trial.finish(stays, trial.join(etcd.endpoints, 1))
+
+
+def test_a_checkpoint_beside_a_pass_does_not_change_that_pass_s_random_numbers(tmp_path: Path) -> None:
+    """`get_extra_state` is seeded as any call is, and the next coordinator's repair keeps the passes that are done."""
+    flags = ("--max-stages", 1, "--save-every", "1h", "--call-timeout", "1h", "--stop-timeout", 5)
+    with Trial(tmp_path, *flags, extra_state=True) as trial:
+        layout = settled(host := trial.run(4), 4)
+        slow, leaves, *_ = pids(layout)
+        trial.arm("forward", "await a file", str(tmp_path / "go on"), only=slow).fired()
+        os.kill(leaves, signal.SIGTERM)
+        host.wait_for("saved")
+        os.kill(boss(layout), signal.SIGKILL)
+        (tmp_path / "go on").touch()
+        trial.finish(host)

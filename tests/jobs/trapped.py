@@ -9,15 +9,23 @@ from unbroken import Job
 WIDTH = 16
 
 
-def block() -> nn.Module:
-    return nn.Sequential(nn.Linear(WIDTH, WIDTH), nn.Tanh(), nn.Dropout(0.1))
+class WithExtraState(nn.Sequential):
+    def get_extra_state(self) -> int:
+        return 1
+
+    def set_extra_state(self, state: int) -> None:
+        pass
 
 
-def job(steps: int = 200, seed: int = 0) -> Job:
+def block(kind: type[nn.Sequential] = nn.Sequential) -> nn.Module:
+    return kind(nn.Linear(WIDTH, WIDTH), nn.Tanh(), nn.Dropout(0.1))
+
+
+def job(steps: int = 200, seed: int = 0, extra_state: bool = False) -> Job:
     traps.install(steps)
     inputs = torch.randn(50, WIDTH)
     return Job(
-        layers=[block] * 4,
+        layers=[(lambda: block(WithExtraState)) if extra_state else block] * 4,
         dataset=torch.utils.data.TensorDataset(inputs, inputs.flip(1).tanh()),
         loss=lambda output, target: ((output - target).square().sum(), len(target)),
         optimizer=lambda named: torch.optim.AdamW([p for _, p in named]),

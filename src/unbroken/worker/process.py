@@ -47,7 +47,7 @@ from unbroken.worker.replica import Numerics, Replica
 from unbroken.worker.spot_checks import SpotChecks
 from unbroken.worker.stall_timer import StallTimer
 from unbroken.worker.stand_in import StandIn
-from unbroken.worker.trainer import LoadGivenUp, Trainer
+from unbroken.worker.trainer import LoadGivenUp, PassSpoilt, Trainer
 from unbroken.worker.watchdog import CallWatchdog
 
 _FROM_AGENT = msgspec.msgpack.Decoder(m.Route | SpotCheckResult)
@@ -113,7 +113,7 @@ class _TrainingThread:
         self.tasks: queue.SimpleQueue[Task] = queue.SimpleQueue()
         self.stand_in = stand_in
         self._transport, self._watchdog, self._timer = transport, watchdog, timer
-        self._generation, self._is_loading = 0, False
+        self._generation, self._is_loading, self._is_reseeded = 0, False, False
 
     def run(self, trainer: Trainer, protocol: WorkerProtocol, inbox: Inbox) -> NoReturn:
         while True:
@@ -133,9 +133,14 @@ class _TrainingThread:
     def announce_call(self, call: str) -> None:
         """Runs before each call into the user's code with the call's name, and after it with an empty name."""
         if self.stand_in.is_this_thread:
+            self._is_reseeded = True  # All threads share the generators.
             return
         self._is_loading = False
         self.stand_in.announce(in_call=False)
+        if self._is_reseeded:
+            self._is_reseeded = False
+            self.announce_call("")
+            raise PassSpoilt
         if call:
             self._transport.yield_to_heartbeat()
         # A new command interrupts the building of layers, but not a pass, which still counts if the step is repaired.

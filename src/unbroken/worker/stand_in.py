@@ -1,7 +1,7 @@
 """Lets a stop save a worker's state while its training thread is in a pass that may outlast --stop-timeout.
 
 A pass changes no state, so another thread can copy it. If a layer does touch a buffer meanwhile, the copy lacks the
-agreed hash, and the coordinator drops it.
+agreed hash, and the coordinator drops it. If the copy calls `get_extra_state`, the pass does not count.
 """
 
 import queue

@@ -42,6 +42,10 @@ class LoadGivenUp(BaseException):
     """Interrupts the loading of a batch. Not an Exception, so that no handler in the user's code swallows it."""
 
 
+class PassSpoilt(BaseException):
+    """Ends a pass beside which stand_in.py has called the user's code, and so has changed its random numbers."""
+
+
 @dataclass
 class Trainer:
     """Runs a worker's tasks. All that it knows of tensors, sockets, time and the store comes through these fields."""
@@ -76,6 +80,8 @@ class Trainer:
             vote = self._dispatch(task)
         except Abandoned:
             pass  # A newer command has arrived.
+        except PassSpoilt:
+            replica.attempt = self._prepared = None
         except LoadGivenUp:
             replica.attempt = self._prepared = None
             problem = m.Problem("broken", "it is leaving, and has given up waiting for a batch", generation)
