@@ -175,7 +175,6 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [After --from-save, a JSON reader that has only doubles rounds a layout's generation](generation-beyond-a-double.md) | **not a bug** |
 | [A --from-save that is still on the restart line is obeyed again if a later finding advises the same step](restart-line-lifts-a-finding.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
-| [A worker with many equal layers still exceeds the plan in some runs](holes-left-by-gradients.md) | **open** |
 | [An eviction for a cut between two workers, or for a hung call, is late if the coordinator changes meanwhile](late-complaint-in-a-failover.md) | **open** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |
 | [In a large run, a failover can evict healthy workers whose first packets are slow](failover-in-a-large-run.md) | **open** |
@@ -199,6 +198,7 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [A sound run of one host gives way to a host that has another run's checkpoints at the same path](lone-run-gives-way-to-a-leftover.md) | fixed |
 | [A stalled newcomer, or a worker that died with the coordinator, was never evicted](worker-forgotten-in-a-failover.md) | fixed |
 | [A worker that was slow for a few seconds stayed out for twelve deadlines](briefly-slow-worker-stays-out.md) | fixed |
+| [A worker with many equal layers exceeded the plan in some runs](holes-left-by-gradients.md) | fixed |
 | [A worker's deadline started anew when the coordinator changed](deadline-starts-anew-in-a-failover.md) | fixed |
 | [A worker's death is not reported after two unfinished layouts without it](worker-left-out-by-two-unfinished-layouts.md) | fixed |
 | [A wrong layer time was never corrected, so healthy workers were left out as slow, or the layout never settled](wrong-layer-time-is-blamed-on-workers.md) | fixed |

@@ -325,3 +325,16 @@ def test_a_late_input_delays_no_other_within_the_in_flight_limit_and_forwards_co
     assert list(iter(lambda: scheduler.take(arrived), None)) == [
         Pass(1, m, PassKind(kind)) for m, kind in ((1, 0), (2, 0), (1, 1), (3, 0))
     ]
+
+
+def test_a_large_tensor_between_two_layers_is_charged_for_messages_only_if_it_is_sent() -> None:
+    """Such a job took 554 MiB on one worker. It was once planned with 1,012, as if each layer were a stage."""
+    sizes = [(2 * MIB, 48 * MIB), (48 * MIB, MIB // 4), (MIB // 4, 0)]
+    layers = tuple(LayerProfile("Conv2d", Cost(3, 1, 2), taken + given, given, 0.1, 0.2) for taken, given in sizes)
+    profile = JobProfile(layers, (), DataOrder(32, 8, 2, 0, False), 10, None, {}, 338 * MIB)
+    planner = Planner(profile, LayoutConfig())
+    planner.check(700 * MIB)
+    for count in (1, 2, 3):
+        layout = planner.plan([WorkerSpec(str(n), 700 * MIB) for n in range(count)]).layout
+        assert 1 not in layout.cuts
+        assert max(Costs(profile).stage_memory(layout, s) for s in range(len(layout.dp_groups))) >= 554 * MIB

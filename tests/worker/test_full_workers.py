@@ -18,7 +18,6 @@ from tests.worker.test_memory import MIB, peak
 from unbroken.agent.etcd_server import etcd_binary
 from unbroken.chaos.network import VirtualNetwork, why_no_cuts
 
-_HOLES = "journal/bugs/holes-left-by-gradients.md: it shows in some runs only."
 LIMITED = ("prlimit", f"--data={1000 * MIB}", "--core=0")
 """No flag names the memory. 60 frozen layers fill what follows from this limit."""
 
@@ -54,11 +53,12 @@ def trains_on(run: Command, workers: int, since: int = 0) -> Event:
     ("kind", "size", "layout"),
     [
         ("wide", 30, ("--workers", 3, "--max-stages", 1)),
-        pytest.param("wide", 60, ("--workers", 1), marks=pytest.mark.xfail(strict=False, reason=_HOLES)),
+        ("wide", 60, ("--workers", 1)),
         ("table", 128, ("--workers", 1)),
         ("activations", 2, ("--workers", 2, "--stages", 2, "--schedule", "1f1b")),
+        ("logits", 192, ("--workers", 1)),
     ],
-    ids=["holes in the heap", "one worker's heap", "an optimizer's temporaries", "tensors between stages"],
+    ids=["holes in the heap", "one worker's heap", "an optimizer's temporaries", "tensors between stages", "logits"],
 )
 def test_training_keeps_to_the_plan(directory: Path, kind: str, size: int, layout: tuple[object, ...]) -> None:
     memory = just_enough(*(job := full(kind, size)), *layout)

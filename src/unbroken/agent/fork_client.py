@@ -31,6 +31,9 @@ T = TypeVar("T")
 _FORK_TIMEOUT = 10.0  # Seconds. A warmed-up fork server that takes longer is assumed frozen, and replaced.
 _STARTED_BY = "UNBROKEN_STARTED_BY"
 """An environment variable that all descendants of a fork server inherit, with a mark of its client."""
+_NO_MALLOC_CACHES = "glibc.malloc.tcache_count=0:glibc.malloc.mxfast=0"
+"""Aligning a tensor leaves a scrap on each side. These caches would give the scraps to the next small objects, which
+may stay. The tensor's hole is then too small to align the next one of its size, so the heap grows with each layer."""
 _SERVER_CODE = "import gc; gc.disable(); from {} import main; main()"
 """Garbage collection would take a fifth of the import time. `warm_up` turns it on again."""
 
@@ -292,7 +295,10 @@ def warm_environment(arithmetic: Arithmetic) -> dict[str, str]:
     tuning["MALLOC_ARENA_MAX"] = "1"  # An arena for each thread would reserve 64 MiB, and hoard what it frees.
     tuning["GLIBC_TUNABLES"] = "glibc.malloc.hugetlb=1"  # Huge pages, since activations far exceed the TLB's reach.
     inherited = {name: value for name, value in os.environ.items() if name != "UNBROKEN_TOKEN"}
-    return tuning | inherited | environment(arithmetic)
+    variables = tuning | inherited | environment(arithmetic)
+    if _NO_MALLOC_CACHES not in (tunables := variables["GLIBC_TUNABLES"]):
+        variables["GLIBC_TUNABLES"] = f"{_NO_MALLOC_CACHES}:{tunables}".rstrip(":")
+    return variables
 
 
 def detach(parent: int) -> None:

@@ -18,8 +18,10 @@ _ACTIVATION_MARGIN = 1.25
 """Allows for fragmentation, and for micro-batches larger than the one that was profiled."""
 _BUFFER_BYTES = 80 << 20
 """Upper bound on the memory of messages in flight, a checkpoint shard being written, and holes in the heap."""
-_COPIES_IN_A_PASS = 10
-"""Of a tensor between two layers, as measured: the frames that arrive, the copies to send, and gradients under way."""
+_COPIES_AT_A_CUT = 10
+"""Of a tensor between two chunks, as measured: the frames that arrive, the copies to send, and gradients under way."""
+_COPIES_IN_THE_HEAP, _LARGEST_IN_THE_HEAP = 5, 32 << 20
+"""Any other activation has two gradients at once. If malloc does not map it, it also leaves holes, as measured."""
 _MIN_LOCAL_DEFERRABLE_SHARE = 0.2
 """On one machine waits are short, so splitting pays only for layers that can defer this share of a backward pass."""
 _SMALL_ACCUMULATOR_BYTES = 2 << 20
@@ -75,28 +77,31 @@ class Costs:
         """For each micro-batch in flight: its bare activations, and the chunk's input and its output's gradient."""
         self._recorded = _range_sums(cuts[:-1] + cuts[1:])
         """A spot check's copies of each layer's input and of its output's gradient."""
-        self._widest = _range_maxima(numpy.maximum(cuts[:-1], cuts[1:]).tolist())
+        largest = _range_maxima([max(*cuts[i : i + 2], layer.largest) for i, layer in enumerate(layers)])
+        within = numpy.maximum(2 * largest, _COPIES_IN_THE_HEAP * numpy.minimum(largest, _LARGEST_IN_THE_HEAP))
+        self._copies = numpy.maximum(within, _COPIES_AT_A_CUT * numpy.maximum(cuts[:, None], cuts[None, :]))
+        """What the pass that is running adds."""
         tables = [self.state + self.sums, self.activations, self._scratch, self.sums]
-        self._rows = numpy.stack([*tables, self._with_messages, self._recorded, self._widest], axis=-1).tolist()
+        self._rows = numpy.stack([*tables, self._with_messages, self._recorded, self._copies], axis=-1).tolist()
 
     def worker_memory(self, chunks: Iterable[tuple[int, int, int]]) -> float:
         """The least memory that a worker needs for these chunks, each given as (start, stop, in-flight limit).
 
-        The margins usually cover the copies of the tensors between layers. If those are large, they count `itemised`.
+        The margins usually cover the copies of single activations. If those are large, they count `itemised`.
         """
-        total = usual = itemised = scratch = sums = widest = 0.0
+        total = usual = itemised = scratch = sums = copies = 0.0
         for start, stop, limit in chunks:
-            persistent, activations, own_scratch, own_sums, with_messages, recorded, width = self._rows[start][stop]
+            persistent, activations, own_scratch, own_sums, with_messages, recorded, in_pass = self._rows[start][stop]
             total, sums = total + persistent, sums + own_sums
             usual, itemised = usual + limit * activations, itemised + limit * with_messages + recorded
-            scratch, widest = max(scratch, own_scratch), max(widest, width)
+            scratch, copies = max(scratch, own_scratch), max(copies, in_pass)
         usual += scratch + min(2 * sums, _BUFFER_BYTES)
-        return self._footprint + total + max(usual, itemised + _COPIES_IN_A_PASS * widest)
+        return self._footprint + total + max(usual, itemised + copies)
 
     def memory(self, in_flight_limit: int) -> Table:
         """`worker_memory` for every possible single chunk."""
         usual = in_flight_limit * self.activations + (self._scratch + numpy.minimum(2 * self.sums, _BUFFER_BYTES))
-        itemised = in_flight_limit * self._with_messages + self._recorded + _COPIES_IN_A_PASS * self._widest
+        itemised = in_flight_limit * self._with_messages + self._recorded + self._copies
         total: Table = self._footprint + (self.state + self.sums) + numpy.maximum(usual, itemised)
         return total
 

@@ -53,6 +53,8 @@ class Planner:
             raise Refused(f"--stages {stages} is more than the job's {len(layers)} layers.")
         if stages > self._max_stages:
             raise Refused(f"--stages {stages} is more than --max-stages {self._max_stages}.")
+        if self.least_stages(memory) is not None:
+            return  # Two layers may need less than either alone, if a large tensor passes between them.
         alone = numpy.diagonal(self._costs.memory(self._traits.in_flight_limit(self._micro_batches, 1)), offset=1)
         if alone.max() > memory:
             name = layer_name(int(alone.argmax()), layers[alone.argmax()].kind)
@@ -61,8 +63,7 @@ class Planner:
                 f"take {_mib(self._profile.footprint)}, but --memory is {_mib(memory)}. Raise --memory, "
                 "split the layer, or lower micro_batch."
             )
-        if self.least_stages(memory) is None:
-            raise Refused(f"The model does not fit --max-stages {self._max_stages} with --memory {_mib(memory)}.")
+        raise Refused(f"The model does not fit --max-stages {self._max_stages} with --memory {_mib(memory)}.")
 
     def least_stages(self, memory: int) -> int | None:
         """The fewest allowed stages with which the model fits workers of `memory` bytes. None if it never does."""

@@ -53,6 +53,8 @@ class LayerProfile(msgspec.Struct, frozen=True):
     backward: float
     deferrable: float = 0.0
     """The part of `backward` that computes weight gradients. 0 if deferring it is impossible or changes any bit."""
+    largest: int = 0
+    """The largest tensor among the `activations` that has a gradient, such as the logits."""
 
     @property
     def seconds(self) -> float:

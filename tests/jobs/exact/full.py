@@ -38,6 +38,17 @@ class Spread(nn.Module):
         return self.factor * (inputs if inputs.shape[1] > WIDTH else inputs[:, :1].repeat(1, 1 << 22))
 
 
+class Logits(nn.Module):
+    """Keeps one tensor of `mib` for its backward pass, as the last layer of a language model does."""
+
+    def __init__(self, mib: int) -> None:
+        super().__init__()
+        self.factor, self.words = nn.Parameter(torch.ones(1)), mib << 17
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        return (self.factor * inputs[:, :1]).repeat(1, self.words).log_softmax(1)[:, :1].clone()
+
+
 def wait_for_a_quiesce(gate: Path) -> None:
     transport = next(one for one in gc.get_objects() if type(one) is Transport)
     generation = transport.generation
@@ -48,7 +59,7 @@ def wait_for_a_quiesce(gate: Path) -> None:
 
 
 def job(kind: str, size: int, steps: int = 10**6, fused: bool = False, gate: str = "/nonexistent") -> Job:
-    """`size` is a table's MiB, or else the number of layers."""
+    """`size` is the MiB of a table or of the logits, or else the number of layers."""
 
     def wide() -> nn.Module:
         if Path(gate).exists() and Path("/proc/self/comm").read_text() == "ub-worker\n":
@@ -58,9 +69,10 @@ def job(kind: str, size: int, steps: int = 10**6, fused: bool = False, gate: str
         return layer
 
     table = [partial(Table, size, trained=kind == "table"), partial(nn.Linear, 1024, 1)]
+    same = [partial(Logits, size)] if kind == "logits" else [Spread if kind == "activations" else wide] * size
     data = torch.randn(24, WIDTH, generator=torch.Generator().manual_seed(0))
     return Job(
-        layers=table if "table" in kind else [Spread if kind == "activations" else wide] * size,
+        layers=table if "table" in kind else same,
         dataset=TensorDataset(data, data[:, 0]),
         loss=lambda output, target: ((output.mean(1) - target).square().sum(), len(target)),
         optimizer=lambda named: torch.optim.AdamW([parameter for _, parameter in named], fused=fused or None),

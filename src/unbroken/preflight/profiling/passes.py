@@ -33,10 +33,16 @@ class PassMeasurement(NamedTuple):
     digest: str
     """Of the outputs, the loss and all gradients."""
     activation_bytes: int
+    largest_bytes: int
     forward: float
     backward: float
     deferred: float
     """The part of `backward` that a split pass spent on the deferred weight gradients."""
+
+
+class _Saved(NamedTuple):
+    size: int
+    has_gradient: bool
 
 
 class LayerRunner:
@@ -111,7 +117,7 @@ class LayerRunner:
         model, layers = self._model, self._layers
         step, start = Step(model, [self._bucket], 1), self._clock()
         if split or between:  # The hooks that measure activations prevent a split, and hide overwritten tensors.
-            outputs, saved = step.forward(layers, 0, self._inputs), dict[int, int]()
+            outputs, saved = step.forward(layers, 0, self._inputs), dict[int, _Saved]()
         else:
             outputs, saved = _forward_with_saved_bytes(step, layers, self._inputs)
         forward = self._clock() - start
@@ -131,8 +137,9 @@ class LayerRunner:
         times = [max(seconds, _MIN_SECONDS) for seconds in (forward, end - start, end - middle)]
         for parameter in model.layers[self._index].parameters():
             saved.pop(parameter.untyped_storage().data_ptr(), None)
-        activation_bytes = sum(saved.values()) + sum(t.nbytes for t in kept if t is not None)
-        return PassMeasurement(step, kept, outputs_digest(results, step.losses), activation_bytes, *times)
+        activation_bytes = sum(one.size for one in saved.values()) + sum(t.nbytes for t in kept if t is not None)
+        largest = max((one.size for one in saved.values() if one.has_gradient), default=0)
+        return PassMeasurement(step, kept, outputs_digest(results, step.losses), activation_bytes, largest, *times)
 
 
 def build_layer(model: Model, index: int) -> None:
@@ -155,13 +162,14 @@ def forward_second_micro_batch(model: Model, index: int, inputs: Tensors) -> tup
     return outputs, outputs_digest(outputs, step.losses)
 
 
-def _forward_with_saved_bytes(step: Step, layers: range, inputs: Tensors) -> tuple[Tensors, dict[int, int]]:
-    """The outputs, and the size of each storage that autograd saved for the backward pass, by address."""
+def _forward_with_saved_bytes(step: Step, layers: range, inputs: Tensors) -> tuple[Tensors, dict[int, _Saved]]:
+    """The outputs, and each storage that autograd saved for the backward pass, by address."""
     saved = {}
 
     def note(tensor: Tensor) -> Tensor:
         with suppress(RuntimeError):  # Sparse and wrapped tensors have no single storage.
-            saved[tensor.untyped_storage().data_ptr()] = tensor.untyped_storage().nbytes()
+            storage = tensor.untyped_storage()
+            saved[storage.data_ptr()] = _Saved(storage.nbytes(), tensor.requires_grad)
         return tensor.detach()
 
     try:

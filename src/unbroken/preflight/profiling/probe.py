@@ -188,6 +188,7 @@ def _probe(
         forward=typical.forward if typical else min(p.forward for p in passes),
         backward=typical.backward if typical else min(p.backward for p in passes),
         deferrable=statistics.median(p.deferrable for p in alike) if typical else _deferrable(split, passes),
+        largest=first.largest_bytes,
     )
     hashes = {"initial": combine(initial), "pass": first.digest, "next": combine(checks.state_hashes(model))}
     scheduled = scheduled_kinds(model, states, known={kind for probe in earlier for kind in probe.schedules})
