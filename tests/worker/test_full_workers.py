@@ -18,9 +18,6 @@ from tests.worker.test_memory import MIB, peak
 from unbroken.agent.etcd_server import etcd_binary
 from unbroken.chaos.network import VirtualNetwork, why_no_cuts
 
-LIMITED = ("prlimit", f"--data={1000 * MIB}", "--core=0")
-"""No flag names the memory. 60 frozen layers fill what follows from this limit."""
-
 
 @pytest.fixture
 def directory(tmp_path: Path) -> Iterator[Path]:
@@ -41,6 +38,11 @@ def just_enough(*words: object) -> int:
     """One percent more than the figure of `plan`, which varies a little."""
     stages = json.loads(unbroken("plan", *words, "--memory", "16GiB", "--json").output)["stages"]
     return int(1.01 * max(stage["memory"] for stage in stages))
+
+
+def limited_to(*job: object) -> tuple[str, ...]:
+    """With no flag, a worker's memory is 85% of such a limit. PyTorch's share varies, so `plan` is asked."""
+    return "prlimit", f"--data={int(just_enough(*job) / 0.85)}", "--core=0"
 
 
 def trains_on(run: Command, workers: int, since: int = 0) -> Event:
@@ -79,7 +81,8 @@ def test_a_tensor_that_fills_its_workers_is_saved_restored_and_passed_on(directo
 
 
 def test_a_worker_that_is_full_of_frozen_layers_rejoins_at_its_first_try(directory: Path) -> None:
-    with start(directory, *full("frozen wide", 60), "--workers", 2, "--max-stages", 1, prefix=LIMITED) as run:
+    limited = limited_to(*(job := full("frozen wide", 60)))
+    with start(directory, *job, "--workers", 2, "--max-stages", 1, prefix=limited) as run:
         os.kill(trains_on(run, 2)["workers"][0]["pid"], signal.SIGKILL)
         trains_on(run, 2, since=run.events.index(run.wait_for("evicted")))
         assert len(run.all("evicted")) == 1 and not run.all("restored")
@@ -87,10 +90,11 @@ def test_a_worker_that_is_full_of_frozen_layers_rejoins_at_its_first_try(directo
 
 def test_a_host_that_is_full_of_frozen_layers_hands_them_over(directory: Path, tmp_path: Path) -> None:
     with EtcdCluster(tmp_path / "etcd", 1) as etcd, ExitStack() as hosts:
-        words = (*full("frozen wide", 60), "--workers", 1, "--etcd", etcd.endpoints)
-        first = hosts.enter_context(start(directory, *words, command="join", prefix=LIMITED))
+        limited = limited_to(*(job := full("frozen wide", 60)))
+        words = (*job, "--workers", 1, "--etcd", etcd.endpoints)
+        first = hosts.enter_context(start(directory, *words, command="join", prefix=limited))
         first.wait_for("step")
-        second = hosts.enter_context(start(directory, *words, command="join", prefix=LIMITED))
+        second = hosts.enter_context(start(directory, *words, command="join", prefix=limited))
         second.wait_for("step")
         first.process.send_signal(signal.SIGTERM)
         reached = first.wait(143).all("step")[-1]["step"]
@@ -131,5 +135,5 @@ def test_one_worker_gives_its_state_to_many_over_a_slow_link(directory: Path, tm
         join(1, 1)
         (giver,) = trains_on(leader, 1)["workers"]
         join(0, 16)
-        leader.wait_for("layout", lambda event: len(event["workers"]) > 8)
+        leader.wait_for("layout", lambda event: len(event["workers"]) > 12)
         assert not [e for e in leader.all("evicted") if e["worker"] == giver["id"] and "cut off" in e["reason"]]
