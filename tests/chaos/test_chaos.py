@@ -13,7 +13,7 @@ import pytest
 from tests.support.harness import ROOT, Command, sets, unbroken
 from unbroken import events
 from unbroken.chaos.analysis import CompletedStep, Timeline
-from unbroken.chaos.evictions import waits
+from unbroken.chaos.evictions import of_the_healthy, waits
 from unbroken.chaos.faults import FAULT_LOG, STORM, InjectedFault, storm
 from unbroken.chaos.network import why_no_cuts
 
@@ -149,6 +149,23 @@ def test_the_loss_of_etcd_excuses_a_wait_only_if_the_coordinator_is_lost_too(coo
     layout = events.LaidOut(1, 1, events.Process("b", 2), (events.PlacedWorker("w", "a", 1, (0,), 0),), "1f1b")
     fault = InjectedFault(10, "power", (0,), until=25, workers=("w",), coordinator=coordinator)
     assert any(wait.late for wait in waits([layout, events.Finished(40, 9, "")], [fault], 5, hosts=2)) != coordinator
+
+
+@pytest.mark.parametrize(("evicted", "late"), [(14.9, False), (16.3, True)])
+def test_the_default_deadline_counts_from_the_worker_s_own_fault_until_its_eviction(evicted: float, late: bool) -> None:
+    without = events.LaidOut(11, 2, events.Process("host1", 2), (), "1f1b")
+    log = [_layout(1, 1, "host1"), without, events.Paused(12, 0, 1), events.Evicted(evicted, "w", "silent")]
+    faults = [InjectedFault(10, "freeze", (0,), 25, ("w",)), InjectedFault(13.5, "crash", (1,), 25, coordinator=True)]
+    (wait,) = waits(log, faults, deadline=5, hosts=3)
+    assert wait.late == late
+
+
+@pytest.mark.parametrize(
+    ("host", "time", "healthy"), [(0, 14, False), (1, 14, False), (2, 14, True), (0, 9, True), (0, 31, True)]
+)
+def test_the_eviction_of_a_healthy_worker_is_found(host: int, time: float, healthy: bool) -> None:
+    log = [events.Evicted(time, f"host{host}-a1b2c3-0-0", "silent")]
+    assert of_the_healthy(log, [InjectedFault(10, "cut", (0,), 25, peers=(1,))], 5, named=True) == log * healthy
 
 
 def test_every_kind_of_fault_is_injected_and_every_promise_holds(tmp_path: Path) -> None:

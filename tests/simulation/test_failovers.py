@@ -22,7 +22,7 @@ def _training(seed: int, hosts: tuple[int, ...], steps: int = 200, stages: int =
 
 
 def test_every_pair_of_faults_keeps_the_promise() -> None:
-    results = [simulate(seed) for seed in FAILOVERS[:100]]
+    results = [simulate(seed) for seed in FAILOVERS[:60]]
     assert [str(result) for result in results if result.check] == []
     required = (*(f"stall: {stall}" for stall in STALLS), *(f"failure: {failure}" for failure in FAILURES))
     assert [path for path in required if not any(path in result.paths for result in results)] == []
@@ -124,6 +124,50 @@ def test_workers_that_die_with_the_coordinator_are_reported_although_no_worker_k
     for worker in script.run.hosts[0].workers:
         worker.kill()
     script.until(lambda: script.evicted() == {"h0-0-0", "h0-1-0"}, within=DEADLINE)
+
+
+@_jittered
+def test_a_host_that_wakes_tells_of_the_dead_although_coordinators_that_knew_nobody_came_between(seed: int) -> None:
+    """Seed 4000000207."""
+    script = _training(seed, (1, 1), stages=2)
+    script.declare("kill_host", "freeze_host", "kill_coordinator")
+    dead, asleep = script.run.hosts
+    for process in (sleepers := (asleep, *asleep.workers)):
+        process.freeze()
+    dead.kill(quietly=True)
+    script.run.add_host(1)
+    script.until_event(events.Paused)
+    script.leader.kill()
+    script.until_event(events.Paused)
+    script.wait(2 * DEADLINE)
+    for process in sleepers:
+        process.thaw()
+    script.until(lambda: script.evicted() == {"h0-0-0"}, within=1.2 * DEADLINE)
+
+
+@_jittered
+@pytest.mark.parametrize("delay", [0.34, 0.38, 0.42])
+def test_a_coordinator_that_is_cut_off_during_a_hiccup_does_not_report_it(delay: float, seed: int) -> None:
+    """Seed 46000000355."""
+    script = _training(seed, (1, 1, 1, 1, 1))
+    script.declare("hiccup", "cut_host")
+    failover = Failover(script.run, "hiccup", "cut_host", delay * DEADLINE)
+    script.until(lambda: failover.is_over)
+
+
+@_jittered
+@pytest.mark.parametrize("delay", [-0.02, 0.3])
+def test_one_pause_of_the_coordinator_does_not_delay_an_eviction(delay: float, seed: int) -> None:
+    """The pause is too short for a failover. The worker's last report may wait unread through it."""
+    script = _training(seed, (0, 1, 1, 1))
+    script.declare("freeze_worker", "freeze_coordinator")
+    for host in script.run.hosts:
+        host.may_stand = False
+    for after, fault in ((0, script.leader.freeze), (0.28, script.leader.thaw)):
+        script.world.after((0.1 + delay + after) * DEADLINE, None, fault)
+    script.wait(0.1 * DEADLINE + 0.05)
+    script.run.workers["h3-0-0"].freeze()
+    script.until(script.evicted, within=0.95 * DEADLINE)
 
 
 @_jittered

@@ -118,6 +118,8 @@ def _report(config: ChaosConfig, observed: Observations, against: str, left_out:
     steps = [event for event in observed.run_events if isinstance(event, events.Stepped)]
     broken = {promise: list(found) for promise, found in result.findings.items()}
     broken[Promise.MEMBERSHIP] += [_describe_late(wait) for wait in waits if wait.late]
+    healthy = evictions.of_the_healthy(observed.run_events, observed.faults, deadline, named)
+    broken[Promise.MEMBERSHIP] += [f"no fault touched {e.worker}, which was evicted: {e.reason}" for e in healthy]
     broken[Promise.EXACT] += _conflicting_reports(steps)
     if not observed.problems and result.compared < (last := max((step.step for step in steps), default=0)):
         broken[Promise.EXACT].append(f"only {result.compared} of {last} steps could be compared with {against}")

@@ -627,6 +627,8 @@ class Roster(msgspec.Struct, frozen=True):
     """When each of the other workers fell silent."""
     outnumbered: bool = False
     """Whether most workers are missing."""
+    complete: bool = True
+    """False while the coordinator has neither assigned a layout nor met a host that knew of an earlier one."""
     time: float = 0.0
     age: float = 0.0
     """Set by a host: when it last heard that coordinator, and how many seconds ago that was."""

@@ -483,6 +483,7 @@ class CommitProtocol:
         transfers, results = self.catch_up.transfers(layout, state, reports, self.recovery.restore.readers)
         self.round.members = {*layout.workers, *(transfer.sender for transfer in transfers)}
         left_out = set(previous.workers if previous else ()) - set(layout.workers)
+        self.rendezvous.assigned()
         self.open_checks.left(left_out, state.step)
         if previous is None:
             self.open_checks.restarted(state.step)

@@ -7,6 +7,8 @@ import math
 from collections.abc import Iterable
 from functools import cache
 
+from msgspec.structs import replace
+
 from unbroken import events
 from unbroken.checkpoint.manifest import Manifest, describe_beyond_the_end, manifest_path
 from unbroken.checkpoint.records.results import RecordedResults
@@ -107,6 +109,7 @@ class Coordinator:
             membership, silent = self.membership, self.membership.silences()
             responsive = frozenset(membership.live.keys() - membership.leaving - silent.keys())
             roster = m.Roster(self.config.generation, responsive, silent, self.self_check.is_outnumbered())
+            roster = replace(roster, complete=self.rendezvous.knows_the_run)
             self._roster, self._roster_is_current = self._roster if roster == self._roster else roster, True
             if any(_HURRY < (membership.now - since) / self.config.deadline < 1 for since in silent.values()):
                 self._hurry_until = membership.now + (1 - _HURRY) * self.config.deadline
@@ -141,8 +144,8 @@ class Coordinator:
         paused, self._reading = reading - self._reading - busy, reading
         busy = min(busy, _MAX_BUSY * deadline)
         now = membership.now = self._clock.advance(reading, busy)
-        if (skipped := paused + busy - (now - before)) > _CHECK_INTERVAL * deadline:
-            membership.skipped += min(skipped, _MAX_BUSY * deadline)
+        if paused > _LATE_TICK * deadline:
+            membership.was_paused(paused)
         self.self_check.was_paused(paused)
         self.out.wall = wall
         frozen = max(now - before - busy, 0) if now - before > _LATE_TICK * deadline else 0.0

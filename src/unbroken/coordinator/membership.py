@@ -33,6 +33,11 @@ _FIRST_BACKOFF, _MAX_BACKOFF = 0.04, 12
 _JUST_NOW = 0.002
 _ABSENCE = 3
 """How long it usually takes until an evicted worker is back, or has been restarted."""
+_MAX_PAUSE = 0.25
+"""So much of the coordinator's own pauses counts as a worker's silence. Over half a deadline is then left, in case the
+worker was paused too."""
+_BACKLOG = 0.01
+"""A report that is read this soon after a pause may be as old as that pause."""
 _LISTED = 0.07
 """A worker is listed as silent once its heartbeat is this late."""
 
@@ -45,8 +50,8 @@ class _Record:
 
     report: Report
     heard_at: float
-    skipped: float = 0.0
-    """`Membership.skipped` when it last reported."""
+    pauses: float = 0.0
+    """The seconds for which the coordinator had been paused in all, when this report was sent at the earliest."""
     evicted_at: list[float] = field(default_factory=list)
     eviction: Eviction | None = None
     """Set while the worker is evicted."""
@@ -72,8 +77,6 @@ class Membership:
     def __init__(self, deadline: float, emit: Callable[[str, str], None] = lambda worker, reason: None) -> None:
         self.now = 0.0
         """The coordinator's clock: seconds since its election, without the time for which it was frozen."""
-        self.skipped = 0.0
-        """The seconds that this clock has left out."""
         self.resumed_at = 0.0
         """When the coordinator last resumed after a delay of its own. No worker is suspected for that delay."""
         self.liveness, self.evictions = LivenessTable(), EvictionLog(emit)
@@ -94,6 +97,9 @@ class Membership:
         self._records: dict[str, _Record] = {}
         self._false_alarms: list[tuple[float, str]] = []
         """When a suspected worker came back, and its id."""
+        self._pauses = self._earlier_pauses = 0.0
+        """The seconds for which the coordinator has been paused in all, with and without the last pause."""
+        self._paused_until = -math.inf
         self._lost_at: dict[str, float] = {}
         """When each worker was evicted for silence. It is kept for a deadline, or until the eviction is reported."""
         self._cuts: dict[tuple[str, str], float] = {}
@@ -120,7 +126,8 @@ class Membership:
         # TCP delivers reports for a while after a one-way cut, so they count only if the worker hears the replies.
         stale = 0.0 if record.eviction else max(report.coordinator_silence - self._reply_interval(), 0.0)
         record.report, record.heard_at, record.relay_died_at = report, max(record.heard_at, self.now - stale), math.inf
-        record.skipped = self.skipped
+        waited_unread = self.now - self._paused_until < _BACKLOG * self._deadline
+        record.pauses = max(record.pauses, self._earlier_pauses) if waited_unread else self._pauses
         if worker not in self.live:
             if record.eviction and not self._may_return(record, needed):
                 return False
@@ -185,6 +192,9 @@ class Membership:
 
     # Failure detection.
 
+    def was_paused(self, seconds: float) -> None:
+        self._earlier_pauses, self._pauses, self._paused_until = self._pauses, self._pauses + seconds, self.now
+
     def lags(self, worker: str) -> None:
         """Notes that the worker's latest report shows that it has not taken its command."""
         record = self._records[worker]
@@ -226,13 +236,13 @@ class Membership:
         for worker, record in list(self._records.items()):
             # In a large run heartbeats are further apart, so a cut may be older than it looks. That counts as silence.
             older = max(min(record.report.coordinator_silence, replies) - usual, 0)
-            silence = (self.now - unread - record.heard_at + older) / self._deadline
+            silence = (self.now - unread - self._silent_since(record) + older) / self._deadline
             if record.eviction:
                 if silence > _EVICTION_MEMORY:
                     self.liveness.move(worker, Liveness.UNKNOWN, self.now)
                     del self._records[worker]
             elif silence > SILENCE:
-                found[worker] = Eviction(Reason.SILENT, self.now - record.heard_at)
+                found[worker] = Eviction(Reason.SILENT, self.now - self._silent_since(record))
             elif (age := self._age(record.report)) - unread > _STALE * self._deadline:
                 found[worker] = Eviction(Reason.STALE, age)
             elif record.report.hung_call:
@@ -273,18 +283,15 @@ class Membership:
         return others - self.unresponsive(others)
 
     def silences(self) -> dict[str, float]:
-        """The silent workers that have not been reported as evicted, each with the time at which it fell silent.
-
-        This coordinator's pauses count here, since a successor will find out for itself whether the worker is back.
-        """
+        """The silent workers that have not been reported as evicted, each with the time at which it fell silent."""
         late = self.now - heartbeat(self._deadline, self.world_size) - _LISTED * self._deadline
         records = ((worker, self._records[worker]) for worker in self.live if worker not in self.leaving)
-        live = {w: record.heard_at - (self.skipped - record.skipped) for w, record in records if record.heard_at < late}
+        live = {worker: since for worker, record in records if (since := self._silent_since(record)) < late}
         return live | self.awaited | {w: self._lost_at[w] - SILENCE * self._deadline for w in self.evictions.withheld}
 
-    def head_count(self) -> tuple[int, int]:
-        """How many workers are in touch, and how many are missing or were just evicted for that."""
-        present = sum(self.now - self._records[worker].heard_at < _RECENT * self._deadline for worker in self.live)
+    def head_count(self, seconds: float) -> tuple[int, int]:
+        """How many workers were heard in the last `seconds`, and how many are missing or were just evicted for that."""
+        present = sum(self.now - self._records[worker].heard_at < seconds for worker in self.live)
         return present, len(self.live) - present + len(self.awaited) + len(self._lost_at)
 
     def has_suspects_from(self, time: float) -> bool:
@@ -336,6 +343,9 @@ class Membership:
         voters = [r for w, r in self.live.items() if self.now - self._records[w].heard_at < _RECENT * self._deadline]
         live_peers = Counter(peer for report in voters for peer in report.live_peers)
         return set(live_peers - Counter(peer for report in voters for peer in report.unreachable))
+
+    def _silent_since(self, record: _Record) -> float:
+        return record.heard_at - min(self._pauses - record.pauses, _MAX_PAUSE * self._deadline)
 
     def _age(self, report: Report) -> float:
         """Upper bound on this report's age, in seconds."""

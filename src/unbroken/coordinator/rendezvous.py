@@ -45,7 +45,7 @@ class Rendezvous:
         self._in_a_hurry = doubt_seconds(config.deadline) < config.vacancy < config.deadline
         """The previous coordinator fell silent, so its workers' deadline is running. They may also just be slow."""
         self._frozen_seconds = 0.0
-        self._inherited, self._finished = Roster(), False
+        self._inherited, self._finished, self._assigned = Roster(complete=False), False, False
 
     def expect(self, workers: int) -> None:
         if workers > self._expected:
@@ -65,12 +65,19 @@ class Rendezvous:
 
     # The previous coordinator's workers.
 
+    @property
+    def knows_the_run(self) -> bool:
+        return self._inherited.complete or self._assigned
+
+    def assigned(self) -> None:
+        self._assigned = True
+
     def inherit(self, roster: Roster) -> bool:
         """Awaits the workers of a host's roster, unless a later one is known. Returns whether it does."""
         membership, known, deadline = self._membership, self._inherited, self._config.deadline
-        is_later = (known.generation, known.time) < (roster.generation, roster.time)
+        is_later = (known.complete, known.generation, known.time) < (roster.complete, roster.generation, roster.time)
         # A host that turns up long after the others knows only of workers whose fate has been settled.
-        is_late = self._finished or (known.generation and membership.now > deadline)
+        is_late = self._finished or (self.knows_the_run and membership.now > deadline)
         if not is_later or is_late or roster.generation == self._config.generation:
             return False
         self._inherited, heard_at = roster, membership.now - self._frozen_seconds - roster.age

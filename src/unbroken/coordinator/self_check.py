@@ -12,8 +12,10 @@ from unbroken.coordinator.liveness import SILENCES, Reason
 from unbroken.coordinator.membership import SILENCE, Membership
 
 # Durations, as multiples of --deadline.
-_IN_TOUCH = 0.5
-"""For so long after its last answer, etcd or a host counts as within reach."""
+_IN_TOUCH = 0.25
+"""For so long after its last answer, etcd or a host counts as within reach. A coordinator that is cut off therefore
+reports only a worker that it had missed for over half a deadline before that."""
+_ETCD_AWAY = 0.5
 _PAUSE, _MIN_PAUSE_SECONDS = 0.15, 0.5
 """A shorter pause of the coordinator's process hardly delays an eviction, and is common on a busy machine."""
 _STARVED = 0.6
@@ -54,16 +56,17 @@ class SelfCheck:
     def hear_host(self, host: str) -> None:
         now = self._membership.now
         since, last = self._hosts.get(host, (-math.inf, 0.0))
-        self._hosts[host] = since if now - last < _IN_TOUCH * self._deadline else now, now
+        self._hosts[host] = since if now - last < 2 * _IN_TOUCH * self._deadline else now, now
 
     def review(self, last_return: float) -> None:
         """Call this before evicting. `last_return` is when a worker of the previous coordinator last arrived."""
-        now, (present, missing) = self._membership.now, self._membership.head_count()
+        now, (present, missing) = self._membership.now, self._membership.head_count(_IN_TOUCH * self._deadline)
         self._gathering = now - last_return < self._doubt_seconds / 2
         self._outnumbered_since = min(self._outnumbered_since, now) if missing > present else math.inf
-        if now - self._confirmed_at > _IN_TOUCH * self._deadline:
+        if now - self._confirmed_at > _ETCD_AWAY * self._deadline:
             self._unconfirmed_at = now
-            self._blind_at = now if missing >= max(present, 1) else self._blind_at
+        if now - self._confirmed_at > _IN_TOUCH * self._deadline and missing >= max(present, 1):
+            self._blind_at = now
 
     def may_report(self, worker: str, reason: Reason) -> bool:
         """Whether an eviction is known to be the worker's fault, and not that of the coordinator's own network."""
@@ -102,4 +105,4 @@ class SelfCheck:
         now = self._membership.now
         if now - self._starved_at > _JUST_NOW * self._deadline or report.coordinator_silence < self._pause_seconds:
             return False
-        return now - self._confirmed_at < _IN_TOUCH * self._deadline
+        return now - self._confirmed_at < _ETCD_AWAY * self._deadline
