@@ -904,6 +904,7 @@ The case `opaque` now covers it. Both pass.
 | The simulation's `unreported` check | **Eased:** its clock stops while a coordinator withholds the event and cannot reach etcd. Such a coordinator may be the one that is cut off. |
 | The planted bug "a paused coordinator blames its workers" | It now also removes the coordinator's check on itself, which hides it. |
 | `test_a_frozen_worker_is_evicted_although_the_coordinator_that_suspected_it_dies` | Stricter: it counts from the worker's freeze, and no longer from the coordinator's death. |
+| `test_no_fault_of_a_relay_or_under_relays_evicts_another_host` | Its last kill may hit the coordinator, whose successor used to evict before its first layout, which evicted healthy workers too. It now requires the same evictions within the deadline, and a layout after them. |
 | The simulation's `healthy` check | Stricter: a failover while etcd is away no longer excuses an eviction. |
 
 ## Loops and missed failures

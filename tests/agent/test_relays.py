@@ -257,6 +257,9 @@ def test_no_fault_of_a_relay_or_under_relays_evicts_another_host(tmp_path: Path)
         for host in [c.hosts[relay] for relay in relays]:
             host.kill()
             c.hosts.remove(host)
+        killed = time()
+        for relay in relays:  # If one of them had the coordinator, the next layout comes before its eviction.
+            evicted_in_time(watcher, c.pid(relay), killed, since)
         settled(watcher, _HOSTS - 2)
         assert evictions(watcher, since).keys() == set(map(c.pid, relays))
 
