@@ -222,4 +222,5 @@ Open crashes, hangs and late evictions have no file here until work on them begi
 | [While the only worker of another machine was left out, the same layout was made again at every step](idle-worker-halts-every-step.md) | fixed |
 | [With --exchange torch, a worker's port stayed open for a moment after its link was in use](port-sealed-after-its-link-was-in-use.md) | fixed |
 | [With no fault, a worker used more memory than `plan` said, and than `--memory` allowed](worker-exceeds-the-plan.md) | fixed |
+| [`chaos` passed a late eviction, and looked for no false one](chaos-passes-a-late-eviction.md) | fixed |
 | [`status` said `dead` of a run that trained while no host reached the store](status-calls-a-training-run-dead.md) | fixed |
