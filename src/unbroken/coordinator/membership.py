@@ -109,6 +109,11 @@ class Membership:
     def is_large_run(self) -> bool:
         return timeout_scale(self.world_size) > 1
 
+    @property
+    def _pauses_caught_up_on(self) -> float:
+        """Leaves out the last pause while the reports that were sent during it are being read."""
+        return self._earlier_pauses if self.now - self._paused_until < _BACKLOG * self._deadline else self._pauses
+
     # Transitions.
 
     def hear(self, report: Report, needed: bool) -> bool:
@@ -126,8 +131,7 @@ class Membership:
         # TCP delivers reports for a while after a one-way cut, so they count only if the worker hears the replies.
         stale = 0.0 if record.eviction else max(report.coordinator_silence - self._reply_interval(), 0.0)
         record.report, record.heard_at, record.relay_died_at = report, max(record.heard_at, self.now - stale), math.inf
-        waited_unread = self.now - self._paused_until < _BACKLOG * self._deadline
-        record.pauses = max(record.pauses, self._earlier_pauses) if waited_unread else self._pauses
+        record.pauses = self._pauses_caught_up_on
         if worker not in self.live:
             if record.eviction and not self._may_return(record, needed):
                 return False
@@ -236,13 +240,14 @@ class Membership:
         for worker, record in list(self._records.items()):
             # In a large run heartbeats are further apart, so a cut may be older than it looks. That counts as silence.
             older = max(min(record.report.coordinator_silence, replies) - usual, 0)
-            silence = (self.now - unread - self._silent_since(record) + older) / self._deadline
+            since = self._silent_since(record, self._pauses_caught_up_on)
+            silence = (self.now - unread - since + older) / self._deadline
             if record.eviction:
                 if silence > _EVICTION_MEMORY:
                     self.liveness.move(worker, Liveness.UNKNOWN, self.now)
                     del self._records[worker]
             elif silence > SILENCE:
-                found[worker] = Eviction(Reason.SILENT, self.now - self._silent_since(record))
+                found[worker] = Eviction(Reason.SILENT, self.now - since)
             elif (age := self._age(record.report)) - unread > _STALE * self._deadline:
                 found[worker] = Eviction(Reason.STALE, age)
             elif record.report.hung_call:
@@ -286,7 +291,7 @@ class Membership:
         """The silent workers that have not been reported as evicted, each with the time at which it fell silent."""
         late = self.now - heartbeat(self._deadline, self.world_size) - _LISTED * self._deadline
         records = ((worker, self._records[worker]) for worker in self.live if worker not in self.leaving)
-        live = {worker: since for worker, record in records if (since := self._silent_since(record)) < late}
+        live = {w: since for w, record in records if (since := self._silent_since(record, self._pauses)) < late}
         return live | self.awaited | {w: self._lost_at[w] - SILENCE * self._deadline for w in self.evictions.withheld}
 
     def head_count(self, seconds: float) -> tuple[int, int]:
@@ -344,8 +349,8 @@ class Membership:
         live_peers = Counter(peer for report in voters for peer in report.live_peers)
         return set(live_peers - Counter(peer for report in voters for peer in report.unreachable))
 
-    def _silent_since(self, record: _Record) -> float:
-        return record.heard_at - min(self._pauses - record.pauses, _MAX_PAUSE * self._deadline)
+    def _silent_since(self, record: _Record, pauses: float) -> float:
+        return record.heard_at - min(pauses - record.pauses, _MAX_PAUSE * self._deadline)
 
     def _age(self, report: Report) -> float:
         """Upper bound on this report's age, in seconds."""
