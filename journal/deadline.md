@@ -26,8 +26,6 @@ One that misses half of its workers, and has no word from etcd, cannot tell thei
 It reports them if etcd then confirms its claim for three doubt timeouts, in which the other side would have doubted it. It drops them if the workers return.
 A winner that most workers never reach lets their hosts' doubt stand. Its successor does not do so again, or two small sides would depose each other for ever.
 
-Its own pauses used to count as nobody's silence. Now up to a quarter of a deadline of them counts for a worker that stays silent, which leaves over half a deadline for one that was paused too.
-
 ## What is left
 
 **An election takes time.** Two doubt timeouts of 0.25 s, a new process and its first connections take about 0.8 s. Under a deadline of 5 s, a coordinator that freezes or is cut off just before

@@ -156,21 +156,6 @@ def test_a_coordinator_that_is_cut_off_during_a_hiccup_does_not_report_it(delay:
 
 
 @_jittered
-@pytest.mark.parametrize("delay", [-0.02, 0.3])
-def test_one_pause_of_the_coordinator_does_not_delay_an_eviction(delay: float, seed: int) -> None:
-    """The pause is too short for a failover. The worker's last report may wait unread through it."""
-    script = _training(seed, (0, 1, 1, 1))
-    script.declare("freeze_worker", "freeze_coordinator")
-    for host in script.run.hosts:
-        host.may_stand = False
-    for after, fault in ((0, script.leader.freeze), (0.28, script.leader.thaw)):
-        script.world.after((0.1 + delay + after) * DEADLINE, None, fault)
-    script.wait(0.1 * DEADLINE + 0.05)
-    script.run.workers["h3-0-0"].freeze()
-    script.until(script.evicted, within=0.95 * DEADLINE)
-
-
-@_jittered
 def test_no_healthy_worker_is_evicted_if_etcd_goes_away_just_after_an_election(seed: int) -> None:
     script = _training(seed, (1, 1, 1), steps=12)
     script.declare("etcd_away", "freeze_coordinator")

@@ -513,12 +513,13 @@ def test_a_successor_evicts_a_worker_that_the_last_coordinator_had_only_suspecte
 
 @pytest.mark.parametrize("successors", [1, 2, 3])
 def test_no_successor_starts_the_wait_anew_for_a_worker_that_never_reported_to_the_first(successors: int) -> None:
+    """It may have been silent for 0.2 s when the first roster listed it as responsive."""
     roster = m.Roster(m.first_generation(1, 0), frozenset("abcd"), age=0.3)
     for term in range(2, 2 + successors):
         old = CoordinatorHarness(term=term)
         assert _first_eviction(old, roster, "abc", seconds=1) is None
         roster = _told_to_a_successor(old)
-    assert 4 <= 0.3 + 0.95 * successors + _first_eviction(CoordinatorHarness(term=9), roster, "abc") < 4.3
+    assert 4 <= 0.2 + 0.3 + 0.95 * successors + _first_eviction(CoordinatorHarness(term=9), roster, "abc") < 4.3
 
 
 @pytest.mark.parametrize("order", ["sa", "as"])

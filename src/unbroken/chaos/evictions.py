@@ -68,7 +68,7 @@ def waits(
 def of_the_healthy(
     log: Sequence[events.Event], faults: Sequence[InjectedFault], deadline: float, named: bool
 ) -> list[events.Evicted]:
-    """The evictions of workers whose host no fault had touched. Only a host with a name of its own can be told apart."""
+    """The evictions of workers whose host no fault had touched. That takes hosts with names of their own."""
     if not named or deadline < _DEFAULT_DEADLINE:
         return []
 

@@ -144,8 +144,8 @@ class Coordinator:
         paused, self._reading = reading - self._reading - busy, reading
         busy = min(busy, _MAX_BUSY * deadline)
         now = membership.now = self._clock.advance(reading, busy)
-        if paused > _LATE_TICK * deadline:
-            membership.was_paused(paused)
+        if (skipped := paused + busy - (now - before)) > _CHECK_INTERVAL * deadline:
+            membership.skipped += min(skipped, _MAX_BUSY * deadline)
         self.self_check.was_paused(paused)
         self.out.wall = wall
         frozen = max(now - before - busy, 0) if now - before > _LATE_TICK * deadline else 0.0

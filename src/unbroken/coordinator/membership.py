@@ -33,11 +33,6 @@ _FIRST_BACKOFF, _MAX_BACKOFF = 0.04, 12
 _JUST_NOW = 0.002
 _ABSENCE = 3
 """How long it usually takes until an evicted worker is back, or has been restarted."""
-_MAX_PAUSE = 0.25
-"""So much of the coordinator's own pauses counts as a worker's silence. Over half a deadline is then left, in case the
-worker was paused too."""
-_BACKLOG = 0.01
-"""A report that is read this soon after a pause may be as old as that pause."""
 _LISTED = 0.07
 """A worker is listed as silent once its heartbeat is this late."""
 
@@ -50,8 +45,8 @@ class _Record:
 
     report: Report
     heard_at: float
-    pauses: float = 0.0
-    """The seconds for which the coordinator had been paused in all, when this report was sent at the earliest."""
+    skipped: float = 0.0
+    """`Membership.skipped` when it last reported."""
     evicted_at: list[float] = field(default_factory=list)
     eviction: Eviction | None = None
     """Set while the worker is evicted."""
@@ -77,6 +72,8 @@ class Membership:
     def __init__(self, deadline: float, emit: Callable[[str, str], None] = lambda worker, reason: None) -> None:
         self.now = 0.0
         """The coordinator's clock: seconds since its election, without the time for which it was frozen."""
+        self.skipped = 0.0
+        """The seconds that this clock has left out."""
         self.resumed_at = 0.0
         """When the coordinator last resumed after a delay of its own. No worker is suspected for that delay."""
         self.liveness, self.evictions = LivenessTable(), EvictionLog(emit)
@@ -97,9 +94,6 @@ class Membership:
         self._records: dict[str, _Record] = {}
         self._false_alarms: list[tuple[float, str]] = []
         """When a suspected worker came back, and its id."""
-        self._pauses = self._earlier_pauses = 0.0
-        """The seconds for which the coordinator has been paused in all, with and without the last pause."""
-        self._paused_until = -math.inf
         self._lost_at: dict[str, float] = {}
         """When each worker was evicted for silence. It is kept for a deadline, or until the eviction is reported."""
         self._cuts: dict[tuple[str, str], float] = {}
@@ -108,11 +102,6 @@ class Membership:
     @property
     def is_large_run(self) -> bool:
         return timeout_scale(self.world_size) > 1
-
-    @property
-    def _pauses_caught_up_on(self) -> float:
-        """Leaves out the last pause while the reports that were sent during it are being read."""
-        return self._earlier_pauses if self.now - self._paused_until < _BACKLOG * self._deadline else self._pauses
 
     # Transitions.
 
@@ -131,7 +120,7 @@ class Membership:
         # TCP delivers reports for a while after a one-way cut, so they count only if the worker hears the replies.
         stale = 0.0 if record.eviction else max(report.coordinator_silence - self._reply_interval(), 0.0)
         record.report, record.heard_at, record.relay_died_at = report, max(record.heard_at, self.now - stale), math.inf
-        record.pauses = self._pauses_caught_up_on
+        record.skipped = self.skipped
         if worker not in self.live:
             if record.eviction and not self._may_return(record, needed):
                 return False
@@ -196,9 +185,6 @@ class Membership:
 
     # Failure detection.
 
-    def was_paused(self, seconds: float) -> None:
-        self._earlier_pauses, self._pauses, self._paused_until = self._pauses, self._pauses + seconds, self.now
-
     def lags(self, worker: str) -> None:
         """Notes that the worker's latest report shows that it has not taken its command."""
         record = self._records[worker]
@@ -240,14 +226,13 @@ class Membership:
         for worker, record in list(self._records.items()):
             # In a large run heartbeats are further apart, so a cut may be older than it looks. That counts as silence.
             older = max(min(record.report.coordinator_silence, replies) - usual, 0)
-            since = self._silent_since(record, self._pauses_caught_up_on)
-            silence = (self.now - unread - since + older) / self._deadline
+            silence = (self.now - unread - record.heard_at + older) / self._deadline
             if record.eviction:
                 if silence > _EVICTION_MEMORY:
                     self.liveness.move(worker, Liveness.UNKNOWN, self.now)
                     del self._records[worker]
             elif silence > SILENCE:
-                found[worker] = Eviction(Reason.SILENT, self.now - since)
+                found[worker] = Eviction(Reason.SILENT, self.now - record.heard_at)
             elif (age := self._age(record.report)) - unread > _STALE * self._deadline:
                 found[worker] = Eviction(Reason.STALE, age)
             elif record.report.hung_call:
@@ -288,10 +273,13 @@ class Membership:
         return others - self.unresponsive(others)
 
     def silences(self) -> dict[str, float]:
-        """The silent workers that have not been reported as evicted, each with the time at which it fell silent."""
+        """The silent workers that have not been reported as evicted, each with the time at which it fell silent.
+
+        This coordinator's pauses count here, since a successor will find out for itself whether the worker is back.
+        """
         late = self.now - heartbeat(self._deadline, self.world_size) - _LISTED * self._deadline
         records = ((worker, self._records[worker]) for worker in self.live if worker not in self.leaving)
-        live = {w: since for w, record in records if (since := self._silent_since(record, self._pauses)) < late}
+        live = {w: record.heard_at - (self.skipped - record.skipped) for w, record in records if record.heard_at < late}
         return live | self.awaited | {w: self._lost_at[w] - SILENCE * self._deadline for w in self.evictions.withheld}
 
     def head_count(self, seconds: float) -> tuple[int, int]:
@@ -348,9 +336,6 @@ class Membership:
         voters = [r for w, r in self.live.items() if self.now - self._records[w].heard_at < _RECENT * self._deadline]
         live_peers = Counter(peer for report in voters for peer in report.live_peers)
         return set(live_peers - Counter(peer for report in voters for peer in report.unreachable))
-
-    def _silent_since(self, record: _Record, pauses: float) -> float:
-        return record.heard_at - min(pauses - record.pauses, _MAX_PAUSE * self._deadline)
 
     def _age(self, report: Report) -> float:
         """Upper bound on this report's age, in seconds."""

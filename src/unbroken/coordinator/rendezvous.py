@@ -18,6 +18,8 @@ _STRAGGLERS = 0.25
 """Deadlines to wait for the last few workers, when the rest hold the whole state."""
 _VOUCHED = 0.9
 """Deadlines that a large run waits for a worker whose peers still hear it."""
+_UNNOTICED = 0.04
+"""Deadlines for which a worker that a roster lists as responsive may have been silent already."""
 _LAST_CALL = 0.9
 """Deadlines into a worker's silence after which its eviction waits only briefly for hosts to find the coordinator."""
 _LONG_SILENCE = 0.4
@@ -83,7 +85,8 @@ class Rendezvous:
         self._inherited, heard_at = roster, membership.now - self._frozen_seconds - roster.age
         membership.world_size = max(membership.world_size, len(roster.responsive))
         silent = {worker: heard_at - (roster.time - since) for worker, since in roster.silent.items()}
-        membership.wait_for(dict.fromkeys(roster.responsive, self._silent_since(heard_at)) | silent)
+        responsive = dict.fromkeys(roster.responsive, self._silent_since(heard_at) - _UNNOTICED * deadline)
+        membership.wait_for(responsive | silent)
         return True
 
     def inherit_layout(self, layout: Layout, first_quiesce: bool) -> None:
