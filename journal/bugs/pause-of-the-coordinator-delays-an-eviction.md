@@ -2,7 +2,7 @@
 
 Severity: broken promise. Status: open.
 
-**How it showed.** A worker froze just after the coordinator was paused for 1.4 s, and was evicted about 5.3 s later at a deadline of 5 s.
+**How it showed.** A worker froze just after the coordinator was paused for 1.4 s, and was evicted about 5.3 s later at a deadline of 5 s. With a starved coordinator, about one simulated run in a hundred misses the deadline by under 0.1 s, so `make simulate` can fail in its seeds from 46000000000.
 
 **Cause.** The worker's last report is read after the pause, and its silence counts from then. The coordinator's clock also leaves out most of a pause, in case the workers were paused too.
 
