@@ -1,5 +1,7 @@
 """The events that a run reports: the JSON lines of `--json` and `unbroken history`. See docs/commands.md."""
 
+from typing import Literal
+
 import msgspec
 
 HASHES_DIFFER = "the replicas' hashes differ"
@@ -65,10 +67,11 @@ class Stepped(_Event, frozen=True, tag="step"):
     data: int = 0  # Hash of the step's batch, which a resume checks. 0 if none was recorded.
     rates: int = 0  # Running hash of the learning rates up to this step, likewise.
     held_out: int = 0  # Hash of the held-out set, which every evaluation must find again. 0 before the first.
+    rates_from: Literal["", "table", "votes"] = ""  # Only a hash from the votes may be carried on. Older runs have "".
 
     def brief(self) -> "Stepped":
         """The event as users see it, without the fields that only the stored history needs."""
-        return msgspec.structs.replace(self, examples=None, evaluated=None, data=0, rates=0, held_out=0)
+        return msgspec.structs.replace(self, examples=None, evaluated=None, data=0, rates=0, held_out=0, rates_from="")
 
 
 class Saved(_Event, frozen=True, tag="saved"):

@@ -1,6 +1,7 @@
 """A starting host compares every rate, and every batch that it has time for, with the run's. It says what it skips."""
 
 import os
+import random
 import socket
 import threading
 import time
@@ -9,7 +10,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from datetime import datetime
 from functools import partial
-from itertools import chain
+from itertools import chain, count
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +22,7 @@ from torch.optim.lr_scheduler import LambdaLR
 
 from tests.support import inprocess
 from unbroken import events
-from unbroken.agent.preflight_runner import batch_reader, data_check
+from unbroken.agent.preflight_runner import batch_reader, data_check, runner
 from unbroken.agent.preflight_runner.batch_reader import BatchReader
 from unbroken.agent.preflight_runner.data_check import InputCheck
 from unbroken.checkpoint.records import fingerprints, logs
@@ -86,7 +87,7 @@ def record(store: Store, *entries: events.Event) -> None:
 
 
 def stepped(step: int, data: int = 0, rates: int = 0) -> events.Stepped:
-    return events.Stepped(0, step, 1.0, 1.0, 1, "hash", 1.0, data=data, rates=rates)
+    return events.Stepped(0, step, 1.0, 1.0, 1, "hash", 1.0, data=data, rates=rates, rates_from="table")
 
 
 def train(store: Store, job: Job, steps: int, hashed: Hashed = Hashed.BATCH) -> None:
@@ -365,10 +366,35 @@ def test_rates_beyond_the_longest_table_may_not_change(store: Store, monkeypatch
         InputCheck(store, 1020, print).check_rates(other, live=False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rates-beyond-the-table.md")
-def test_the_hash_is_carried_on_when_all_who_knew_it_have_been_restarted() -> None:
-    job = replace(JOB, learning_rate=lambda step: 0.01 / (step + 1))
-    assert voted_rates(job, rates_of(replace(job, steps=10)), range(1, 20), range(20, 30))[-1]
+def drawing(scheduler: bool, since: int, steps: int, low: float = 0.5) -> Job:
+    def factor(step: int) -> float:
+        return random.uniform(low, 1.0) if step >= since else 1.0
+
+    if scheduler:
+        return replace(JOB, steps=steps, lr_scheduler=lambda optimizer: LambdaLR(optimizer, factor))
+    return replace(JOB, steps=steps, learning_rate=lambda step: 0.01 * factor(step))
+
+
+@pytest.mark.parametrize("scheduler", [False, True])
+@pytest.mark.parametrize("since", [0, 270], ids=["always", "only beyond the table"])
+def test_random_rates_beyond_the_table_may_not_change(store: Store, scheduler: bool, since: int) -> None:
+    job, table = drawing(scheduler, since, 300), rates_of(drawing(scheduler, since, 260))
+    record(store, stepped(280, rates=voted_rates(job, table, range(1, 281), held=True)[-1]))
+    InputCheck(store, 280, pytest.fail).check_rates(rates_of(job), live=False)
+    with pytest.raises(Refused, match="the learning rates up to step 280"):
+        InputCheck(store, 280, print).check_rates(rates_of(drawing(scheduler, since, 300, low=0.6)), live=False)
+
+
+@pytest.mark.parametrize("scheduler", [False, True])
+def test_random_rates_that_an_older_version_hashed_with_other_seeds_get_a_warning(
+    store: Store, scheduler: bool
+) -> None:
+    record(store, events.Stepped(0, 280, 1.0, 1.0, 1, "hash", 1.0, rates=2**32 + 1))
+    check, job = InputCheck(store, 280, (warnings := list[str]()).append), drawing(scheduler, 0, 300)
+    check.check_rates(runner._hash_rates(empty_model(job), inprocess.probe(job), 1), live=False)
+    assert "Only samples of the learning rates" in warnings[0]
+    with pytest.raises(Refused):
+        check.check_rates(rates_of(decays(5, scheduler)), live=False)
 
 
 def test_stages_with_different_schedulers_carry_the_hash_together() -> None:
@@ -388,12 +414,28 @@ class Impatient(torch.optim.SGD):
         group["momentum"] = 0.5 * (group["updates"] >= 12)
 
 
-@pytest.mark.parametrize("cause", ["scheduler", "optimizer"])
+def by_size(optimizer: torch.optim.Optimizer) -> LambdaLR:
+    return LambdaLR(optimizer, lambda _: 1 / optimizer.param_groups[0]["params"][0].numel())
+
+
+UNLIKE_THE_TRIAL = {
+    "scheduler": replace(
+        JOB, steps=10, lr_scheduler=by_size, layers=[lambda: nn.Linear(2, 50), lambda: nn.Linear(50, 2)]
+    ),
+    "optimizer": replace(decays(5, True, steps=10), optimizer=lambda named: Impatient([p for _, p in named], lr=0.01)),
+}
+
+
+@pytest.mark.parametrize("cause", UNLIKE_THE_TRIAL)
 def test_rates_that_no_table_would_have_get_no_hash_that_a_resume_would_refuse(cause: str) -> None:
-    job = replace(JOB, steps=10, lr_scheduler=lambda optimizer: LambdaLR(optimizer, lambda _: torch.rand(()).item()))
-    if cause == "optimizer":
-        job = replace(decays(5, True, steps=10), optimizer=lambda named: Impatient([p for _, p in named], lr=0.01))
+    job = UNLIKE_THE_TRIAL[cause]
     assert voted_rates(job, rates_of(job), range(1, 16), held=True)[12:] == [0, 0, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rates-beyond-the-table.md")
+def test_rates_that_go_by_a_parameter_s_size_have_a_hash_beyond_the_table() -> None:
+    job = UNLIKE_THE_TRIAL["scheduler"]
+    assert voted_rates(job, rates_of(job), range(1, 16), held=True)[-1]
 
 
 @pytest.mark.parametrize("scheduler", [False, True])
@@ -539,3 +581,47 @@ def test_a_mark_may_change_while_a_process_lives() -> None:
     reader.hasher.constants = Constants(reader.find_notes_and_constants()[1])
     hashes = {reader.step(1) for day[0] in ("Monday", "Tuesday", "Wednesday")}
     assert len(hashes) == 1
+
+
+@pytest.mark.usefixtures("store")
+@pytest.mark.parametrize("wrap", [int, partial(torch.full, (10,))], ids=["number", "tensor"])
+def test_a_constant_number_that_changes_while_a_process_lives_is_other_data(wrap: Callable[[int], object]) -> None:
+    """As when a host's file of masks is overwritten with zeros. No fingerprint is taken then."""
+    mask = [1]
+    reader = BatchReader(in_objects(X, lambda x: (x, wrap(mask[0]))), 0)
+    reader.hasher.constants = Constants(reader.find_notes_and_constants()[1])
+    assert len({reader.step(1) for mask[0] in (1, 0)}) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/other-constant-taken-for-a-mark.md")
+def test_another_constant_that_only_later_batches_use_is_refused(store: Store) -> None:
+    def job(weight: int) -> Job:
+        def loss(output: Tensor, target: tuple[Tensor, int]) -> tuple[Tensor, int]:
+            return ((output - target[0]).square() * torch.where(target[0] > 3, target[1], 1)).sum(), len(output)
+
+        return replace(JOB, dataset=X, collate=lambda rows: (x := torch.stack(rows), (x, weight)), loss=loss)
+
+    start(store, job(2))
+    if inprocess.probe(job(2))[0].hashes == inprocess.probe(job(3))[0].hashes:
+        with pytest.raises(Refused):
+            start(store, job(3))
+
+
+@pytest.mark.parametrize("kind", ["process", "time", "time in an object", "count in an object"])
+def test_only_the_held_out_set_may_have_a_note(store: Store, monkeypatch: pytest.MonkeyPatch, kind: str) -> None:
+    def collate(rows: list[Tensor]) -> tuple[object, Tensor]:
+        note = os.getpid() if kind == "process" else time.time() if "time" in kind else next(loads)
+        x = torch.stack(rows)
+        return x if x.ndim == 2 else (x, Graph(x, note) if "object" in kind else note), x
+
+    loads, job = count(), replace(JOB, dataset=X, eval_dataset=X[:25, 0], eval_every=5, collate=collate, steps=2)
+    hashes = set[int]()
+    for process in (1001, 1002):
+        monkeypatch.setattr(os, "getpid", partial(int, process))
+        check, reader = InputCheck(store, 0, (warnings := list[str]()).append), BatchReader(job, 0)
+        check.check_data(reader, is_new=False)
+        hashes |= {reader.held_out(1), reader.held_out(1)}
+        assert "Not compared between hosts or at a resume: held-out " in warnings[0]
+    assert len(hashes - {0}) == 1
+    with pytest.raises(Refused, match="the held-out set differs"):
+        start(store, replace(job, eval_dataset=X[:25, 1]))

@@ -5,19 +5,23 @@ import signal
 from dataclasses import replace
 from itertools import product
 from pathlib import Path
+from typing import Any
 
 import pytest
+from msgspec.structs import replace as replace_fields
 
 from tests.simulation.test_findings import CoordinatorHarness, _checkpoint, _state
 from tests.support.harness import JOBS, Command, sets, unbroken
 from unbroken import events
+from unbroken.checkpoint.records.results import RecordedResults
 from unbroken.comm import messages as m
 from unbroken.comm.messages import Vote, host_of
 from unbroken.coordinator.inputs import Difference, Disputes, input_difference
 from unbroken.job import Job, load_job
 from unbroken.numerics.batches import data_order
+from unbroken.numerics.digests import model_hash
 from unbroken.numerics.model import empty_model
-from unbroken.numerics.rate_hashes import RateHashes
+from unbroken.numerics.rate_hashes import RateHashes, RateShare
 from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import StepStats
 from unbroken.worker.witnesses import witnesses
@@ -228,3 +232,25 @@ def test_a_settled_dispute_does_not_stop_a_survivor_that_computes_the_step_again
             stats = StepStats({}, {}, {stage: 1.0}, True, True, None, batches=((0, read),))
             harness.say(worker, Vote(stats, 1.0), _state(3, stage))
     assert harness.machine.ended is None
+
+
+@pytest.mark.parametrize("source", ["votes", "table"])
+def test_the_hash_of_the_rates_is_carried_on_from_the_history_if_the_votes_had_it(source: Any) -> None:
+    """All processes are new. A hash that only some host's table had may be of other rates than the real ones."""
+    harness, before = CoordinatorHarness(), 2**32 + 100
+    recorded = events.Stepped(0, 3, 1.0, 1.0, 1, model_hash(_state(3, *"01").digests), 1.0, rates=before)
+    harness.machine.must_reproduce(RecordedResults({3: replace_fields(recorded, rates_from=source)}), 3)
+    for worker in "ab":
+        harness.arrive(worker, _state(3, *"01"), last_workers="ab")
+    assign = harness.machine.command
+    assert isinstance(assign, m.Assign)
+    stages = {worker: str(assign.layout.stage_of(worker)) for worker in "ab"}
+    for worker, stage in stages.items():
+        harness.say(worker, m.Done(), _state(3, stage))
+    for worker, stage in stages.items():
+        stats = StepStats({}, {}, {stage: 1.0}, True, True, None, rate_share=RateShare(0, (5,)))
+        harness.say(worker, Vote(stats, 1.0), _state(3, stage))
+    for worker, stage in stages.items():
+        harness.say(worker, None, _state(4, stage))
+    last = harness.machine.log.last
+    assert last and (last.step, last.rates, last.rates_from) == (4, (before + 7 * 5) * (source == "votes"), source)

@@ -91,7 +91,8 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
                 warned = True
             evidence.append(Evidence("reference", result.step, generation, before, after, step.examples, step.losses))
             figures = result.loss, result.grad_norm, result.count, model_hash(after), now - began
-            report(events.Stepped(now, result.step, *figures, result.examples, data=result.data, rates=result.rates))
+            inputs = result.data, result.rates, 0, result.rates_from
+            report(events.Stepped(now, result.step, *figures, result.examples, None, *inputs))
             if now - flushed > _FLUSH_SECONDS or result.step == job.steps:
                 evidence.flush()
                 history.flush()

@@ -201,7 +201,7 @@ class CommitProtocol:
         if self.balancer.observe(votes):
             self.admission.plan_ahead(self.round.members, self.state.step, command.seq.generation)
         step, all_stats = self.state.step + 1, [vote.stats for vote in votes.values()]
-        rates_before = self._rates.before(RateHashes(), step)
+        rates_before = self._rates.before(RateHashes(), step) or self.log.carried_rates(step - 1)
         if (result := combine_step_stats(step, all_stats, self.config.profile.clip_norm, rates_before)) is None:
             return self._rescale(command, step)
         if len({norm for stats in all_stats for norm in stats.norms.items()}) != len(self.state.digests):

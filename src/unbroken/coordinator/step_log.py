@@ -42,6 +42,11 @@ class StepLog:
         """The hash of the held-out set, as the run's evaluations have found it. 0 if none has."""
         return self._held_out or self.earlier.held_out
 
+    def carried_rates(self, step: int) -> int:
+        """The `carried_rates` of a step that an earlier coordinator reported. 0 if they are not known."""
+        event = self._unrecorded.get(step) or self.earlier.steps.get(step)
+        return event.rates if event and event.rates_from == "votes" else 0
+
     def decide(self, decision: Decision) -> Decision:
         """Logs a decision, and returns it without its examples, for the workers."""
         self._examples, self._held_out = {decision.result.step: decision.result.examples}, decision.held_out
@@ -66,9 +71,8 @@ class StepLog:
         if decision := self._unagreed.pop(state.step, None):
             result = decision.result
             figures = result.loss, result.grad_norm, result.count, model_hash(state.digests), decision.seconds
-            events[result.step] = Stepped(
-                time, result.step, *figures, None, decision.evaluated, result.data, result.rates, decision.held_out
-            )
+            inputs = result.data, result.rates, decision.held_out, result.rates_from
+            events[result.step] = Stepped(time, result.step, *figures, None, decision.evaluated, *inputs)
         due = [events[step] for step in sorted(events)]
         self._unrecorded |= {event.step: event for event in due if event.step > self._recorded}
         self._unsent += due

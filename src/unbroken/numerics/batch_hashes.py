@@ -53,14 +53,15 @@ class BatchHasher:
         try:
             if self.hashed == Hashed.EXAMPLES:
                 return keyed(*key, hash_of(examples))
-            has_places = any(place.startswith(_ROOT) for place in (*self.notes, *self.constants.of_run))
+            roots = _ROOT, _prefix(key) + _ROOT
+            has_places = any(place.startswith(roots) for place in (*self.notes, *self.constants.of_run))
             return keyed(*key, hash_of(_map_values(collated, "batch", visit) if has_places else collated))
         except _UNHASHABLE:
             return 0
 
     def _usual(self, prefix: str, place: str, value: object) -> object:
         names = names_of(place)
-        if any(name in self.notes for name in names):
+        if any(name in self.notes or prefix + name in self.notes for name in names):
             return None if place.startswith(_ROOT) else _LeftOut()
         known = (prefix + name for name in names if prefix + name in self.constants.of_run)
         return self.constants.usual(next(known, ""), value)
@@ -71,7 +72,7 @@ class ValueFinder(BatchHasher):
 
     def __call__(self, examples: object, collated: object, *key: int | str) -> int:
         self.values: Values = defaultdict(list)
-        self.unsigned: set[str] = set()
+        self._unsigned: set[str] = set()
         """The places that have some value which is no signature."""
         self.attributes: Values = defaultdict(list)
         """The numbers and texts within objects, by their most exact names."""
@@ -82,11 +83,16 @@ class ValueFinder(BatchHasher):
             _map_values(collated, "batch", partial(self._note, _prefix(key)))
         return 0
 
+    @property
+    def signed(self) -> set[str]:
+        """The places in which every value is a signature."""
+        return {name.removeprefix(HELD_OUT) for name in self.values} - self._unsigned
+
     def _note(self, prefix: str, place: str, value: object) -> object:
         for name in names_of(place):
             self.values[prefix + name].append(text_of(value))
-            if name not in self.unsigned and not is_signature(value):
-                self.unsigned.add(name)
+            if name not in self._unsigned and not is_signature(value):
+                self._unsigned.add(name)
         if not place.startswith(_ROOT) and isinstance(value, _SCALARS):
             self.attributes[place].append(repr(value))
         return value

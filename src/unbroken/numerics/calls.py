@@ -48,6 +48,10 @@ class Calls:
         self.seed_generators(keyed(self._seed, *key))
         return _CallScope(name, where, self._announce)
 
+    def reseed(self, *key: int | str) -> None:
+        """Within one call that stands for many, seeds the generators as a call with `key` would."""
+        self.seed_generators(keyed(self._seed, *key))
+
     def for_micro_batches(self, name: str, step: int, *key: int | str) -> "MicroBatchCall":
         """A call that a step makes for each micro-batch. The step and the micro-batch are appended to `key`."""
         return MicroBatchCall(name, step, keyed_by_number(self._seed, *key, step), self.seed_generators, self._announce)

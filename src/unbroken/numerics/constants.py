@@ -32,13 +32,20 @@ class Constants:
         """The places and texts of this process's constants, where they are not the run's."""
         self.unusual: set[str] = set()
         """The places that had some other value. It may be an exception, or a constant that `learn` has yet to find."""
+        self._settled: set[str] = set()
+        """The places whose number this process knows. A date may change later, but another number is other data."""
 
     def usual(self, place: str, value: Any) -> Any:
         """The value to hash."""
-        if place not in self.of_run or (text := text_of(value)) in ("", self.of_run[place]):
+        if place not in self.of_run or not (text := text_of(value)):
             return value
-        if (place, text) not in self.own:
-            self.unusual.add(place)
+        if text != self.of_run[place] and (place, text) not in self.own:
+            if place not in self._settled:
+                self.unusual.add(place)
+            return value
+        if not isinstance(value, str | PurePath):
+            self._settled.add(place)
+        if text == self.of_run[place]:
             return value
         constant = ast.literal_eval(self.of_run[place])
         if isinstance(value, numpy.ndarray):

@@ -62,6 +62,8 @@ class Model:
         self.carried_rates = CarriedRates()
         self.saved_step = 0
         """For the preflight: the run's newest checkpoint, up to which it must hash every rate."""
+        self.has_random_rates = False
+        """Set by the preflight, for `RateHashes.is_random`."""
         self.sparse_dims: Mapping[str, int] = {}
         """`JobProfile.sparse_dims`. Set it before building a layer whose gradients will be summed."""
         self.evaluated_at: dict[int, int] = {}

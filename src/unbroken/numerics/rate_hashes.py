@@ -27,6 +27,8 @@ class RateHashes(msgspec.Struct, frozen=True):
     """With an `lr_scheduler`, the layer states whose `settings_hash` add up to the hash of a step's rates."""
 
     skipped: int = 0
+    is_random: bool = False
+    """Whether the schedule draws at random. A step without `rates_from` then has the hash of other draws."""
 
     @property
     def end(self) -> int:
@@ -68,7 +70,7 @@ class RateShare(msgspec.Struct, frozen=True):
 def carried_hash(step: int, shares: Sequence[RateShare], from_table: int, before: int = 0) -> int:
     """The running hash after `step`, from the rates that the workers use. 0 if they do not know it between them.
 
-    A table has the rates of a trial, in which a scheduler that draws at random, say, gives others than in the run.
+    A table has the rates of a trial, in which a scheduler that goes by the parameters' sizes, say, gives others.
     A resume would then find a difference. So the hash is carried on only if it agrees with the table's last entry.
     """
     terms = [{*term} - {None} for term in zip(*(share.terms for share in shares), strict=False)]

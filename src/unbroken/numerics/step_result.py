@@ -4,6 +4,7 @@ import math
 from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 from fractions import Fraction
+from typing import Literal
 
 import msgspec
 
@@ -60,6 +61,10 @@ class StepResult(msgspec.Struct, frozen=True):
     """The running hash of the rates up to this step. 0 if no worker knew it."""
     carried_rates: int = 0
     """The step's `carried_hash`."""
+
+    @property
+    def rates_from(self) -> Literal["table", "votes"]:
+        return "votes" if self.carried_rates else "table"
 
 
 def data_hash(hashes: Iterable[int]) -> int:

@@ -3,10 +3,9 @@
 import math
 import signal
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
-from itertools import islice
 
 from unbroken.errors import JobFailed
 from unbroken.job import Job
@@ -88,24 +87,34 @@ class BatchReader:
 
     def find_notes_and_constants(self) -> tuple[tuple[str, ...], dict[str, str]]:
         """The places that do not depend on the example: they are signed, or change in each load, or never change."""
-        if not (first := next(samples := sample_values(self._model, is_held_out=False))):
-            return (), {}
-        constants, signed = constants_in(first.values), first.values.keys() - first.unsigned
+        notes, constants = self._notes_and_constants(_NOTE_BATCHES, is_held_out=False)
+        constants = {name: text for name, text in constants.items() if notes.isdisjoint(names_of(name))}
+        if self.held_out_batches:
+            more_notes, more_constants = self._notes_and_constants(FEWEST_SAMPLES, is_held_out=True)
+            notes |= {HELD_OUT + name for name in more_notes if notes.isdisjoint(names_of(name))}
+            # Only where training has constants too. A small held-out set has many others by chance.
+            constants |= {
+                name: text for name, text in more_constants.items() if name.removeprefix(HELD_OUT) in constants
+            }
+        return tuple(sorted(notes)), constants
+
+    def _notes_and_constants(self, batches: int, is_held_out: bool) -> tuple[set[str], dict[str, str]]:
+        if not (first := next(samples := sample_values(self._model, is_held_out))):
+            return set(), {}
+        constants, signed = constants_in(first.values), first.signed
         end = self.now() + _NOTE_SECONDS
-        for number in range(1, _NOTE_BATCHES):
+        for number in range(1, batches):
             if not (constants or signed) or (number >= FEWEST_SAMPLES and self.now() > end):
                 break
             if found := next(samples):
                 constants = dict(constants.items() & constants_in(found.values).items())
-                signed &= found.values.keys() - found.unsigned
+                signed &= found.signed
         # Last, so that it shows a clock that has ticked meanwhile.
-        again = next(sample_values(self._model, is_held_out=False)) if first.attributes else None
+        again = next(sample_values(self._model, is_held_out)) if first.attributes else None
         changed = {name for name, now in again.attributes.items() if first.attributes[name] != now} if again else set()
         # An attribute is left out whole unless it has data too, since the number of its items may vary.
         with_data = {names_of(name)[-1] for name in first.attributes.keys() - changed - signed}
-        notes = {name if (whole := names_of(name)[-1]) in with_data else whole for name in changed | signed}
-        constants = {name: text for name, text in constants.items() if notes.isdisjoint(names_of(name))}
-        return tuple(sorted(notes)), constants | self._held_out_constants(constants)
+        return {name if (whole := names_of(name)[-1]) in with_data else whole for name in changed | signed}, constants
 
     def stable_hashing(self) -> Hashed:
         """The most that can be hashed of this job's batches. Bytes that vary by themselves would look like an edit."""
@@ -134,14 +143,6 @@ class BatchReader:
         usual, self._timeout = self._timeout, min(timeout, self._timeout)
         yield
         self._timeout = usual
-
-    def _held_out_constants(self, places: Collection[str]) -> dict[str, str]:
-        """Only at `places`, where training has constants too. A small held-out set has many others by chance."""
-        if not (places and self.held_out_batches):
-            return {}
-        samples = islice(sample_values(self._model, is_held_out=True), FEWEST_SAMPLES)
-        first, *others = [constants_in(found.values).items() for found in samples if found] or [{}.items()]
-        return {name: text for name, text in {*first}.intersection(*others) if name.removeprefix(HELD_OUT) in places}
 
     def _trial(self, numbers: Iterable[int], byte: int, end: float) -> dict[int, dict[Hashed, int]]:
         """Every kind of hash of the run's first micro-batches. Those that raise are left out."""

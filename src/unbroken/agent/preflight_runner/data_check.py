@@ -83,13 +83,17 @@ class InputCheck:
 
     def check_rates(self, rates: RateHashes, live: bool) -> None:
         """The rates of recorded steps must not change. Later ones may, unless the run is `live`."""
+
+        def is_comparable(event: Stepped) -> bool:
+            return bool(event.rates and rates.after(event.step) and (event.rates_from or not rates.is_random))
+
         last = next(self._earlier_steps(), None)
         for event in ([last] if last else []) + self._recomputed:
-            if event.rates and rates.after(event.step) not in (event.rates, 0):
+            if is_comparable(event) and rates.after(event.step) != event.rates:
                 raise Refused(f"the learning rates up to step {event.step} are not those that the run trained with")
         if live and (theirs := fingerprints.read_rates(self.store)) and (step := rates.first_difference(theirs)):
             raise Refused(f"the learning rate of step {step} is not the one that the run's other hosts have")
-        compared = last.step if last and last.rates and rates.after(last.step) else 0
+        compared = last.step if last and is_comparable(last) else 0
         if self._start > max(compared, _SAMPLED_STEPS) and rates.constant is None:
             self.warn(f"Only samples of the learning rates up to step {self._start} could be compared with the run's.")
 

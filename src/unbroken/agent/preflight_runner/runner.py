@@ -213,17 +213,23 @@ def _hash_examples(model: Model, threads: int, log: CallLog) -> dict[int, str]:
 
 def _hash_rates(model: Model, probes: list[LayerProbe], threads: int) -> RateHashes:
     """A hang or crash in `learning_rate` ends the table, and is left for its step to report."""
-    schedules = [schedule for probe in probes for schedule in probe.schedules.values()]
-    owners = tuple(name for probe in probes for name in probe.schedule_owners)
-    if model.job.learning_rate is not None:
+
+    def compute() -> Iterator[tuple[bytes, bool]]:
         unlogged = empty_model(model.job)
         unlogged.saved_step = model.saved_step
-        blocks, compute = list[bytes](), partial(all_rates.learning_rate_hashes, unlogged)
+        return ((block, unlogged.has_random_rates) for block in all_rates.learning_rate_hashes(unlogged))
+
+    schedules = [schedule for probe in probes for schedule in probe.schedules.values()]
+    owners = tuple(name for probe in probes for name in probe.schedule_owners)
+    is_random = any(probe.has_random_rates for probe in probes)
+    if model.job.learning_rate is not None:
+        blocks = list[tuple[bytes, bool]]()
         with suppress(JobFailed):
-            blocks.extend(in_child(lambda: "learning_rate", compute, bytes, threads, all_rates.SECONDS))
-        schedules, owners = [b"".join(blocks)], ()
+            blocks.extend(in_child(lambda: "learning_rate", compute, tuple[bytes, bool], threads, all_rates.SECONDS))
+        schedules, owners = [b"".join(block for block, _ in blocks)], ()
+        is_random = any(has_drawn for _, has_drawn in blocks)
     initial = [rate for probe in probes for rate in probe.initial_rates.values()]
-    return all_rates.running_hashes(schedules, initial, owners)
+    return msgspec.structs.replace(all_rates.running_hashes(schedules, initial, owners), is_random=is_random)
 
 
 def _private_bytes(process: psutil.Process) -> int:

@@ -3,7 +3,7 @@
 import time
 import warnings
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 import numpy
 
@@ -12,6 +12,7 @@ from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.model import Model
 from unbroken.numerics.planned_optimizer import plan_of
 from unbroken.numerics.rate_hashes import RateHashes, settings_hash
+from unbroken.preflight.checks.backward import next_draws
 from unbroken.preflight.checks.optimizers import miniature
 
 SECONDS = 10.0
@@ -20,20 +21,40 @@ _MAX_STEPS = 1 << 20
 _LONGEST = 1 << 23
 """A longer table would not fit into its file in the store, so it skips the earliest steps."""
 _BLOCK = 256
-"""Steps per call into the job's code. Seeding each step by itself would take longer than the rates do."""
+"""Steps per call into the job's code. Seeding each step takes longer than most rates do, so only random ones are."""
 _HASH = numpy.dtype("<u4")
 
 
 def learning_rate_hashes(model: Model) -> Iterator[bytes]:
     """The hash of `learning_rate` for each step, in blocks. They end where it raises, which its step will report."""
-    assert model.job.learning_rate is not None
     for steps in _blocks(model):
-        rates: list[float] = []
-        with suppress(JobFailed), model.calls("learning_rate", "", "rates", steps.start):
-            rates.extend(map(float, map(model.job.learning_rate, steps)))
+        was_random, rates = model.has_random_rates, _learning_rates(model, steps)
+        if model.has_random_rates != was_random:
+            rates = _learning_rates(model, steps)
         yield _hashes(rates)
         if len(rates) < len(steps):
             return
+
+
+def _learning_rates(model: Model, steps: range) -> list[float]:
+    assert model.job.learning_rate is not None
+    rates: list[float] = []
+    with _block(model, "learning_rate"):
+        for step in steps:
+            if model.has_random_rates:
+                model.calls.reseed("rate", step + 1)
+            rates.append(float(model.job.learning_rate(step)))
+    return rates
+
+
+@contextmanager
+def _block(model: Model, name: str) -> Iterator[None]:
+    """One call for many steps, which an error ends. If it draws, each step needs the seed that it has in the run."""
+    model.calls.reseed("rates")
+    undrawn = next_draws()
+    with suppress(JobFailed), model.calls(name, "", "rates"):
+        yield
+    model.has_random_rates |= next_draws() != undrawn
 
 
 def scheduled_kinds(model: Model, states: Iterable[LayerState], known: Collection[str]) -> dict[str, LayerState]:
@@ -67,12 +88,20 @@ def scheduler_hashes(model: Model, state: LayerState) -> bytes:
     trial, hashes = miniature(model, state, scheduled=True), list[int]()
     if trial.optimizer is None or trial.scheduler is None:
         return b""
-    with suppress(JobFailed), warnings.catch_warnings(action="ignore"):  # PyTorch warns that no update was made.
-        for steps in _blocks(model):
-            with model.calls("the trial of lr_scheduler", "", "rates", steps.start):
-                for _ in steps:
-                    hashes.append(settings_hash(trial.optimizer.param_groups))
-                    trial.scheduler.step()
+    was_random, done = model.has_random_rates, 0
+    for steps in _blocks(model):
+        # PyTorch warns that no update was made.
+        with warnings.catch_warnings(action="ignore"), _block(model, "the trial of lr_scheduler"):
+            for step in steps:
+                hashes.append(settings_hash(trial.optimizer.param_groups))
+                if was_random:
+                    model.calls.reseed("scheduler", step + 1)
+                trial.scheduler.step()
+                done += 1
+        if model.has_random_rates != was_random:
+            return scheduler_hashes(model, state)
+        if done < steps.stop:
+            break
     return numpy.array(hashes, _HASH).tobytes()
 
 

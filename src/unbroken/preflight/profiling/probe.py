@@ -84,6 +84,7 @@ class LayerProbe(msgspec.Struct, frozen=True):
     """The `scheduler_hashes` of each kind of optimizer that no earlier layer had."""
     schedule_owners: tuple[str, ...] = ()
     """The layer states that they are from."""
+    has_random_rates: bool = False
     sparse_dims: dict[str, int] = {}
     """`JobProfile.sparse_dims`, for this layer and all earlier ones."""
     inexact_evaluations: bool = False
@@ -210,6 +211,7 @@ def _probe(
         unsaved_attributes=frozenset(model.unsaved_attributes),
         schedules={kind: scheduler_hashes(model, state) for kind, state in scheduled.items()},
         schedule_owners=tuple(state.name for state in scheduled.values()),
+        has_random_rates=model.has_random_rates,
         sparse_dims=dict(model.sparse_dims),
         has_own_optimizer=not typical and any(state.has_own_optimizer for state in states),
     )
