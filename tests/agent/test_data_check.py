@@ -9,7 +9,7 @@ import uuid
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from datetime import datetime
-from functools import partial
+from functools import cached_property, partial
 from itertools import chain, count
 from pathlib import Path
 from typing import Any
@@ -625,3 +625,28 @@ def test_only_the_held_out_set_may_have_a_note(store: Store, monkeypatch: pytest
     assert len(hashes - {0}) == 1
     with pytest.raises(Refused, match="the held-out set differs"):
         start(store, replace(job, eval_dataset=X[:25, 1]))
+
+
+class Caching:
+    def __init__(self, features: Tensor) -> None:
+        self.features, self._norm, self._powers, self.weight = features, None, dict[int, Tensor](), None
+
+    @cached_property
+    def unit(self) -> Tensor:
+        self._norm, self._powers[2] = self.features.norm(), self.features**2
+        return self.features / self._norm
+
+
+def test_what_a_layer_caches_in_the_data_set_s_objects_is_no_edit(store: Store) -> None:
+    def job() -> Job:
+        rows = [(Caching(x), x) for x in X[:20]]
+        return replace(JOB, dataset=rows, eval_dataset=rows, eval_every=1, collate=lambda b: (*zip(*b, strict=True),))
+
+    reader = BatchReader(used := job(), 0)
+    held_out, first = reader.held_out(1), reader.step(1)
+    assert all(example.unit is not None for example, _ in used.dataset)
+    assert (reader.held_out(1), reader.step(1)) == (held_out, first)
+    record(store, stepped(1, first), stepped(2, reader.step(2)))
+    assert start(store, job(), 2) == []
+    used.dataset[3][0].weight = 2
+    assert reader.held_out(1) != held_out

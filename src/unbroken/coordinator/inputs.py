@@ -103,7 +103,8 @@ def held_out_difference(step: int, votes: Mapping[str, Vote], expected: int) -> 
         return None
     message = (
         f"After step {step - 1}, the held-out set is not the one of the run's earlier evaluations. Put that one back. "
-        "If it was not edited, the held-out set or collate depends on earlier reads, or on its process."
+        "If it was not edited, the held-out set or collate depends on earlier reads, or on its process. An object in "
+        "a batch can leave such an attribute out of its __getstate__."
     )
     return Difference(("held-out", 0), message, [(worker, repr(found)) for worker in votes])
 

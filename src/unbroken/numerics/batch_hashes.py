@@ -13,6 +13,7 @@ import torch
 from torch import Tensor, nn
 
 from unbroken.device.host import tensor_digest
+from unbroken.numerics.caches import without_caches
 from unbroken.numerics.constants import HELD_OUT, Constants, Values, text_of
 from unbroken.numerics.data_order import Hashed
 from unbroken.numerics.digests import combine, digest, keyed
@@ -207,6 +208,7 @@ class _Deep(_Shallow):
         except Exception:  # An open file or a lock, for example.
             self._opaque.add(type(value).__name__)
             return super()._other(value)
+        parts[2:3] = [without_caches(value, state) for state in parts[2:3]]
         self._within.add(id(value))
         contents = self(parts) if self._path else self._named(type(value).__name__, parts)
         self._within.remove(id(value))
