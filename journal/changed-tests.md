@@ -914,3 +914,14 @@ reached. `test_a_job_that_passes_the_preflight_and_then_fails_to_load_ends_the_r
 The script for a host that misses a failure cut it off with a firewall. Its test freezes the host until the coordinator has forgotten it, which needs no root.
 The two stop tests that were expected to fail keep their cases and limits, and now also require the last step and the reference's bits.
 Two tests that build a `Supervisor` pass it one more mock.
+
+## An audit of marks, counts, rates and older runs
+
+A reader who did not write "Marks in a batch, counts, rates and older runs" judged its ten rows. Nine are **as strict or stricter.** The test of an older run's injected loss lost the sound side of a mean that is
+weighted on purpose, which is now an expected failure of its own. That reader then made these changes, which nobody else has checked yet.
+
+| change | reason |
+|---|---|
+| `test_the_hash_is_carried_on_when_all_who_knew_it_have_been_restarted`, an expected failure, is replaced by a test in `tests/coordinator/test_inputs.py`. | It had no coordinator and no history, so no fix could pass it. The new one requires the exact hash, and none from a table alone. |
+| The case "scheduler" of `test_rates_that_no_table_would_have_get_no_hash_that_a_resume_would_refuse` goes by a parameter's size. | A random scheduler now has a hash, and a test that a resume accepts it. The assertion is the same. |
+| The trap "optimizer" of `late.py` counts by its position in a file. | The preflight now finds the text, which is the trap "text". It acts at the same update. |

@@ -6,10 +6,10 @@ Severity: wrong answer. Status: cannot be fixed.
 
 **Cause.** The [check of counters](layer-acts-on-a-count.md) learns what a number is compared with from a stand-in. `len` always returns a plain `int`, and a tensor or an array converts the stand-in.
 
-**Fix.** In the trial's process, the job's modules get a `len` of their own, which returns the stand-in, and can say that a set, a dictionary or a deque is longer than it is. Each whole number in a tensor or array of up to 64 elements is a count too.
+**Fix.** In the trial's process, the job's modules get a `len` of their own, which returns the stand-in, and can say that a set, a dictionary or a deque is longer than it is. Each whole number in a tensor or array of up to 64 elements is a count too, and so is the length of a text.
 For counts that cannot hold the stand-in, or that are looked up in a set or dictionary, the trials take the integers in the code that the pass runs, and in its variables.
 
-What is left is a layer that acts on some function of its count, such as a hash, or that keeps the count where no trial looks: in a text, a file or a C library. Lengths other than a list's are also not tried in a job that compiles.
+What is left is a layer that acts on some function of its count, such as a hash, or that keeps the count where no trial looks: in a file or a C library. Lengths other than a list's are also not tried in a job that compiles.
 No trial can close that. Whether a program ever acts on its count is undecidable, so a pass would have to run at every count, and counts depend on the layout. Refusing every layer that keeps anything would refuse sound layers that log.
 The spot checks find a layer that acts often.
 

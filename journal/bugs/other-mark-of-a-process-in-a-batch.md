@@ -12,5 +12,8 @@ A constant that the model uses shows in the fingerprint of the layers' outputs, 
 
 **Test.** In `tests/agent/test_data_check.py`: `test_a_batch_may_have_any_mark_of_its_process` and `test_a_mark_may_change_while_a_process_lives`. With real processes, `tests/coordinator/test_inputs.py::test_a_batch_s_dictionary_may_have_a_random_id_of_its_process`.
 
-**Cost.** Up to 2 s at the first start if batches have constants, and two more loads for a micro-batch with an exception to one. A constant that differs in every batch of a host, and changes nothing that the model computes from the first batch,
-gets only a warning that names it. That is the same limit as for a constant in the job's code.
+**Cost.** Up to 2 s at the first start if batches have constants, and two more loads for a micro-batch with an exception to one. [Another constant can be taken for a mark](other-constant-taken-for-a-mark.md).
+
+**What an independent audit found.** A constant that changed while a worker lived, such as a mask that turned to zeros, was adopted in silence. Now only a text may change then:
+`test_a_constant_number_that_changes_while_a_process_lives_is_other_data`. And a process id or a time that only the held-out set had stopped the run at its second evaluation, or refused its resume.
+The first host now looks for notes there too: `test_only_the_held_out_set_may_have_a_note`. A run that has chosen its notes already keeps them.

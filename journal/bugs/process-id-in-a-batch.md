@@ -10,6 +10,6 @@ Severity: broken promise. Status: fixed.
 
 **Test.** `tests/agent/test_data_check.py::test_the_data_beside_a_note_is_still_compared`, `tests/agent/test_data_check.py::test_a_label_is_not_taken_for_a_note`, `tests/coordinator/test_inputs.py::test_a_job_whose_batches_note_their_process_trains_in_stages_and_resumes`
 
-**Cost.** About 2 s at a run's first start, and a warning, if objects have constant attributes. Constants are [no longer left out](rare-label-taken-for-a-note.md), so their rare exceptions count. A note still has to be left out of `__getstate__` if it mixes the host with the example, or is only in the held-out set.
+**Cost.** About 2 s at a run's first start, and a warning, if objects have constant attributes. Constants are [no longer left out](rare-label-taken-for-a-note.md), so their rare exceptions count. A note still has to be left out of `__getstate__` if it mixes the host with the example.
 
 **What an independent audit found.** A weight of 0.5 or a label of -100 with rare exceptions was taken for a note, and an edit of it went unnoticed. Both count now: see the cases `weight` and `ignored` of `test_a_label_is_not_taken_for_a_note`.

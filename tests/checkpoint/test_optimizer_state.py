@@ -181,13 +181,14 @@ def test_an_early_run_is_refused_if_its_extra_state_changes(monkeypatch: Any) ->
         planned(load("extras", forms="dict"))
 
 
-def test_a_count_by_the_size_of_a_global_set_is_refused_at_the_start() -> None:
-    status, message = outcomes(JOBS / "late.py", {"": {"trap": "set"}})[""]
-    assert status == 2 and "each update changes the length of a set" in message
+@pytest.mark.parametrize("kind", ["set", "text"])
+def test_a_count_by_the_size_of_a_global_is_refused_at_the_start(kind: str) -> None:
+    status, message = outcomes(JOBS / "late.py", {"": {"trap": kind}})[""]
+    assert status == 2 and f"each update changes the length of a {kind}" in message
 
 
 @pytest.mark.xfail(reason="It is a known issue: journal/bugs/optimizer-counts-out-of-reach.md.", strict=True)
-def test_a_count_in_a_global_text_is_refused_at_the_start() -> None:
+def test_a_count_in_a_file_is_refused_at_the_start() -> None:
     assert outcomes(JOBS / "late.py", {"": {"trap": "optimizer"}})[""][0] == 2
 
 

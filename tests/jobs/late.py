@@ -1,5 +1,6 @@
 """A small job that passes the preflight, and goes wrong in a chosen way once it has reached the step `start`."""
 
+import io
 import os
 from functools import partial
 
@@ -70,6 +71,7 @@ class Mixer(nn.Linear):
 
 UPDATES: dict[torch.optim.Optimizer, set[int]] = {}
 TALLIES: dict[torch.optim.Optimizer, str] = {}
+FILES: dict[torch.optim.Optimizer, io.BytesIO] = {}
 
 
 class Forgetful(torch.optim.SGD):
@@ -83,7 +85,17 @@ class Forgetful(torch.optim.SGD):
 
 
 class Secretive(torch.optim.SGD):
-    """It counts its updates by the length of a global text, which no trial changes."""
+    """It counts its updates by its position in a file, which no trial changes."""
+
+    def step(self) -> None:
+        updates = FILES.setdefault(self, io.BytesIO()).seek(1, io.SEEK_CUR)
+        for parameter in self.param_groups[0]["params"] if updates > 120 else ():
+            parameter.grad.mul_(0.5)
+        super().step()
+
+
+class Tallying(torch.optim.SGD):
+    """It counts its updates by the length of a global text."""
 
     def step(self) -> None:
         TALLIES[self] = TALLIES.get(self, "") + "|"
@@ -109,7 +121,8 @@ def loss(output: Tensor, target: Tensor) -> tuple[Tensor, int]:
 
 
 def job(steps: int = 600, trap: str = "", start: int = 150) -> Job:
-    kind = {"set": Forgetful, "optimizer": Secretive, "common norm": Normalising}.get(trap, torch.optim.SGD)
+    kinds = {"set": Forgetful, "text": Tallying, "optimizer": Secretive, "common norm": Normalising}
+    kind = kinds.get(trap, torch.optim.SGD)
     traps = {"host": [trap] * 3, "attribute": ["", trap, "reads attribute"]}.get(trap, ["", trap, ""])
     return Job(
         layers=[partial(Mixer, one) for one in traps],

@@ -10,6 +10,7 @@ from torch import nn
 from tests.support.harness import sets, unbroken
 from tests.support.inprocess import load, path, probe, train
 from unbroken.errors import Refused
+from unbroken.numerics.batch_hashes import contents_digest
 
 
 def exported(forms: str, folder: Path) -> tuple[nn.Sequential, list[str], str]:
@@ -81,3 +82,14 @@ def test_what_a_checkpoint_cannot_hold_may_be_computed_from_the_weights() -> Non
 
 def test_what_a_checkpoint_cannot_hold_may_change_later_if_it_has_no_effect() -> None:
     probe(load("extras", forms="tensor log"))
+
+
+def test_an_attribute_that_is_added_later_counts_as_a_change() -> None:
+    """Unlike in a batch, where it is a cache."""
+    before = contents_digest(box := Box())
+    box.gain = 0.5
+    assert contents_digest(box) != before
+
+
+class Box:
+    gain: float

@@ -18,7 +18,7 @@ REASONS = {
     "a hook": r"layer 1 \(Layer\) .* a hook on an activation adds a gradient of its own",
     "a value kept": r"layer 1 \(Layer\) .* if the next micro-batch's forward pass comes first.*local variable",
     "a count": r"layer \d \(Layer\) .* each call changes (calls|CALLS|number|ticks|kept|an element of kept|"
-    "the length of a (list|set|dict|deque)), and when that is",
+    "the length of a (list|set|dict|deque|text)), and when that is",
     "a start time": r"layer 0 \(Timed\) .* began holds a time",
     "an evaluation with running": r"layer 1 \(Layer\) .* depends on earlier training passes",
     "an evaluation that carries": r"layer 1 \(Layer\) .* depends on earlier micro-batches",
@@ -98,6 +98,14 @@ def test_a_run_of_the_first_revision_is_refused_only_if_its_auxiliary_loss_was_w
     probe(load("subtle", case="an injected mean beside a mean"))
     (job := load("subtle", case="an injected loss")).layers[1].func.auxiliary_loss_is_summed = True
     probe(job)
+
+
+@pytest.mark.xfail(raises=Refused, reason="See journal/bugs/mean-weighted-on-purpose-is-refused.md.", strict=True)
+def test_a_run_of_the_first_revision_goes_on_if_it_multiplied_its_mean_by_the_count(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(default_device(), "revision", 1)
+    probe(load("subtle", case="an injected mean times a fixed count"))
 
 
 def test_a_mended_job_has_the_fingerprint_of_the_one_that_kept_a_value(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -124,6 +124,13 @@ class _LeftOut:
     """Stands for a note within an object."""
 
 
+def contents_digest(value: object) -> str:
+    """Of all that `pickle` would store, caches too. Empty if that cannot be read."""
+    with suppress(*_UNHASHABLE):
+        return _Deep(set(), lambda _, item: item, with_caches=True)(value)
+    return ""
+
+
 def example_digest(value: object) -> str:
     """The hash for a job's fingerprint. Of an object of an unknown type, only the type's name counts."""
     return _Shallow()(value)
@@ -153,8 +160,8 @@ class _Shallow:
 class _Deep(_Shallow):
     """Also hashes sparse and nested tensors, and of any other object what `pickle` would store."""
 
-    def __init__(self, opaque: set[str], visit: _Visit) -> None:
-        self._opaque, self._visit, self._bytes = opaque, visit, 0
+    def __init__(self, opaque: set[str], visit: _Visit, with_caches: bool = False) -> None:
+        self._opaque, self._visit, self._with_caches, self._bytes = opaque, visit, with_caches, 0
         self._path: list[str] = []
         """The type of the outermost object, and the names that lead from it to the current value."""
         self._positions = ""
@@ -208,7 +215,8 @@ class _Deep(_Shallow):
         except Exception:  # An open file or a lock, for example.
             self._opaque.add(type(value).__name__)
             return super()._other(value)
-        parts[2:3] = [without_caches(value, state) for state in parts[2:3]]
+        if len(parts) > 2 and not self._with_caches:
+            parts[2] = without_caches(value, parts[2])
         self._within.add(id(value))
         contents = self(parts) if self._path else self._named(type(value).__name__, parts)
         self._within.remove(id(value))

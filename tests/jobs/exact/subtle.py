@@ -214,6 +214,11 @@ def count_in_set(layer: Layer) -> int:
     return len(seen)
 
 
+def count_in_text(layer: Layer) -> int:
+    layer.kept = (layer.kept or "") + "|"
+    return len(layer.kept)
+
+
 def count_in_dictionary(layer: Layer) -> int:
     (seen := vars(layer).setdefault("seen", {}))[len(seen)] = None
     return len(seen)
@@ -401,6 +406,7 @@ ACCEPTED = TRAINED | {
     "noise from a hook": around(lambda _, h: (h.register_hook(lambda g: g + 0.01 * torch.randn_like(g)), h)[1]),
     "least squares": around(solves),
     "a count that changes no result": around(counting(only_in_background)),
+    "a text that grows": around(counting(lambda calls: calls < 0, count_in_text)),
     "a set that grows": around(counting(lambda calls: calls < 0, count_in_set)),
     "a history in a dictionary": around(keeps_history_by_number),
     "a record that grows with a count": around(counting(lambda calls: numpy.zeros((calls, 1000)) is None)),
@@ -428,6 +434,7 @@ REFUSED = {
     "a count in an iterator": around(counting(lambda calls: calls == 4321, lambda layer: next(layer.ticks))),
     "a count in a list": around(counting(lambda calls: calls % 500 == 0, count_in_list)),
     "a count that is one special length of a list": around(counting(lambda calls: calls == 777, count_in_list)),
+    "a count in a text": around(counting(lambda calls: calls == 777, count_in_text)),
     "a count in a set": around(counting(lambda calls: calls == 777, count_in_set)),
     "a count in a dictionary": around(counting(lambda calls: calls % 257 == 131, count_in_dictionary)),
     "a count with one special value in a tensor": around(counting(lambda n: n == 777, lambda one: one.number.add_(1))),
@@ -448,6 +455,7 @@ OTHERS = {
     "an array for each layer": {"layers": [partial(from_numpy, ARRAY.copy)] * 4},
     "wrapped layers": {"layers": [wrapped, Layer, wrapped], "tied": [[(0, INSIDE), (1, "weight"), (2, INSIDE)]]},
     "a hash of a count": around(counting(lambda calls: keyed(calls) % 10**6 == 0)),
+    "an injected mean times a fixed count": around(lambda _, h: Injects.apply(h, h.square().mean() * 4)),
     "an injected sum": around(injects_a_sum),
     "an injected sum in the first layer": {"layers": [partial(Layer, injects_a_sum), Layer]},
     "an injected mean beside a mean": around(injects) | {"loss": lambda y, target: ((y - target).square().mean(), 1)},

@@ -49,7 +49,7 @@ class _Number:
     value: float
     write: Callable[[Any], object]
     is_converted: bool = False
-    """Whether it is in a tensor or an array, which cannot hold a `_spy`."""
+    """Whether it is in a tensor, an array or a text, which cannot hold a `_spy`."""
 
 
 def numbers(model: Model, index: int) -> dict[tuple[int, object], _Number]:
@@ -70,6 +70,10 @@ def _numbers_within(roots: list[object]) -> dict[tuple[int, object], _Number]:
             for key, item in items_of(holder):
                 if isinstance(item, _HOLDS_A_NUMBER) and (number := _number(holder, key, item)):
                     found[id(holder), key] = number
+                elif type(item) is str and (write := _writer(holder, key)):
+                    lengths[id(holder), key] = _Number(
+                        "the length of a text", len(item), partial(_pad, write, item), True
+                    )
                 elif isinstance(item, Tensor | numpy.ndarray):
                     found |= {(id(holder), (key, place)): one for place, one in _elements(holder, key, item)}
             if isinstance(holder, dict) and "__builtins__" in holder:
@@ -128,6 +132,12 @@ def _resize(items: list[object], length: int) -> None:
     length = min(length, _LONG + length % _LONG)
     del items[max(length, 1) :]
     items += items[-1:] * (length - len(items))
+
+
+def _pad(write: Callable[[Any], object], text: str, length: int) -> None:
+    """Repeats the last character, or drops the last ones."""
+    length = max(min(length, _LONG + length % _LONG), 0)
+    write(text.ljust(length, text[-1:] or " ")[:length])
 
 
 def start_times(found: dict[tuple[int, object], _Number]) -> list[_Number]:

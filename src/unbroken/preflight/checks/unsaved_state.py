@@ -6,7 +6,7 @@ from contextlib import suppress
 from itertools import takewhile
 
 from unbroken.errors import JobFailed, Refused
-from unbroken.numerics.batch_hashes import BatchHasher
+from unbroken.numerics.batch_hashes import contents_digest
 from unbroken.numerics.model import Model
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight.checks.optimizers import LONG_TRIAL_SECONDS, LONG_TRIAL_STEPS, trial_update
@@ -57,7 +57,7 @@ def _refusal(model: Model, index: int, name: str) -> Refused:
     )
 
 
-def _contents(model: Model, index: int) -> dict[str, int]:
-    """A hash for each extra state that a checkpoint leaves out. It is 0 if the contents cannot be read."""
+def _contents(model: Model, index: int) -> dict[str, str]:
+    """A hash for each extra state that a checkpoint leaves out. It is empty if the contents cannot be read."""
     extra = model.layer_states[str(index)].extra_state
-    return {name: BatchHasher()((), value) for name, value in extra.unsaved().items()} if extra else {}
+    return {name: contents_digest(value) for name, value in extra.unsaved().items()} if extra else {}
