@@ -918,7 +918,7 @@ Two tests that build a `Supervisor` pass it one more mock.
 ## An audit of marks, counts, rates and older runs
 
 A reader who did not write "Marks in a batch, counts, rates and older runs" judged its ten rows. Nine are **as strict or stricter.** The test of an older run's injected loss lost the sound side of a mean that is
-weighted on purpose, which is now an expected failure of its own. That reader then made these changes, which nobody else has checked yet.
+weighted on purpose, which is now an expected failure of its own. Zeroed memory in evaluations had no test, and now has one. That reader then made these changes, which nobody else has checked yet.
 
 | change | reason |
 |---|---|

@@ -18,8 +18,10 @@ from unbroken.comm import messages as m
 from unbroken.comm.messages import Vote, host_of
 from unbroken.coordinator.inputs import Difference, Disputes, input_difference
 from unbroken.job import Job, load_job
+from unbroken.numerics import new_memory
 from unbroken.numerics.batches import data_order
 from unbroken.numerics.digests import model_hash
+from unbroken.numerics.evaluation import Evaluation
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.rate_hashes import RateHashes, RateShare
 from unbroken.numerics.step import Step
@@ -130,10 +132,25 @@ def test_a_lone_host_refuses_an_edit_of_a_held_out_set_that_is_too_slow_to_hash_
     assert run(4).all("finished")
 
 
-def test_the_hash_of_the_rates_outlives_the_only_worker_beyond_its_table(tmp_path: Path) -> None:
+def test_uninitialised_padding_has_one_hash_in_every_evaluation() -> None:
+    hashes = set[tuple[int, int]]()
+    (model := empty_model(load_job(JOB, {"pads": True, "eval_every": 1}))).build(0, at_start=True)
+    for litter in (1, 2):
+        with new_memory.filled_with(litter):
+            (evaluation := Evaluation(model, litter)).forward(range(1), 0)
+        hashes |= evaluation.batch_hashes
+    assert len(hashes) == 1
+
+
+@pytest.mark.parametrize("with_coordinator", [False, True])
+def test_the_hash_of_the_rates_outlives_the_only_worker_beyond_its_table(
+    tmp_path: Path, with_coordinator: bool
+) -> None:
     with Command("run", JOB, "--dir", tmp_path, "--json", "--workers", 1, "--save-every", 2, *sets(table=4)) as run:
         run.wait_for("saved", lambda event: event["step"] >= 8)
-        os.kill(run.all("layout")[-1]["workers"][0]["pid"], signal.SIGKILL)
+        layout = run.all("layout")[-1]
+        for process in (layout["workers"][0], *[layout["coordinator"]] * with_coordinator):
+            os.kill(process["pid"], signal.SIGKILL)
         restored = run.wait_for("restored")
         run.wait_for("step", since=run.events.index(restored))
     assert not any("too long, or too slow" in warning["message"] for warning in run.all("warning"))
