@@ -134,7 +134,7 @@ def test_a_lone_host_refuses_an_edit_of_a_held_out_set_that_is_too_slow_to_hash_
 
 def test_uninitialised_padding_has_one_hash_in_every_evaluation() -> None:
     hashes = set[tuple[int, int]]()
-    (model := empty_model(load_job(JOB, {"pads": True, "eval_every": 1}))).build(0, at_start=True)
+    (model := empty_model(load_job(JOB, ["pads=True", "eval_every=1"]))).build(0, at_start=True)
     for litter in (1, 2):
         with new_memory.filled_with(litter):
             (evaluation := Evaluation(model, litter)).forward(range(1), 0)
