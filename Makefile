@@ -6,7 +6,7 @@ BENCH ?= local-12 --title local-12-own
 # Five tests for every eight cores. Each starts up to a dozen processes, but mostly waits, and must pass on two cores.
 JOBS ?= $(shell echo $$(( ($$(nproc) * 5 + 3) / 8 )))
 
-.PHONY: setup audit demo bench report bench-setup cluster-bundle storm storm-scale simulate fuzz slurm open-bugs test lint format
+.PHONY: setup audit demo bench report bench-setup cluster-bundle storm storm-scale simulate fuzz slurm test lint format
 
 setup: $(READY)
 
@@ -82,13 +82,8 @@ slurm: $(READY)
 	PATH="$(CURDIR)/$(BIN):$$PATH" unshare --net --uts --pid --fork --kill-child --mount-proc sh -c \
 		'hostname localhost && ip link set lo up && ip address add 127.0.0.2/8 dev lo && pytest tests/slurm.py; exit $$?'
 
-# The scripts of the known issues run apart from the other tests, each on three cores of its own.
-open-bugs: $(READY)
-	$(BIN)/pytest -n $$(( ($$(nproc) + 1) / 3 )) --dist worksteal -rsX tests/open_bugs
-
 test: lint
-	$(MAKE) open-bugs
-	$(BIN)/pytest -n $(JOBS) --dist worksteal --ignore tests/open_bugs
+	$(BIN)/pytest -n $(JOBS) --dist worksteal
 
 lint: $(READY)
 	$(BIN)/ruff check .

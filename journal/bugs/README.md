@@ -3,8 +3,7 @@
 One file for each bug: how it showed, what caused it, how it was fixed and which test shows it. Most were found by
 independent reviews of commit `fae5830`, and the others by independent attempts to break the fixes.
 
-Open crashes, hangs and late evictions have no file here until work on them begins. Each has a script in
-[tests/open_bugs/](../../tests/open_bugs/) that describes it. The README lists [all open bugs](../../README.md#known-issues).
+The README lists [all open bugs](../../README.md#known-issues).
 
 ## Lost work
 
