@@ -856,6 +856,16 @@ files named `test_bad_hosts.py`. The firewall between one worker and its peers, 
 The simulation draws the fate of the new `Agreed` messages from a second generator (`Network.send_aside`). They are cut, lost and delayed like others, and every seed keeps its faults.
 With one generator, a script in `test_known_issues.py` missed its own precondition for one seed.
 
+An independent audit found these changes as strict as what they replaced. The second generator leaves every seed, limit and workload as it was, and `test_known_issues.py` and `test_ties.py`
+now pass with one generator too, so it hides no failure there. The audit made these changes:
+
+| test | change and reason |
+|---|---|
+| `test_with_a_working_store_a_failover_during_an_update_costs_no_restore` | Stricter. It killed the coordinator when `Work` was sent, and now waits until the survivor's state is unconfirmed. |
+| `test_the_real_threads_pass_on_what_the_simulation_hands_over_directly` | New. The simulation hands `Agreed` straight to the protocol, so no test had the real worker take it. |
+| `test_a_restart_line_cannot_lift_findings_again_and_again` | Stricter. It allowed a spent flag to lift one finding. |
+| `test_copies_have_different_keys_even_on_clusters_that_have_the_same_names` | Passes now. The copy's host has another name, or it would be the original's host after etcd was emptied. It also shares the original's store, which is stricter. |
+
 ## Large state
 
 | change | verdict |

@@ -344,13 +344,30 @@ def test_hosts_that_spell_their_line_differently_share_their_keys_even_if_etcd_i
             assert bind(store, binding, settings) == salt
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/copies-of-a-run-share-their-keys.md")
-def test_copies_have_different_keys_even_on_clusters_that_have_the_same_names(tmp_path: Path) -> None:
+def test_copies_have_different_keys_even_on_clusters_that_have_the_same_names(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The copy has all that the original's store has, and its hosts even share the user's home."""
     settings: Any = SimpleNamespace(etcd="etcd:2379", directory="/run", forget_run=None)
     with EtcdCluster(tmp_path, size=1) as cluster:
         binding = Binding(Etcd(cluster.endpoints, PATIENCE), "run", KEYS)
-        original = bind(Files(), binding, settings)
+        original = bind(store := Files(), binding, settings)
         cluster.restart_empty()
+        monkeypatch.setattr("socket.gethostname", lambda: "a host of the other cluster")
+        assert bind(store, binding, settings) != original
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/copies-of-a-run-share-their-keys.md")
+def test_so_they_do_if_an_attacker_copies_the_original_s_entry_in_etcd(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    settings: Any = SimpleNamespace(etcd="etcd:2379", directory="/run", forget_run=None)
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        binding = Binding(etcd := Etcd(cluster.endpoints, PATIENCE), "run", KEYS)
+        original, (entry,) = bind(Files(), binding, settings), etcd.under("")
+        cluster.restart_empty()
+        monkeypatch.setattr("socket.gethostname", lambda: "a host of the other cluster")
+        etcd.swap(entry.key, 0, entry.value)
         assert bind(Files(), binding, settings) != original
 
 

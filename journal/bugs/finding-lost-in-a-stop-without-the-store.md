@@ -1,6 +1,6 @@
 # A failed spot check is forgotten if the run is stopped while no host reaches the store
 
-Severity: wrong answer. Status: cannot be fixed.
+Severity: wrong answer. Status: open.
 
 Fixed unless every note is lost too. The status is that of the rest.
 
@@ -9,12 +9,15 @@ Fixed unless every note is lost too. The status is that of the rest.
 **Cause.** Only the store kept a finding.
 
 **Fix.** Each host that knows of a finding first notes it on its own disk, and a `join` also in etcd, signed (`checkpoint/records/unmarked.py`). The notes go once the store has the mark.
-A starting host marks what it finds in either place, and is then refused like any plain resume. If other hosts have resumed already, the mark stops them. `export` refuses on a host that has a note.
+A starting host marks what it finds in either place, and is then refused like any plain resume. If other hosts have resumed already, the mark stops them. `export` refuses on a host that has a note, unless the run has retracted its steps since.
+A home that hangs at first kept a host from starting for ever. It now costs 10 s, and the host goes on without notes.
 
-**What remains.** No host that knew comes back with its disk and the same `--dir`, and etcd was away, emptied or `run`'s own, or the token has changed. Then nothing that was written survives, and the next start sees the same as after a sound run
+**What remains.** A note that survives is not found if the directory has moved (on a host) or the token has changed (in etcd). A fix is left to try: look up notes by the run's id alone, and tell a move from a copy.
+The rest cannot be fixed: no host that knew comes back with its disk, and etcd was away, emptied or `run`'s own. Then nothing that was written survives, and the next start sees the same as after a sound run
 that lost its power during the outage. To be safe, every such resume would have to go back 100 steps, to before checkpoints that were reported as saved.
 
-**Test.** `tests/agent/test_findings.py::test_a_finding_outlives_a_stop_while_the_store_is_away`, `tests/agent/test_findings.py::test_it_reaches_another_host_through_etcd_even_one_that_can_keep_no_notes`.
-`tests/agent/test_findings.py::test_a_finding_outlives_the_loss_of_the_host_s_disk_too` is expected to fail.
+**Test.** `tests/agent/test_findings.py::test_a_finding_outlives_a_stop_while_the_store_is_away`, `tests/agent/test_findings.py::test_it_reaches_another_host_through_etcd_even_one_that_can_keep_no_notes`,
+`tests/agent/test_findings.py::test_a_note_that_was_left_over_does_not_condemn_the_mended_run`, `tests/agent/test_findings.py::test_a_home_that_hangs_delays_a_host_only_once`.
+`tests/agent/test_findings.py::test_a_finding_outlives_the_loss_of_the_host_s_disk_too` and `tests/agent/test_findings.py::test_a_finding_outlives_a_move_of_the_directory` are expected to fail.
 
 **Cost.** Hosts write small files in `$XDG_STATE_HOME/unbroken`, or `~/.local/state/unbroken`, if they can.

@@ -1,6 +1,6 @@
 # A spot check that fails on a host that was long silent may find no checkpoint to go back to
 
-Severity: lost work. Status: cannot be fixed.
+Severity: lost work. Status: open.
 
 Fixed for a silence of up to an hour. The status is that of the rest.
 
@@ -14,6 +14,7 @@ as for any host that it loses.
 **What remains.** The hour. A checkpoint from before one lost host's checks serves all later ones, so one would do. But it must then be kept for ever, as a dead host never answers. Of three checkpoints, one is the newest, and it takes two to
 always have one that is just over 100 steps old. So every later finding would go back to the run's first lost host, which loses more work, and far more often. The finding itself is not lost, and no checkpoint is deleted
 for it: to keep the newer ones at your own risk, delete `in-doubt*.json`.
+That argument holds only for three checkpoints. A fix is left to try: with a larger `--keep-saves`, keep one of them for the lost hosts.
 
 **Test.** `tests/checkpoint/test_in_doubt.py::test_so_it_is_if_all_the_other_hosts_were_killed_before_they_missed_it`.
 `tests/checkpoint/test_in_doubt.py::test_a_checkpoint_is_left_for_the_finding_of_a_host_that_was_silent_for_over_an_hour` is expected to fail.

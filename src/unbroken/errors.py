@@ -41,7 +41,11 @@ class Damaged(UnbrokenError):
     """A checkpoint or another file of the run is missing or corrupt."""
 
 
-class WentBack(UnbrokenError):
+class MustStartAgain(UnbrokenError):
+    """A host replaces its process with a new one, which has the same command line."""
+
+
+class WentBack(MustStartAgain):
     """The run has begun a later timeline than this process's, so nothing that this process holds may be used."""
 
     def __init__(self) -> None:

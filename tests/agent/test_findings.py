@@ -17,6 +17,8 @@ import psutil
 import pytest
 import zmq
 
+from tests.agent.test_going_back import obeys
+from tests.checkpoint.test_timelines import save
 from tests.simulation.store import Files
 from tests.support.harness import JOBS, PATIENCE, Command, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
@@ -25,6 +27,7 @@ from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
 from unbroken.agent.spot_checks.marking import Marker
 from unbroken.agent.startup_checks import places_for_findings
 from unbroken.agent.supervisor import Supervisor
+from unbroken.checkpoint import catalog
 from unbroken.checkpoint.notes import HostNotes
 from unbroken.checkpoint.records import in_doubt, unmarked
 from unbroken.checkpoint.store import open_store
@@ -264,6 +267,39 @@ def test_a_host_does_without_notes(variable: str, place: str, monkeypatch: pytes
     (notes := HostNotes("topic")).write("name", b"data")
     assert notes.read() == {}
     notes.delete("name")
+
+
+def test_a_home_that_hangs_delays_a_host_only_once(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("unbroken.checkpoint.notes._root", lambda: threading.Event().wait(PATIENCE))
+    monkeypatch.setattr("unbroken.checkpoint.notes._REQUEST_SECONDS", 0.01)
+    monkeypatch.setattr("unbroken.checkpoint.notes._PAUSE_SECONDS", PATIENCE)
+    monkeypatch.setattr(HostNotes, "_hung_until", 0.0)
+    assert HostNotes("topic").read() == {}
+    monkeypatch.setattr("unbroken.checkpoint.notes._root", root := Mock())
+    HostNotes("other").write("name", b"data")
+    root.assert_not_called()
+
+
+@pytest.mark.parametrize("marked", [True, False])
+def test_a_note_that_was_left_over_does_not_condemn_the_mended_run(marked: bool) -> None:
+    """The run has gone back on other hosts, whether or not they knew of the finding."""
+    save(files := Files(), 0, 100, 200, 300)
+    (notes := HostNotes("topic")).write("left", msgspec.json.encode(OWED))
+    with pytest.raises(Refused, match="in doubt"):
+        unmarked.refuse_if_noted(notes, files)
+    assert (not marked or OWED.mark(files)) and obeys(files, 100)
+    save(files, 1, 200, 300, 400)
+    if marked:
+        unmarked.refuse_if_noted(notes, files)
+    unmarked.deliver(notes, files)
+    assert not in_doubt.marked(files) and catalog.saved_steps(files)[-1] == 400
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A host's notes go by the path.")
+def test_a_finding_outlives_a_move_of_the_directory() -> None:
+    unmarked.on_this_host("run", "/run").write("name", msgspec.json.encode(OWED))
+    unmarked.deliver(unmarked.on_this_host("run", "/moved"), files := Files())
+    assert in_doubt.marked(files)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing that outlives the host can be written.")

@@ -12,7 +12,7 @@ from tests.agent.test_checkers import finding
 from tests.checkpoint.test_timelines import save
 from tests.simulation.store import Files
 from tests.simulation.test_findings import CoordinatorHarness
-from tests.support.checkpoint_runs import assert_exact, last, start
+from tests.support.checkpoint_runs import assert_exact, last, run, start
 from tests.support.harness import PATIENCE, Command
 from tests.support.servers import EtcdCluster, eventually
 from unbroken import events
@@ -21,7 +21,7 @@ from unbroken.agent.main import _highest_term
 from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.records import in_doubt, logs
 from unbroken.checkpoint.records.results import RecordedResults
-from unbroken.checkpoint.store import Store
+from unbroken.checkpoint.store import Store, open_store
 from unbroken.comm.messages import first_generation, first_term
 from unbroken.comm.settings import KEPT
 from unbroken.coordinator.coordinator import Coordinator
@@ -229,7 +229,6 @@ def test_a_deleted_timeline_record_is_named_and_no_other_takes_its_place() -> No
             start_host()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="A restart line looks just like the line that the finding asks for.")
 def test_a_flag_that_is_still_on_the_restart_line_does_not_lift_a_later_finding() -> None:
     save(files := Files(), 0, 100)
     assert obeys(files, 100)
@@ -242,13 +241,24 @@ def test_a_flag_that_is_still_on_the_restart_line_does_not_lift_a_later_finding(
 def test_a_restart_line_cannot_lift_findings_again_and_again(timeline: int | None) -> None:
     save(files := Files(), 0, 100)
     assert obeys(files, 100, timeline)
-    if timeline is None:  # For once, it is taken for the advice.
-        assert advice(files, 150, 250) == 100 and obeys(files, 100)
     assert advice(files, 150, 250) == 100 and not obeys(files, 100, timeline)
     following = timelines.current(files) + 1
     with pytest.raises(Refused, match=f"resume with --timeline {following} --from-save 100"):
         in_doubt.refuse_if_in_doubt(files, None)
     assert obeys(files, 100, following)
+
+
+def test_the_refusal_of_a_spent_flag_names_the_line_to_use_even_if_an_older_version_obeyed_it(tmp_path: Path) -> None:
+    """The advice itself lacks --timeline then, since no timeline began at that step."""
+    run(tmp_path, steps=2)
+    log = logs.history_log(store := open_store(str(tmp_path)), first_generation(logs.highest_term(store) + 1, 0))
+    log.append(events.Started(0, "", 0, None, 2, from_save=True))
+    log.append(events.LaidOut(0, 1, events.Process("host", 1), (), "1f1b"))
+    log.flush()
+    assert advice(store, 1, 2) == 0
+    errors = run(tmp_path, "--from-save", 0, status=2, steps=2).errors
+    assert errors.rstrip().endswith("resume with --timeline 1 --from-save 0.") and in_doubt.marked(store)
+    assert sorted(run(tmp_path, "--timeline", 1, "--from-save", 0, steps=2).bits()) == [1, 2]
 
 
 def test_a_late_finding_frees_a_coordinator_that_has_read_the_history(monkeypatch: pytest.MonkeyPatch) -> None:

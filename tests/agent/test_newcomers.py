@@ -158,6 +158,25 @@ def test_a_newcomer_joins_a_live_coordinator_whose_lease_has_lapsed(tmp_path: Pa
         assert newcomer.all("restored") == c.hosts[0].all("evicted") == []
 
 
+@pytest.mark.parametrize("wins", [False, True])
+def test_a_new_host_that_starts_just_after_etcd_was_emptied_comes_to_have_the_run_s_keys(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, wins: bool
+) -> None:
+    """It has no note of the salt, and draws another. The run is frozen meanwhile, or it would put its entry back."""
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, Trial(tmp_path, "--save-every", "1h") as trial:
+        host = trial.join(etcd.endpoints, 2)
+        before = settled(host, 2)
+        host.signal_all(signal.SIGSTOP)
+        etcd.restart_empty()
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "another home"))
+        newcomer = trial.join(etcd.endpoints, 1)
+        newcomer.wait_for("step" if wins else "started")
+        host.signal_all(signal.SIGCONT)
+        assert set(pids(before)) < set(pids(settled(newcomer, 3))) and host.all("restored") == []
+        assert len(host.all("started")) == 1
+        trial.finish(host)
+
+
 # Addresses.
 
 

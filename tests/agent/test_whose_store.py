@@ -49,6 +49,23 @@ def test_the_first_host_after_a_loss_of_power_waits_for_its_mount(tmp_path: Path
         assert last(again, "restored") >= last(first, "saved")
 
 
+@pytest.mark.parametrize("same_mount", [True, False])
+def test_a_run_that_has_ended_may_be_deleted_along_with_etcd_s_data(tmp_path: Path, same_mount: bool) -> None:
+    """The same line then begins again, unless --dir now leads to another place."""
+    (mount := tmp_path / "mount").symlink_to(disk := tmp_path / "disk")
+    disk.mkdir()
+    with EtcdCluster(tmp_path, size=1) as etcd:
+        line = mount / "run", "--etcd", etcd.endpoints
+        run(*line, command="join", steps=2)
+        etcd.restart_empty()
+        if same_mount:
+            shutil.rmtree(mount / "run")
+            assert sorted(run(*line, command="join", steps=2).bits()) == [1, 2]
+        else:
+            mount.unlink()
+            assert "is mounted" in run(*line, "--deadline", 0.1, command="join", status=2, steps=2).errors
+
+
 def test_if_etcd_was_emptied_too_the_run_of_a_host_without_its_mount_gives_way(tmp_path: Path) -> None:
     """Both hosts have one path for --dir. It leads through /proc/self/cwd, and so to another place for each."""
     (tmp_path / "unmounted").mkdir()

@@ -27,7 +27,7 @@ from unbroken.comm import timings
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.system import REAL_SYSTEM, Inbox
 from unbroken.coordinator.election import Candidacy, Claim, Election, Leadership
-from unbroken.errors import Refused, WentBack
+from unbroken.errors import MustStartAgain, Refused, WentBack
 from unbroken.events import Event, LaidOut, Paused, workers_of
 
 # As multiples of the deadline.
@@ -293,10 +293,13 @@ class CoordinatorClient:
         return self._now - self._doubted_since > self._doubt_timeout
 
     def _may_challenge(self, claim: Claim) -> bool:
-        if claim.flags != self._candidacy.flags:
+        if claim.flags != self._candidacy.flags or self._has_other_keys(claim):
             return self.standing.outranks_misfit(claim)
         brings_nothing = not (self.standing.workers or self._candidacy.settings.workers)
         return (claim.weak and not (brings_nothing and claim.workers)) or self.standing.outranks(claim)
+
+    def _has_other_keys(self, claim: Claim) -> bool:
+        return claim.salt != self._candidacy.credentials.salt
 
     def _patience_with(self, claim: Claim) -> float:
         """Seconds of silence before a challenge."""
@@ -344,6 +347,9 @@ class CoordinatorClient:
         if claim.address == self._misfit and claim.workers is not None:
             if is_unreached or claim.address == self._refused_by:  # One of an older version may not answer at all.
                 raise Refused(claim.flags.refusal_of(self._candidacy.flags))
+        elif self._has_other_keys(claim):
+            if not self.standing.workers or (is_unreached and claim.workers is not None):
+                raise MustStartAgain("The run has other keys, since etcd lost its data, so this host must start again.")
         elif is_unreached and not self.connections.route and not self._has_warned:
             self._has_warned = True
             self._warn(f"This host cannot reach the coordinator at {claim.address}. Check the firewall and the routes.")

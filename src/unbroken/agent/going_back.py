@@ -54,6 +54,15 @@ def describe_spent(store: Store, step: int) -> str:
     return f"--from-save {step} has been obeyed already, so it is ignored. To go back there again, use {again}."
 
 
+def refuse_if_spent_and_advised(store: Store, step: int) -> None:
+    """For a flag that is spent. It lifts no finding, since it may be a scheduler's, and the faulty host still there."""
+    if (failure := in_doubt.marked(store)) and in_doubt.advises(failure, step):
+        raise Refused(
+            f"The run's latest steps are in doubt. {in_doubt.without_advice(failure)} --from-save {step} has been "
+            f"obeyed already, so resume with --timeline {timelines.current(store) + 1} --from-save {step}."
+        )
+
+
 def refuse_to_follow_after_a_finding(store: Store, timeline: int) -> None:
     """For a host that was left behind on `timeline`. It may be the faulty one, so it ends as the other hosts did."""
     if found := [start for start in markers.timelines_with_late_findings(store)[timeline:] if start.retracts_from]:
@@ -72,7 +81,7 @@ def _is_due(store: Store, known: timelines.Timelines, step: int, timeline: int |
         spent = any(s.from_step == step for s in known) or step in _obeyed_by_older_versions(store)
     else:
         spent = timeline <= len(known)
-    if not spent or (timeline is None and not _has_lifted_a_finding(known, step) and _is_advised(store, step)):
+    if not spent:
         return True
     if (undone := _was_undone(store, known, step)) and [s.from_step for s in known[-_TRIES:]] == [step] * _TRIES:
         again = f"--from-save {step} --timeline {len(known) + 1}"
@@ -89,19 +98,6 @@ def _obeyed_by_older_versions(store: Store) -> set[int]:
         if any(isinstance(event, LaidOut) for event in events)
         if not any(isinstance(event, Failed) and event.status == Refused.status for event in events)
     }
-
-
-def _has_lifted_a_finding(known: timelines.Timelines, step: int) -> bool:
-    """Whether the flag has lifted a finding although it was spent. A scheduler would do that again and again."""
-    return any(start.retracts_from for start in [start for start in known if start.from_step == step][1:])
-
-
-def _is_advised(store: Store, step: int) -> bool:
-    """Whether a failed spot check names this checkpoint. Going back to it loses nothing that can be used."""
-    if not (failure := in_doubt.marked(store)) or not failure.in_doubt:
-        return False
-    sound = [saved for saved in catalog.saved_steps(store) if saved < failure.in_doubt[0]]
-    return step == max(sound, default=0) or in_doubt.advises(failure, step)
 
 
 def _was_undone(store: Store, known: timelines.Timelines, step: int) -> bool:

@@ -51,10 +51,10 @@ from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.shared_flags import shared_flags
 from unbroken.comm.sockets import Keys, Network
 from unbroken.comm.system import REAL_SYSTEM, set_urgent
-from unbroken.coordinator.binding import Binding
+from unbroken.coordinator.binding import Binding, new_salt
 from unbroken.coordinator.election import Candidacy, Election
 from unbroken.coordinator.registration import Registered, Registration
-from unbroken.errors import Damaged, Refused, WentBack, error_for
+from unbroken.errors import Damaged, MustStartAgain, Refused, WentBack, error_for
 from unbroken.numerics.job_file import JobFile
 from unbroken.plan.planner import Planner
 from unbroken.preflight.fingerprint import BitsIdentity, PreflightResult
@@ -117,7 +117,8 @@ def run_agent(
         deliver_findings = partial(checks.deliver_findings, store, lasting_etcd, token, settings.directory)
         retry(lambda: _unless_etcd_is_away(deliver_findings))  # The run may have finished, and its etcd with it.
         flag = settings.from_save
-        if not retry(lambda: going_back.is_due(store, flag, settings.timeline)):
+        if flag is not None and not retry(lambda: going_back.is_due(store, flag, settings.timeline)):
+            retry(lambda: going_back.refuse_if_spent_and_advised(store, flag))
             settings = replace(settings, from_save=None)
         retry(lambda: in_doubt.refuse_if_in_doubt(store, settings.from_save))
         data_check = DataCheckRole(settings, preflight.rates, live=not local)
@@ -138,7 +139,7 @@ def run_agent(
         flags = shared_flags(settings, preflight.profile.steps)
         same_flags = partial(checks.refuse_other_flags, flags, election, status, feed.warn)
         if local:
-            binding.renew(salt := checks.own_salt(settings))
+            binding.renew(salt := new_salt())
         else:
             retry(lambda: finish.run_unless_finished(lambda: checks.refuse_wrong_token(election, settings.deadline)))
             retry(lambda: finish.run_unless_finished(same_flags))
@@ -197,10 +198,11 @@ def run_agent(
         if not local:
             confirmed = retry(lambda: catalog.last_confirmed(store))
             registration.keep_note(lambda: Registered(run.id, *max(confirmed, (timeline, supervisor.reported_save))))
+            stack.callback(registration.note_leaving, run.id, checks.mount_of(settings.directory))
         signals.graceful = True
         try:
             return supervisor.run()
-        except WentBack as error:
+        except MustStartAgain as error:
             signals.graceful = False
             if signals.received:
                 return 128 + signals.received

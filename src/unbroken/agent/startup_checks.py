@@ -17,7 +17,7 @@ import psutil
 from unbroken.agent.addresses import Unreachable, describe_unreachable
 from unbroken.agent.fork_client import Answer, DataCheckRole, DataFinding, ForkClient, PreflightRole
 from unbroken.checkpoint.catalog import has_reached, last_confirmed, saved_steps
-from unbroken.checkpoint.notes import Notes
+from unbroken.checkpoint.notes import HostNotes, Notes
 from unbroken.checkpoint.records import unmarked
 from unbroken.checkpoint.records.run import Status, open_registered, read_run, read_status, stored_run
 from unbroken.checkpoint.store import Store, StoreError, open_store
@@ -26,7 +26,7 @@ from unbroken.comm.etcd import Etcd, EtcdAway, EtcdDenies
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.shared_flags import SharedFlags
 from unbroken.comm.sockets import Keys, Network
-from unbroken.coordinator.binding import Binding, ClusterNotes
+from unbroken.coordinator.binding import Binding, ClusterNotes, new_salt
 from unbroken.coordinator.election import Election, is_coordinated, lease_seconds
 from unbroken.coordinator.registration import Registered, Registration
 from unbroken.errors import Damaged, Refused
@@ -156,7 +156,7 @@ def require_run(store: Store, directory: str) -> None:
 def require_registered_run(store: Store, registration: Registration, settings: Settings) -> None:
     """Raises unless --dir holds what etcd remembers of it. A mount may yet come, so the caller retries."""
     try:
-        registered = registration.look() or registration.noted()
+        registered = registration.look() or _noted(store, registration, settings)
     except EtcdAway:
         if read_run(store) is None:
             raise
@@ -170,12 +170,29 @@ def register(store: Store, registration: Registration, own: Registered, settings
     if (found := registration.look()) and found.alone and found.run == own.run:
         own = Registered(own.run, *last_confirmed(store))
     if found is None:
-        _compare(store, registration.noted(), settings)
+        _compare(store, _noted(store, registration, settings), settings)
     registered = registration.register(own._replace(alone=True), settings.forget_run)
     if _gives_way(registered, store, registration, settings):
         registered = registration.register(own, forget=registered.run)
     _compare(store, registered, settings)
     registration.note(Registered(own.run, *last_confirmed(store)))
+    registration.note_return()
+
+
+def _noted(store: Store, registration: Registration, settings: Settings) -> Registered | None:
+    """None also if the run had ended here, and is now gone from the very same mount. It was deleted, then."""
+    if (noted := registration.noted()) and noted.run != stored_run(store):
+        return None if registration.has_left(noted.run, mount_of(settings.directory)) else noted
+    return noted
+
+
+def mount_of(directory: str) -> str:
+    """Names the place that --dir leads to on this machine. That changes if a mount is missing."""
+    if directory.startswith("s3://"):
+        return os.environ.get("AWS_ENDPOINT_URL", "")
+    path = Path(os.path.realpath(directory))
+    mounts = [mount[:3] for mount in psutil.disk_partitions(all=True) if path.is_relative_to(mount.mountpoint)]
+    return f"{socket.gethostname()} {path} {mounts}"
 
 
 def _gives_way(registered: Registered | None, store: Store, registration: Registration, settings: Settings) -> bool:
@@ -220,24 +237,24 @@ def refuse_wrong_token(election: Election, deadline: float) -> None:
 
 def bind(store: Store, binding: Binding, settings: Settings) -> str:
     """Returns the salt of the run's keys. Refuses another token than the run's, unless the run was stopped."""
-    path = f"salts/{(own := own_salt(settings))}"  # Has the salt of hosts like this one, in case etcd is emptied.
+    notes, name = _salt_notes(settings), digest(os.fsencode(socket.gethostname()))  # Two clusters may share a home.
+    run, _, noted = notes.get(name).decode(errors="replace").partition(" ")
     while (found := binding.look())[0] is None:
         if found[1] and settings.forget_run != binding.run and (status := read_status(store)) and status.live:
             raise Refused(
                 "UNBROKEN_TOKEN is not the token of this run, which has not been stopped: use the one that its other "
                 f"hosts have. If they are all gone, and you mean to change the token, add --forget-run {binding.run}."
             )
-        binding.take((store.get(path, 64) or own.encode()).decode(errors="replace"), found[1])
-    if (salt := found[0]) != own and store.get(path, 64) != salt.encode():
-        with suppress(StoreError):
-            store.put(path, salt.encode())
-    return salt
+        binding.take(noted if run == binding.run else new_salt(), found[1])
+    if (run, noted) != (binding.run, found[0]):
+        notes.write(name, f"{binding.run} {found[0]}".encode())
+    return found[0]
 
 
-def own_salt(settings: Settings) -> str:
+def _salt_notes(settings: Settings) -> HostNotes:
     directory = settings.directory
     location = directory.rstrip("/") if directory.startswith("s3://") else os.path.abspath(directory)
-    return digest(os.fsencode(f"{settings.etcd} {location}"))
+    return HostNotes(f"salts/{digest(os.fsencode(f'{settings.etcd} {location}'))}")
 
 
 def deliver_findings(store: Store, etcd: Etcd | None, token: str, directory: str) -> None:

@@ -25,7 +25,7 @@ from unbroken.comm.messages import HostChecks, HostHeartbeat, Incident
 from unbroken.comm.settings import CHECK_SECONDS, DOUBT_STEPS
 from unbroken.comm.timings import Stopwatch
 from unbroken.coordinator.election import Candidacy
-from unbroken.errors import JobFailed, UnbrokenError, WentBack, error_for
+from unbroken.errors import JobFailed, MustStartAgain, UnbrokenError, WentBack, error_for
 
 _ECHO_SECONDS = 0.5  # A second SIGINT this soon is ignored, as a wrapper may forward the one that the terminal sent.
 _TICKS = 100  # Per deadline.
@@ -109,7 +109,7 @@ class Supervisor:
         """Supervises until the end, shuts down, and returns the exit status."""
         try:
             self._run_until(lambda: bool(self._ended or self.signals.received))
-            with suppress(WentBack):  # Then nothing is left to hand over.
+            with suppress(MustStartAgain):  # Then nothing is left to hand over.
                 self._shut_down()
         except Exception:
             self._await_mark()

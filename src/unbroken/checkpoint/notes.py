@@ -1,14 +1,23 @@
 """Notes about a run that are kept outside its store, for times when the store is away or is not what it seems.
 
-Notes are a second line of defence. A host that cannot keep them, as with a read-only home, trains without.
+Notes are a second line of defence. A host that cannot keep them, as with a read-only home or one on a
+mount that hangs, trains without.
 """
 
 import os
+import time
+from collections.abc import Callable
 from contextlib import suppress
-from typing import Protocol
+from typing import NoReturn, Protocol, TypeVar
 
 from unbroken.checkpoint.store import StoreError, open_store
+from unbroken.checkpoint.store.timeouts import RepeatingStore
 from unbroken.errors import UnbrokenError
+
+T = TypeVar("T")
+
+_LARGEST = 1 << 20
+_REQUEST_SECONDS, _PAUSE_SECONDS = 2.5, 30.0
 
 
 class Notes(Protocol):
@@ -24,23 +33,37 @@ class Notes(Protocol):
 class HostNotes:
     """The notes on one `topic`, in a folder of this host's `$XDG_STATE_HOME/unbroken`."""
 
+    _hung_until = 0.0
+    """After a request has hung, none is made before this time, or each would delay the host's start anew."""
+
     def __init__(self, topic: str) -> None:
         self._topic = topic
 
+    def get(self, name: str) -> bytes:
+        """Empty if there is no such note."""
+        return self._ask(lambda: open_store(_root()).get(f"{self._topic}/{name}", _LARGEST)) or b""
+
     def read(self) -> dict[str, bytes]:
-        with suppress(UnbrokenError):
-            store = open_store(_root())
-            found = ((path, store.get(path, 1 << 20)) for path in store.list(self._topic))
-            return {path.removeprefix(f"{self._topic}/"): data for path, data in found if data}
-        return {}
+        paths = self._ask(lambda: open_store(_root()).list(self._topic)) or []
+        names = (path.removeprefix(f"{self._topic}/") for path in paths)
+        return {name: data for name in names if (data := self.get(name))}
 
     def write(self, name: str, data: bytes) -> None:
-        with suppress(UnbrokenError):
-            open_store(_root(), make=True).put(f"{self._topic}/{name}", data)
+        self._ask(lambda: open_store(_root(), make=True).put(f"{self._topic}/{name}", data))
 
     def delete(self, name: str) -> None:
-        with suppress(UnbrokenError):
-            open_store(_root()).delete(f"{self._topic}/{name}")
+        self._ask(lambda: open_store(_root()).delete(f"{self._topic}/{name}"))
+
+    def _ask(self, request: Callable[[], T]) -> T | None:
+        if time.monotonic() >= HostNotes._hung_until:
+            with suppress(UnbrokenError):
+                return RepeatingStore(open_store("/"), _REQUEST_SECONDS, _give_up).ask("keep", "notes", request)[0]
+        return None
+
+
+def _give_up(error: StoreError, _: float) -> NoReturn:
+    HostNotes._hung_until = time.monotonic() + _PAUSE_SECONDS
+    raise error
 
 
 def _root() -> str:

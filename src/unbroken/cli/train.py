@@ -17,7 +17,7 @@ from unbroken.cli.display import display
 from unbroken.cli.parser import AddCommand
 from unbroken.cli.watched import watched
 from unbroken.device.arithmetic import REVISION
-from unbroken.errors import Refused, WentBack
+from unbroken.errors import MustStartAgain, Refused
 from unbroken.numerics.job_file import JobFile
 
 
@@ -76,12 +76,12 @@ def _run_agent(args: Namespace, token: str) -> int:
     settings = flags.host_settings(args, memory_share(args.workers))
     stdout = os.dup(sys.stdout.fileno())  # `display` redirects it.
     with (
-        suppress(WentBack),
+        suppress(MustStartAgain),
         display(args.json) as print_event,
         sidecars(settings.directory, args.dashboard, args.tensorboard, print_event) as (show, url),
     ):
         return run_agent(settings, token, show, dashboard=url, launched=launched)
-    # A new process keeps nothing of the timeline that the run has left, and loads and checks the job afresh.
+    # A new process keeps nothing of a timeline or keys that the run has left, and loads and checks the job afresh.
     os.dup2(stdout, sys.stdout.fileno())
     return os.execv(sys.executable, [sys.executable, "-P", "-m", "unbroken", *sys.argv[1:]])
 

@@ -2,11 +2,14 @@
 
 The token's entry keeps out a host with a wrong token while the run has no coordinator, whose claim would show it.
 
-A copy of a run's directory has the run's id, so the keys of the connections also depend on a *salt*. That comes from
-the --dir and --etcd of the cluster's first host. Other hosts may spell those otherwise, and so take it from the entry.
+A copy of a run's directory has the run's id, so the keys of the connections also depend on a random *salt*, which is
+never in the store. The cluster's first host draws it, and the others take it from the entry. If etcd has lost the
+entry, a host that starts uses its own note of the salt, or draws a new one. Should that leave the run with two salts,
+the claim shows it, and the smaller side starts again (agent/coordinator_client.py).
 """
 
 import hmac
+import secrets
 import threading
 import time
 from contextlib import suppress
@@ -16,6 +19,10 @@ from unbroken.comm.sockets import Keys
 
 _ROOT = "/unbroken/directories/runs/"
 _SIGNATURE_BYTES = 64
+
+
+def new_salt() -> str:
+    return secrets.token_hex(16)
 
 
 class Binding:

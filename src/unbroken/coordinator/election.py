@@ -63,7 +63,8 @@ class Candidacy(msgspec.Struct, frozen=True):
 
     def claim(self, generation: int, address: str) -> "Claim":
         workers = None if self.was_member else 0
-        return Claim(generation, address, flags=self.flags, workers=workers, stopped=self.stopped)
+        salt = self.credentials.salt
+        return Claim(generation, address, flags=self.flags, workers=workers, stopped=self.stopped, salt=salt)
 
 
 class Claim(msgspec.Struct, frozen=True):
@@ -88,6 +89,8 @@ class Claim(msgspec.Struct, frozen=True):
     """The last generation of an earlier coordinator that any of its workers has taken part in."""
     stopped: int = 0
     """As in `Candidacy`."""
+    salt: str = ""
+    """That of the coordinator's keys. A host with another cannot connect to it (binding.py)."""
 
 
 @dataclass(frozen=True)

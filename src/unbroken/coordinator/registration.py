@@ -16,6 +16,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -29,7 +30,8 @@ from unbroken.errors import UnbrokenError
 _ROOT = "/unbroken/directories/"
 _SIGNATURE_BYTES = 64
 _UPDATE_SECONDS = 0.5
-_NOTE = "registered.json"
+_NOTE, _LEFT = "registered.json", "left"
+_LEAVE_SECONDS = 1.0
 
 
 class Registered(NamedTuple):
@@ -74,11 +76,23 @@ class Registration:
     def noted(self) -> Registered | None:
         """The entry as this host last knew it."""
         with suppress(msgspec.DecodeError):
-            return msgspec.json.decode(self._notes.read().get(_NOTE, b""), type=Registered)
+            return msgspec.json.decode(self._notes.get(_NOTE), type=Registered)
         return None
 
     def note(self, own: Registered) -> None:
         self._notes.write(_NOTE, msgspec.json.encode(own))
+
+    def note_leaving(self, run: str, mount: str) -> None:
+        """For a host that was stopped, or whose run has ended. `mount` names the file system that held --dir."""
+        write = partial(self._notes.write, _LEFT, os.fsencode(f"{run} {mount}"))
+        (thread := threading.Thread(target=write, name="note", daemon=True)).start()
+        thread.join(_LEAVE_SECONDS)
+
+    def has_left(self, run: str, mount: str) -> bool:
+        return self._notes.get(_LEFT) == os.fsencode(f"{run} {mount}")
+
+    def note_return(self) -> None:
+        self._notes.delete(_LEFT)
 
     def keep_note(self, latest: Callable[[], Registered]) -> None:
         """Starts a thread that notes each new checkpoint."""

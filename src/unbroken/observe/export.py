@@ -40,7 +40,7 @@ def export(
     if "://" in out:
         raise Refused(f"OUT must be a folder on this machine, not {out}.")
     refuse_if_in_doubt(store, from_save=None)
-    unmarked.refuse_if_noted(unmarked.on_this_host(run.id, directory))
+    unmarked.refuse_if_noted(unmarked.on_this_host(run.id, directory), store)
     while manifest := newest_checkpoint(store):
         try:
             _write(store, run, manifest, Path(out), rename)

@@ -24,6 +24,7 @@ from unbroken.checkpoint.records.logs import highest_term
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm import messages as m
 from unbroken.comm.etcd import EtcdAway
+from unbroken.comm.settings import Credentials
 from unbroken.comm.timings import Stopwatch
 from unbroken.coordinator.election import Candidacy
 from unbroken.errors import Refused
@@ -150,7 +151,7 @@ class RelayedHost(Host):
         self.connections = AgentConnections(
             name, self.world.random.random(), self._sockets, settings, self.warn, self._start_relay
         )
-        candidacy = Candidacy(settings, None, run.profile, job, 0, 0, None, 0.5)
+        candidacy = Candidacy(settings, Credentials("run", "token"), run.profile, job, 0, 0, None, 0.5)
         self._coordinator_client = _CoordinatorClient(self, candidacy)
         self._clock, self._heartbeat_due = Stopwatch(DEADLINE), 0.0
         self._life = self._live()

@@ -88,7 +88,11 @@ def mark(
 
 
 def _what_was_found(failure: Failed) -> str:
-    return failure.message.removeprefix(describe_doubt(*failure.in_doubt or (0, 0))).rsplit(_ADVICE, 1)[0]
+    return without_advice(failure).removeprefix(describe_doubt(*failure.in_doubt or (0, 0)))
+
+
+def without_advice(failure: Failed) -> str:
+    return failure.message.rsplit(_ADVICE, 1)[0]
 
 
 def marked(store: Store, also: int | None = None) -> Failed | None:

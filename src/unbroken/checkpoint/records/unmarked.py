@@ -7,6 +7,7 @@ from contextlib import suppress
 
 import msgspec
 
+from unbroken.checkpoint import timelines
 from unbroken.checkpoint.notes import HostNotes, Notes
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.store import Store
@@ -65,13 +66,15 @@ def deliver(notes: Notes, store: Store) -> None:
         notes.delete(name)
 
 
-def refuse_if_noted(notes: Notes) -> None:
-    """For commands that do not write to the store."""
+def refuse_if_noted(notes: Notes, store: Store) -> None:
+    """For commands that do not write to the store. Another host may have marked the finding, and gone back, since."""
+    known = timelines.read(store)
     for _, unmarked in _read(notes):
-        raise Refused(
-            f"The run's latest steps are in doubt: {unmarked.finding.message} The store could not be told at the time. "
-            "Start the run on this host, which records that and names a sound checkpoint."
-        )
+        if not timelines.is_retracted(known, unmarked.timeline, min(unmarked.finding.due, unmarked.finding.step)):
+            raise Refused(
+                f"The run's latest steps are in doubt: {unmarked.finding.message} The store could not be told at the "
+                "time. Start the run on this host, which records that and names a sound checkpoint."
+            )
 
 
 def _read(notes: Notes) -> Iterator[tuple[str, Unmarked]]:
