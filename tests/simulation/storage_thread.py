@@ -163,6 +163,7 @@ class StorageThread:
         try:
             catalog.settle(store)
             checkpoint = catalog.newest_checkpoint(store)
+            self._machine.store_reached()
             if checkpoint and checkpoint.step == self._machine.config.profile.steps:
                 for shard in checkpoint.shards:
                     catalog.read_shard(store, shard)

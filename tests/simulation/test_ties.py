@@ -1,16 +1,22 @@
 """One of two replicas makes a wrong update, and is then all that is left of the run, with the store away."""
 
+import math
 from collections.abc import Callable
+from typing import Any
+from unittest.mock import Mock
 
 import pytest
 
+from tests.checkpoint.test_in_doubt import Storage
 from tests.simulation.arithmetic import Shape
 from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.store import Files
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
-from unbroken.checkpoint.records.logs import read_backwards
+from unbroken.checkpoint.records.logs import read_backwards, read_recorded_results
 from unbroken.comm import messages as m
 from unbroken.plan.layout import LayoutConfig
+from unbroken.worker.process import _NetworkThread
 
 NO_TRACE = "The survivor and the store are as after a sound update: journal/bugs/tie-dies-with-all-who-knew.md."
 
@@ -106,10 +112,43 @@ def test_a_survivor_whose_update_was_confirmed_trains_on_without_the_store(seed:
 
 @pytest.mark.parametrize("seed", JITTERS)
 def test_with_a_working_store_a_failover_during_an_update_costs_no_restore(seed: int) -> None:
-    (script := pair(seed)).until_command(m.Work)
+    script = pair(seed)
+    script.until_command(m.Work)
+    script.until(lambda: script.run.workers["h1-0-0"].protocol._unconfirmed)
     lose_witnesses(script)
     script.finish()
     assert not script.events(events.Restored)
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+@pytest.mark.parametrize("tied", [False, True])
+def test_a_history_that_takes_long_to_read_is_waited_for(
+    seed: int, tied: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """It takes a request for each coordinator that the run has had. Only a tie may cost a restore."""
+
+    def read_slowly(*arguments: Any, **keywords: Any) -> object:
+        script.world.sleep(3 * DEADLINE)
+        return read_recorded_results(*arguments, **keywords)
+
+    script = pair(seed)
+    survivor = script.run.workers["h1-0-0"].protocol
+    tie(script, recorded=True) if tied else script.until(lambda: survivor._unconfirmed)
+    monkeypatch.setattr("tests.simulation.storage_thread.read_recorded_results", read_slowly)
+    lose_witnesses(script)
+    script.finish()
+    assert bool(script.events(events.Restored)) == tied
+
+
+def test_the_real_threads_pass_on_what_the_simulation_hands_over_directly() -> None:
+    worker: Any = Mock(_coordinator=Mock(receive=lambda _: [agreed]))
+    agreed = m.Agreed(m.SequenceNumber(1, 1))
+    _NetworkThread._handle_commands(worker, 0.0)
+    worker._protocol.agreed.assert_called_once_with(agreed)
+    restore = (storage := Storage(Files())).machine.recovery.restore
+    restore.reached_at = math.inf
+    storage.until(lambda: restore.reached_at < math.inf)
+    storage.thread.close(0)
 
 
 @pytest.mark.parametrize("seed", JITTERS)

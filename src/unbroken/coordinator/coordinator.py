@@ -362,9 +362,14 @@ class Coordinator:
             self.commit.owes_evaluation = bool(profile.held_out) and saved not in recorded.evaluations
         self.recovery.condemn(recorded.condemned)
 
+    def store_reached(self) -> None:
+        restore = self.recovery.restore
+        restore.reached_at = min(restore.reached_at, self.membership.now)
+
     def found(self, checkpoint: Manifest | UnbrokenError | None) -> None:
         restore, steps = self.recovery.restore, self.config.profile.steps
-        restore.answered_at = min(restore.answered_at, self.membership.now)
+        restore.has_answered = True
+        self.store_reached()
         if isinstance(checkpoint, Manifest) and checkpoint.step > steps:  # This host slept while `steps` was raised.
             refusal = describe_beyond_the_end(checkpoint.step, steps)
             self.out.request(Resign(m.term_of(self.config.generation), refusal=refusal))

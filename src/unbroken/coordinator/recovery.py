@@ -4,7 +4,6 @@ In order of cost, a fault is handled by repairing the interrupted step (repair.p
 layout, or by restoring a checkpoint (restore.py).
 """
 
-import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 from functools import cache, cached_property, partial
@@ -244,11 +243,13 @@ class Recovery:
         ]
 
     def awaits_history(self) -> bool:
-        return self._membership.now <= self._deadline + _HISTORY_SECONDS and self.restore.answered_at == math.inf
+        """A long history takes a working store many seconds to read, and a restore would have to wait for that too."""
+        in_time = min(self.restore.reached_at, self._membership.now) <= self._deadline + _HISTORY_SECONDS
+        return in_time and not self.restore.has_answered
 
     def history_may_lack_a_tie(self) -> bool:
         """Whether the store was away around the failover, for this coordinator or for the previous one."""
-        return max(self.restore.answered_at, self._log.seconds_unrecorded()) > self._deadline + _HISTORY_SECONDS
+        return max(self.restore.reached_at, self._log.seconds_unrecorded()) > self._deadline + _HISTORY_SECONDS
 
     def incident(self, incident: m.Incident, current: int) -> str | None:
         """Takes a crash or a hang in the user's code. Returns the error message if it is one too many."""

@@ -13,8 +13,10 @@ class Restore:
     def __init__(self, log: StepLog, out: EffectQueue) -> None:
         self.needed = False
         """Whether the run is waiting for the store's answer. A damaged checkpoint ends the run only then."""
-        self.answered_at = math.inf
-        """When the store first answered. The history had been read by then."""
+        self.reached_at = math.inf
+        """When the store first answered any request."""
+        self.has_answered = False
+        """Whether the store has named a checkpoint once. The history has been read by then."""
         self.readers = 1
         """How many workers of each data-parallel group read the checkpoint. They pass it on to the rest."""
         self._log, self._out = log, out

@@ -199,8 +199,11 @@ class StorageThread:
 
     def _read_last_status(self) -> None:
         """Reads the previous coordinator's status, before this one replaces it."""
-        if not self._has_read_status and (status := read_status(self._store)) and status.live and status.layout:
+        if self._has_read_status:
+            return
+        if (status := read_status(self._store)) and status.live and status.layout:
             self._post(partial(self._coordinator.open_checks.was_live, status.layout, status.time))
+        self._post(self._coordinator.store_reached)
         self._has_read_status = True
 
     def _follow_retractions(self) -> None:
