@@ -864,6 +864,7 @@ now pass with one generator too, so it hides no failure there. The audit made th
 | `test_with_a_working_store_a_failover_during_an_update_costs_no_restore` | Stricter. It killed the coordinator when `Work` was sent, and now waits until the survivor's state is unconfirmed. |
 | `test_the_real_threads_pass_on_what_the_simulation_hands_over_directly` | New. The simulation hands `Agreed` straight to the protocol, so no test had the real worker take it. |
 | `test_a_restart_line_cannot_lift_findings_again_and_again` | Stricter. It allowed a spent flag to lift one finding. |
+| `test_a_host_that_missed_a_finding_does_not_rejoin_by_itself` | Goes back the second time with the advice's `--timeline`, since a spent flag is now refused. |
 | `test_copies_have_different_keys_even_on_clusters_that_have_the_same_names` | Passes now. The copy's host has another name, or it would be the original's host after etcd was emptied. It also shares the original's store, which is stricter. |
 
 ## Large state

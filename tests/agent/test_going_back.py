@@ -205,7 +205,7 @@ def test_a_host_that_missed_a_finding_does_not_rejoin_by_itself() -> None:
     save(files := Files(), 0, 10)
     assert obeys(files, 10)
     going_back.refuse_to_follow_after_a_finding(files, 0)
-    assert obeys(files, advice(files, 20, 30))
+    assert obeys(files, advice(files, 20, 30), timeline=2)
     with pytest.raises(JobFailed, match="a spot check failed"):
         going_back.refuse_to_follow_after_a_finding(files, 0)
 
