@@ -865,6 +865,7 @@ now pass with one generator too, so it hides no failure there. The audit made th
 | `test_the_real_threads_pass_on_what_the_simulation_hands_over_directly` | New. The simulation hands `Agreed` straight to the protocol, so no test had the real worker take it. |
 | `test_a_restart_line_cannot_lift_findings_again_and_again` | Stricter. It allowed a spent flag to lift one finding. |
 | `test_a_host_that_missed_a_finding_does_not_rejoin_by_itself` | Goes back the second time with the advice's `--timeline`, since a spent flag is now refused. |
+| `test_a_second_finding_soon_after_going_back_names_the_same_checkpoint` | It had failed since the advice gained `--timeline`, and now expects that. |
 | `test_copies_have_different_keys_even_on_clusters_that_have_the_same_names` | Passes now. The copy's host has another name, or it would be the original's host after etcd was emptied. It also shares the original's store, which is stricter. |
 
 ## Large state

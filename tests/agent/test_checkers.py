@@ -85,7 +85,7 @@ def test_a_second_finding_soon_after_going_back_names_the_same_checkpoint(tmp_pa
     timelines.begin(store, Started(0, "", 5000, None, 9000, True, timeline=1, retracts_from=5050))
     again = in_doubt.mark(store, finding(4933, 5033), [5000, 5020, 5030], timeline=1)
     assert again.in_doubt == (5001, 5033) and "steps 5001 to 5033" in again.message
-    assert again.message.endswith("a host is wrong. Then resume with --from-save 5000.")
+    assert again.message.endswith("a host is wrong. Then resume with --timeline 2 --from-save 5000.")
     timelines.begin(store, Started(0, "", 0, None, 9000, True, timeline=2, retracts_from=5001))
     assert in_doubt.mark(store, finding(1, 33), [20, 30], timeline=2).message.endswith("--from-save 0.")
 
