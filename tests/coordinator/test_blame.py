@@ -135,3 +135,37 @@ def with_false_alarms(workers: list[str], silent: str) -> Membership:
     membership.hear(report(silent), needed=False)
     membership.now += 0.75 * _DEADLINE
     return membership
+
+
+@pytest.mark.parametrize("kind", ["raised", "hung", "crashed", "wrong"])
+@pytest.mark.parametrize("failovers", [False, True])
+def test_a_bug_that_hits_every_worker_of_a_large_run_fails_the_job(kind: str, failovers: bool) -> None:
+    workers = [f"m{host}-a-{slot}-0" for host in range(512) for slot in range(2)]
+    record = Record(*workers)
+    for generation in range(1, 5):
+        if any(record.fails_job(worker, kind, generation) for worker in sorted(record.workers - record.avoided())):
+            return
+        if failovers:
+            carried, record = record.blame.record(0), Record(*workers)
+            record.blame.inherit(carried, 0)
+    pytest.fail("Each attempt's faults crowded out those of the one before.")
+
+
+def test_an_error_on_every_host_does_not_crowd_out_the_doubt_about_one() -> None:
+    record = Record("bad-0-0")
+    for generation in (1, 2):
+        record.blame.note(m.Fault("bad-0-0", "wrong", 1, generation))
+    for host in range(512):
+        record.blame.note(m.Fault(f"h{host}-0-0", "raised", 1, 3))
+    successor = Record("bad-0-0")
+    successor.blame.inherit(record.blame.record(0), 0)
+    assert successor.blame.doubted(successor.workers) == {"bad-0-0"}
+
+
+@pytest.mark.parametrize(("hosts", "kept"), [(512, 256), (256, 4)])
+def test_leaving_out_hundreds_of_hosts_takes_few_questions_to_the_planner(hosts: int, kept: int) -> None:
+    record, questions = Record(*(f"m{host}-a-0-0" for host in range(hosts)), need=4), []
+    for worker in sorted(record.workers):
+        record.blame.note(m.Fault(worker, "raised", 1, 1))
+    avoided = record.blame.avoided(record.workers, lambda rest: questions.append(rest) or record.usable(rest))
+    assert len(record.workers - avoided) == kept and len(questions) < 80

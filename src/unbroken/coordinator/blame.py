@@ -8,7 +8,7 @@ failure_counter.py reads the same record, to decide when the job is to blame.
 
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Set
+from collections.abc import Callable, Collection, Iterable, Sequence, Set
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -40,6 +40,8 @@ _RECENT_STEPS, _RECENT_DEADLINES = 100, 60
 """A closed fault, or a bar that has ended, is forgotten when both have passed. For an exception, only steps count."""
 _KEPT, _CARRIED, _SUMMARY_LENGTH = 256, 64, 300
 """Limits on the faults that are remembered, and on what the commands carry, since a bug can hit every worker."""
+_ATTEMPTS_KEPT = 16
+"""Within those limits, there is room for at least so many attempts."""
 
 
 def scopes_of(worker: str) -> list[Scope]:
@@ -63,6 +65,37 @@ def by_scope(faults: Iterable[Fault]) -> dict[Scope, list[Fault]]:
     return found
 
 
+def sole_attempts(faults: Iterable[Fault]) -> Counter[Scope]:
+    """For each scope, the attempts in which nobody outside it had one of these faults."""
+    common: dict[int, set[Scope]] = {}
+    for fault in faults:
+        if fault.generation not in common:
+            common[fault.generation] = set(scopes_of(fault.worker))
+        elif common[fault.generation]:
+            common[fault.generation].intersection_update(scopes_of(fault.worker))
+    return Counter(scope for scopes in common.values() for scope in sorted(scopes))
+
+
+def _thinned(faults: Sequence[Fault], limit: int) -> list[Fault]:
+    """The latest faults. But an attempt that hit many workers keeps only a share, so that attempts can be counted."""
+    seen, ranks = Counter[tuple[str, int]](), {}
+    for index, fault in reversed(list(enumerate(faults))):
+        seen[fault.kind, fault.generation] += 1
+        ranks[index] = max(seen[fault.kind, fault.generation], limit // _ATTEMPTS_KEPT)
+    return [faults[index] for index in sorted(sorted(ranks, key=ranks.__getitem__)[:limit])]
+
+
+def _spare(groups: Sequence[Set[str]], avoided: Set[str], can_spare: Callable[[Set[str]], object]) -> set[str]:
+    """Adds each group in turn to the `avoided`, if the run can spare it. It tries many at once, as asking is slow."""
+    wanted = set(avoided).union(*groups)
+    if len(wanted) == len(avoided) or can_spare(wanted):
+        return wanted
+    if len(groups) == 1:
+        return set(avoided)
+    half = len(groups) // 2
+    return _spare(groups[half:], _spare(groups[:half], avoided, can_spare), can_spare)
+
+
 def _key(fault: Fault) -> tuple[object, ...]:
     return m.slot_of(fault.worker), fault.kind, fault.call if fault.kind == "cut" else fault.generation
 
@@ -84,20 +117,24 @@ class Blame:
         if _key(fault) in self._faults:
             return False
         self._faults[_key(fault)] = replace(fault, time=self._clock(), summary=fault.summary[:_SUMMARY_LENGTH])
-        self._faults, self._changed = dict(list(self._faults.items())[-_KEPT:]), True
+        self._changed = True
+        if len(self._faults) > _KEPT:
+            self._faults = {_key(kept): kept for kept in _thinned(list(self._faults.values()), _KEPT)}
         return True
 
     # Who is left out.
 
     def avoided(self, workers: Set[str], usable: Callable[[Set[str]], object]) -> set[str]:
         """The `workers` to leave out: whole hosts if the rest are `usable`, and otherwise single workers."""
-        avoided: set[str] = set()
+        if not (suspects := self._suspects()):
+            return set()
+        members: dict[Scope, set[str]] = {scope: set() for scope in suspects}
+        for worker in workers:
+            for scope in filter(members.__contains__, scopes_of(worker)):
+                members[scope].add(worker)
         # The rest must do without the doubted. So both sides of a tie are left out, or else they check each other.
         trusted = workers - self.doubted(workers)
-        for scope in self._suspects():
-            if (more := within(scope, workers) - avoided) and usable(trusted - avoided - more):
-                avoided |= more
-        return avoided
+        return _spare(list(members.values()), set(), lambda avoided: usable(trusted - avoided))
 
     def doubted(self, workers: Collection[str]) -> set[str]:
         """The `workers` whose results have been wrong repeatedly. They may train only where a replica checks them."""
@@ -212,7 +249,7 @@ class Blame:
     # Surviving a failover. `wall` is the Unix time.
 
     def record(self, wall: float) -> m.BlameRecord:
-        faults = tuple(self._faults.values())[-_CARRIED:]
+        faults = tuple(_thinned(list(self._faults.values()), _CARRIED))
         return m.BlameRecord(faults, tuple(self._bars.values()), wall - self._clock())
 
     def news(self, wall: float) -> m.BlameRecord | None:

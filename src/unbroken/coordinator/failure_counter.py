@@ -7,7 +7,7 @@ pipeline, no number of faults on one host blames the job. It takes faults in sev
 from collections.abc import Callable, Sequence, Set
 
 from unbroken.comm import messages as m
-from unbroken.coordinator.blame import Blame, attempts, by_scope, scopes_of
+from unbroken.coordinator.blame import Blame, attempts, sole_attempts
 
 _LIMIT = 3
 """The job fails once one call has failed in this many attempts. Two would not do: the first and the last stage both
@@ -42,8 +42,9 @@ class FailureCounter:
         errors = [fault for fault in self._blame.faults if fault.kind == "raised" and fault.status == m.OPEN]
         same_call = [fault for fault in errors if fault.call == error.call]
         # Even a host that is needed may have a lasting fault of its own, so if several raised, one does not count.
-        hosts = (own for scope, own in by_scope(same_call).items() if scope[0] == m.HOST and own != same_call)
-        repeats = min((attempts(f for f in same_call if f not in own) for own in hosts), default=_LIMIT)
+        excused = max((count for scope, count in sole_attempts(same_call).items() if scope[0] == m.HOST), default=0)
+        several = len({m.host_of(fault.worker) for fault in same_call}) > 1
+        repeats = attempts(same_call) - excused if several else _LIMIT
         same_step = [fault for fault in errors if fault.step == error.step]
         return (repeats >= _LIMIT and self.blames_job(same_call, _LIMIT)) or self.blames_job(same_step, _ANY_CALL)
 
@@ -90,10 +91,6 @@ class FailureCounter:
 
     def blames_job(self, alike: Sequence[m.Fault], limit: int) -> bool:
         """Whether `limit` attempts have failed, whichever host is excused of those that the run can do without."""
-        if not limit <= attempts(alike) < _ANY_HOST:
-            return attempts(alike) >= limit
-        return not any(
-            attempts(fault for fault in alike if scope not in scopes_of(fault.worker)) < limit
-            and self._replaceable(scope)
-            for scope in by_scope(alike)
-        )
+        if not limit <= (failed := attempts(alike)) < _ANY_HOST:
+            return failed >= limit
+        return not any(failed - own < limit and self._replaceable(scope) for scope, own in sole_attempts(alike).items())
