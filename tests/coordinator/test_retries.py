@@ -51,7 +51,7 @@ def test_a_host_that_always_raises_is_evicted_and_returns_once_fixed(tmp_path: P
         assert "errors keep recurring" in eviction["reason"] and "ZeroDivisionError" in eviction["reason"]
         layout = settled(run, 1, since=run.events.index(eviction))
         assert evictions(run).keys() == bad
-        os.kill(boss(layout), signal.SIGKILL)  # The next coordinator has to find out for itself.
+        os.kill(boss(layout), signal.SIGKILL)  # The next one lets the host try again when its bar ends.
         run.wait_for("warning", lambda event: "ZeroDivisionError" in event["message"], len(run.events))
         trial.disarm("example")
         settled(run, 3, without=[boss(layout)], since=len(run.events))

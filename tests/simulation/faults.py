@@ -458,7 +458,7 @@ class FaultInjector:
 
     def lose_message(self) -> None:
         for worker in self._workers():
-            worker.transport.lost = bool(worker.transport.peers)
+            worker.transport.lost = next((peer.name for peer in worker.transport.peers), "")
 
     # The store.
 

@@ -1,18 +1,24 @@
 """While healthy hosts can hold a pipeline and reach the store, the run trains and saves, whatever one host does."""
 
 from collections import Counter
+from typing import Any
 
 import pytest
+from msgspec.structs import replace
 
-from tests.simulation.arithmetic import Shape
+from tests.simulation.arithmetic import Shape, Step
 from tests.simulation.instrumented import InstrumentedTrainer
 from tests.simulation.run import simulate
 from tests.simulation.scenario import BAD_HOSTS, DEFECTS
 from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.store import WorkerClient
+from tests.simulation.transport import Transport
+from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
+from unbroken.numerics.step_result import NonFinite, StepStats
 from unbroken.plan.layout import LayoutConfig
 
 _SHAPE = Shape(4, False, 6)
@@ -245,3 +251,138 @@ def test_the_workers_of_a_host_with_wrong_updates_never_outvote_the_others(seed:
         [worker.host for worker in layout.workers].count("h1") for layout in script.events(events.LaidOut)[since:]
     ]
     assert max(shares) == 2
+
+
+def make_the_same_mistake(host: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Unlike `miscomputes`, this goes wrong alike on each of the host's workers, and also where no replica can tell."""
+
+    def after_update(trainer: InstrumentedTrainer) -> None:
+        trainer._miscomputed = trainer._worker.host == host
+        for layer in trainer.model.layer_states.values() if trainer._miscomputed else ():
+            layer.weights ^= 1
+
+    monkeypatch.setattr(InstrumentedTrainer, "after_update", after_update)
+
+
+@jitters
+def test_two_hosts_that_agree_outvote_any_number_of_workers_on_one(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    script = training(seed, (0, 3, 1, 1))
+    script.declare("miscompute")
+    assert len(script.dp_groups()[0]) == 5
+    make_the_same_mistake("h1", monkeypatch)
+    script.finish()
+
+
+@jitters
+@pytest.mark.parametrize("bad", ["h1", "h2", "h3", "h4"])
+def test_neither_side_of_a_first_tie_gets_a_stage_to_itself(
+    seed: int, bad: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = training(seed, (0, 1, 1, 1, 1), stages=2)
+    script.declare("miscompute", "kill_host")
+    make_the_same_mistake(bad, monkeypatch)
+    script.until(script.evicted)
+    (partner,) = {m.host_of(worker) for worker in script.evicted()} - {bad}
+    next(host for host in script.run.hosts if host.name == partner).kill()
+    check = script.run.checks._event  # A tie that the three others cannot break may end the run.
+    script.run.checks._event = lambda leader, event: isinstance(event, events.Failed) or check(leader, event)
+    script.until(lambda: script.leader.machine.ended, within=60 * DEADLINE)
+
+
+@pytest.mark.parametrize("bad", ["h1", "h2", "h3"])
+@pytest.mark.parametrize("stages", [1, 2])
+@pytest.mark.parametrize("side", ["sender", "receiver"])
+def test_a_host_that_keeps_losing_messages_is_left_out_and_no_step_is_undone(
+    bad: str, stages: int, side: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Only the receiver notices, and it cannot tell which end is at fault."""
+    deliver = Transport._deliver
+
+    def lose(transport: Transport, receiver: Worker, *message: Any) -> None:
+        if (transport.me if side == "sender" else receiver.name).startswith(bad):
+            receiver.transport.lost = receiver.transport.lost or transport.me
+        deliver(transport, receiver, *message)
+
+    script = Script(scenario((0, 1, 1, 1), _SHAPE, LayoutConfig(stages, stages), cadence=Cadence(1000)), 0)
+    script.until_event(events.Stepped, step=3)
+    script.declare("lose_message")
+    monkeypatch.setattr(Transport, "_deliver", lose)
+    script.finish()
+    assert any(f"keep recurring on {bad}," in warning.message for warning in script.events(events.Warned))
+    assert [event.step for event in script.events(events.Stepped)] == list(range(1, 31))
+
+
+@jitters
+@pytest.mark.parametrize("bad", ["h1", "h2", "h3"])
+def test_a_host_whose_reads_are_garbled_does_not_make_a_sound_checkpoint_damaged(
+    seed: int, bad: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    request = WorkerClient._request
+
+    def garble(client: WorkerClient, method: str, *arguments: Any) -> Any:
+        data = request(client, method, *arguments)
+        return data[::-1] if method == "get" and data and client._process.host == bad else data
+
+    script = training(seed, (0, 1, 1, 1), stages=2)
+    script.declare("kill_stage")
+    monkeypatch.setattr(WorkerClient, "_request", garble)
+    for worker in list(script.run.workers.values()):
+        worker.kill()
+    script.finish()
+
+
+@pytest.mark.parametrize("bad", ["h1", "h2", "h3"])
+def test_the_worker_on_which_a_number_was_first_not_finite_is_named(bad: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    """A NaN spreads to the later stages, and through the sums to the replicas."""
+    real = Step.stats
+
+    def stats(step: Any, fits: bool) -> StepStats:
+        return replace(real(step, fits), finite=False, non_finite=NonFinite(step._worker.host != bad, "a layer"))
+
+    script = training(0, (0, 1, 1, 1), stages=2)
+    script.run.checks._event = lambda *_: None
+    monkeypatch.setattr(Step, "stats", stats)
+    script.until(lambda: script.events(events.Failed))
+    assert f"worker {bad}-0-0" in script.events(events.Warned)[-1].message
+
+
+@jitters
+def test_a_storm_of_kills_bars_nobody(seed: int) -> None:
+    script = training(seed, (0, *[1] * 6), stages=2, steps=10**4)
+    script.declare("kill_worker", "kill_stage")
+    for _ in range(40):
+        script.world.random.choice([worker for worker in script.run.workers.values() if worker.alive]).kill()
+        script.wait(script.world.random.uniform(0.5, 2))
+    assert not script.run.is_over() and not script.leader.machine.recovery.blame.record(0).bars
+    script.until(lambda: len(placed(script)) == 6, within=6 * DEADLINE)
+
+
+@jitters
+@pytest.mark.parametrize("delay", [0.5, 3])
+def test_checkpoints_go_on_while_the_store_is_slow_for_every_worker(seed: int, delay: float) -> None:
+    script = training(seed, (0, 1, 1, 1), stages=2, steps=10**4)
+    script.declare("slow_store")
+    saved = len(script.events(events.Saved))
+    script.run.storage.delays |= {name: delay * DEADLINE * (1 + n / 2) for n, name in enumerate(script.run.workers)}
+    script.until(lambda: len(script.events(events.Saved)) > saved + 1, within=40 * delay * DEADLINE)
+    script.run.storage.delays.clear()
+    script.until(lambda: len(placed(script)) == 3)
+
+
+@jitters
+def test_two_workers_of_a_host_that_hang_again_within_a_few_long_steps_do_not_fail_the_job(seed: int) -> None:
+    script = training(seed, (2, 2), step_seconds=DEADLINE, steps=12)
+    script.run.bad_host.spoil("h1", "hangs")
+    script.finish()
+    assert len(script.events(events.Evicted)) >= 6
+
+
+@jitters
+@pytest.mark.parametrize("bad", ["h1", "h4"])
+def test_a_host_that_repeats_one_wrong_update_in_a_pair_is_found_out(
+    seed: int, bad: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = training(seed, (0, 1, 1, 1, 1), stages=2)
+    script.declare("miscompute")
+    make_the_same_mistake(bad, monkeypatch)
+    script.finish()

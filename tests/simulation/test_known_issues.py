@@ -10,12 +10,14 @@ import pytest
 from tests.simulation.arithmetic import Shape
 from tests.simulation.relayed.test_regressions import relay_and_leaf, with_relays
 from tests.simulation.script import JITTERS, Script, scenario
-from tests.simulation.world import DEADLINE
+from tests.simulation.test_bad_hosts import make_the_same_mistake
+from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.comm.settings import KEPT, Cadence
 from unbroken.coordinator.effects import Send
 from unbroken.plan.layout import LayoutConfig
+from unbroken.worker.attempt import Attempt
 
 pytestmark = [
     pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It is a known issue."),
@@ -105,6 +107,34 @@ def test_a_third_worker_breaks_a_tie_although_it_cannot_hold_the_pipeline_alone(
     script.run.bad_host.spoil(max(script.dp_groups(), key=len)[0].host, "miscomputes")
     script.until(lambda: script.leader.machine.ended)
     expect(script.events(events.Finished), "the job was blamed")
+
+
+def test_a_host_that_garbles_tensors_between_stages_is_left_out(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    real = Attempt.checksum.fget
+    script = Script(scenario((0, 1, 1, 1, 1), _SHAPE, LayoutConfig(2, 2)), seed)
+    script.until_event(events.Saved)
+    script.run.checks._event = script.run.checks.voted = lambda *_: None  # They would fail before `expect` does.
+    replica = script.run.workers["h1-0-0"].trainer.replica
+    monkeypatch.setattr(Attempt, "checksum", property(lambda attempt: real(attempt) + (attempt is replica.attempt)))
+    script.until(lambda: script.leader.machine.ended)
+    expect(script.events(events.Finished), "the job was blamed")
+
+
+@pytest.mark.parametrize(("hosts", "stages"), [((0, 2, 1), 1), ((0, 1, 1, 1), 2)], ids=["outvoted", "left alone"])
+def test_a_wrong_update_that_one_replica_has_disputed_is_not_kept(
+    hosts: tuple[int, ...], stages: int, seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = Script(scenario(hosts, _SHAPE, LayoutConfig(stages, stages)), seed)
+    script.until_event(events.Saved)
+    script.declare("miscompute", "kill_host")
+    make_the_same_mistake("h1", monkeypatch)
+    try:
+        script.until(script.evicted)
+        script.run.hosts[2].kill()
+        script.wait(6 * DEADLINE)
+    except Violation as violation:
+        assert "not that of an undisturbed run" in str(violation)
+        pytest.fail(str(violation))
 
 
 # Checkpoints.

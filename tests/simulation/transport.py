@@ -21,8 +21,8 @@ class Transport:
     def __init__(self, worker: "Worker") -> None:
         self.me, self.generation = worker.name, 0
         self.messages: dict[Key, Message] = {}
-        self.lost = False
-        """Whether a message has gone missing. All later ones of this generation are then dropped."""
+        self.lost = ""
+        """A peer from which a message has gone missing. All later ones of this generation are then dropped."""
         self.peers: list[Worker] = []
         self.probed: list[Worker] = []
         self.unreachable: tuple[str, ...] = ()
@@ -89,7 +89,7 @@ class Transport:
 
     def begin(self, generation: int) -> None:
         if generation != self.generation:
-            self.generation, self.messages, self.lost, self._held_up = generation, {}, False, []
+            self.generation, self.messages, self.lost, self._held_up = generation, {}, "", []
 
     def ping(self, now: float) -> None:
         heard, held_up, self._held_up = self._heard, self._held_up, []

@@ -152,8 +152,9 @@ class Worker(Process):
             self.transport.ping(now)
             self.trainer.writer.timeout_scale = timings.timeout_scale(self._world_size())
         self._stuck = "a layer" if self.hung_since is not None and self.awake - self.hung_since > _OVERRUN else ""
-        if self.transport.lost:
-            self.protocol.report_problem(m.Problem("broken", "a message was lost", self.transport.generation))
+        if peer := self.transport.lost:
+            problem = m.Problem("broken", "a message was lost", self.transport.generation, sender=peer)
+            self.protocol.report_problem(problem)
         self.report()
 
     def _report(self) -> m.Report:

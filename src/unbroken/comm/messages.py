@@ -153,7 +153,7 @@ class OpenChecks(msgspec.Struct, frozen=True, array_like=True):
 Scope = tuple[int, str]
 """Workers that may share a fault: those of a machine, those of one `run` or `join` on it, or one and its restarts."""
 MACHINE, HOST, SLOT = range(3)
-FaultKind = Literal["raised", "hung", "crashed", "corrupt", "wrong", "unread", "unwritten", "cut"]
+FaultKind = Literal["raised", "hung", "crashed", "corrupt", "wrong", "unread", "unwritten", "cut", "lost"]
 ResultKind = Literal["update", "sum"]
 OPEN, CLOSED, CLEARED = range(3)
 """A fault is closed once the run has got past it, and cleared if its worker turns out to have been right."""
@@ -176,6 +176,7 @@ class Fault(msgspec.Struct, frozen=True, array_like=True):
     wrong                   its update or its sum differed from a peer replica's
     unread, unwritten       it held up a restore or a checkpoint, for lack of the store
     cut                     it and the worker named in `call` could not reach each other
+    lost                    a message to or from it was lost or malformed
     """
 
     worker: str
@@ -461,12 +462,13 @@ class Problem(msgspec.Struct, frozen=True):
     corrupt     its state no longer had its hash, and was dropped
     broken      a message was lost or malformed
     store       a read from the store failed
+    damaged     a checkpoint, as this host reads it, is missing or corrupt
     group       torch.distributed failed
     raised      the user's code raised an exception, and the work is to be retried
     failed      the job cannot go on
     """
 
-    kind: Literal["corrupt", "broken", "store", "group", "raised", "failed"]
+    kind: Literal["corrupt", "broken", "store", "damaged", "group", "raised", "failed"]
     message: str
     generation: int
     status: int = 1
@@ -475,6 +477,8 @@ class Problem(msgspec.Struct, frozen=True):
     call: str = ""
     summary: str = ""
     """For "raised": the call with its inputs, and the exception in one line."""
+    sender: str = ""
+    """For "broken", the worker whose message was lost, if that is known."""
 
 
 class SlowCall(msgspec.Struct, frozen=True):

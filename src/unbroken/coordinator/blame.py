@@ -32,6 +32,7 @@ _RULES: dict[FaultKind, _Rule] = {
     "crashed": _Rule(2, 3, 1, 48),
     "corrupt": _Rule(2, 3, 0.25, 48),
     "wrong": _Rule(2, 2, 3, 768),
+    "lost": _Rule(3, 4, 1, 48),
     "unread": _Rule(2),
     "unwritten": _Rule(1),
     "cut": _Rule(math.inf),
@@ -142,6 +143,11 @@ class Blame:
         scopes = [scope for scope, faults in wrong.items() if scope[0] == m.SLOT and attempts(faults) > 1]
         scopes += [scope for scope, bar in self._bars.items() if bar.kind == "wrong" and scope[0] != m.MACHINE]
         return {worker for scope in scopes for worker in within(scope, workers)}
+
+    def in_dispute(self, workers: Iterable[str]) -> set[str]:
+        """The `workers` whose result differed from a replica's in a step that the run has yet to get past."""
+        slots = {m.slot_of(fault.worker) for fault in self.faults if (fault.kind, fault.status) == ("wrong", m.OPEN)}
+        return {worker for worker in workers if m.slot_of(worker) in slots}
 
     def unwitnessed(self, dp_groups: Iterable[Collection[str]]) -> list[str]:
         """The fewest doubted workers to leave out, so that none is alone and no barred host has a group's majority."""

@@ -19,7 +19,7 @@ state is held, whoever decided it, and two rival coordinators can waste time but
 """
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Set
 from dataclasses import dataclass, field
 from itertools import chain
 
@@ -57,6 +57,7 @@ from unbroken.numerics.step_result import StepResult, combine_step_stats, evalua
 
 _CHANGED_ON_THE_WAY = "tensors between stages were not what their sender computed"
 _UNCONFIRMED = "it may be, since no replica is left to confirm its last update, and the store was away"
+_IF_FAULTY = "If a resume without its host gets past this step, that host is faulty, and earlier steps may be wrong."
 _SMALL_GROUP = 3
 """Up to this size, a data-parallel group may well lose all workers but one along with the coordinator."""
 _STOP_PATIENCE, _HAND_OVER_PATIENCE = 0.02, 0.25
@@ -65,6 +66,14 @@ _STOP_PATIENCE, _HAND_OVER_PATIENCE = 0.02, 0.25
 
 def _norms(votes: Mapping[str, m.Vote]) -> Results:
     return {worker: {name: repr(norm) for name, norm in vote.stats.norms.items()} for worker, vote in votes.items()}
+
+
+def _origin_of_non_finite(votes: Mapping[str, m.Vote]) -> str | None:
+    """In a run of several hosts. The step is not retried elsewhere, which would hide a host that computes wrongly."""
+    if all(vote.stats.finite for vote in votes.values()) or len(set(map(m.host_of, votes))) == 1:
+        return None
+    causes = [(vote.stats.non_finite, worker) for worker, vote in votes.items() if vote.stats.non_finite]
+    return min(causes)[1] if causes else None
 
 
 @dataclass
@@ -201,6 +210,8 @@ class CommitProtocol:
         if self.balancer.observe(votes):
             self.admission.plan_ahead(self.round.members, self.state.step, command.seq.generation)
         step, all_stats = self.state.step + 1, [vote.stats for vote in votes.values()]
+        if origin := _origin_of_non_finite(votes):
+            self.out.warn("not finite", f"The first number that is not finite came from worker {origin}. {_IF_FAULTY}")
         rates_before = self._rates.before(RateHashes(), step) or self.log.carried_rates(step - 1)
         if (result := combine_step_stats(step, all_stats, self.config.profile.clip_norm, rates_before)) is None:
             return self._rescale(command, step)
@@ -412,6 +423,8 @@ class CommitProtocol:
         self.checkpointing.abandon_if_unagreed()
         if self.waits_for_a_pass:
             return self._stop_beside_a_pass(state)
+        if holders := self.recovery.out_of_reach(self.round.state_hashes()):
+            return self._hand_over_through_the_store(holders, state)
         return self._assign(state) if membership.now >= self.recovery.not_before else None
 
     def _call_in_outsiders(self, state_is_held: bool) -> bool:
@@ -437,6 +450,14 @@ class CommitProtocol:
         if (profile := self.config.profile).held_out and state.step >= profile.steps and not self._evaluated_at_end:
             self.owes_evaluation = True
         self.quiesce(writers)
+
+    def _hand_over_through_the_store(self, holders: Set[str], state: m.StateHashes | None) -> None:
+        """Once the state is saved, the `holders` drop theirs, so that others restore what only they had."""
+        if not state or state.step <= self.log.saved:
+            self.recovery.corrupt |= holders
+            self.quiesce()
+        elif not self.checkpointing.checkpoint:
+            self._save_without_layout(state)
 
     def _stop_beside_a_pass(self, state: m.StateHashes | None) -> None:
         """No layout can be made until the pass ends. So those that are leaving save the state, and not hand it over."""

@@ -8,12 +8,12 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 from functools import cache, cached_property, partial
 from itertools import islice
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.coordinator.balancer import Balancer
-from unbroken.coordinator.blame import Blame, attempts, within
+from unbroken.coordinator.blame import Blame, attempts, by_scope, within
 from unbroken.coordinator.catch_up import up_to_date
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.effects import EffectQueue
@@ -33,12 +33,15 @@ _PAUSE_SECONDS = 1.0
 """The wait before the third and later attempts at a step that raises, so that a short outage of all hosts can end."""
 _NOTED_CUTS = 16
 """A partition cuts thousands of links, which would crowd all other faults out of the record."""
+_LOST_ATTEMPTS = 10
+"""After so many attempts at a step have lost messages of a worker that is left out, its state is no longer fetched."""
 _SYMPTOMS = {"hung": "a timeout in ", "crashed": "a crash in "}
 _HISTORY_SECONDS = 2.0
 """A working store has an event this long after it happened, plus at most one deadline."""
 
 Results = Mapping[str, Mapping[str, str]]
 """By worker and layer state, the hash after an update or the norm of a summed gradient."""
+T = TypeVar("T")
 
 
 class Agreement(NamedTuple):
@@ -46,6 +49,17 @@ class Agreement(NamedTuple):
     """The latest step of which every layer state is held by some worker."""
     dissenters: tuple[str, ...]
     """Workers whose copy of some layer state is not the majority's. Without a majority, that is all of its holders."""
+
+
+def _majority(votes: Mapping[str, T]) -> T | None:
+    """The result of most workers. But those of one host may share a mistake, so other hosts that agree outvote them."""
+    counts = Counter(votes.values())
+    if len(counts) > 1:
+        hosts = Counter(value for _, value in {(m.host_of(worker), value) for worker, value in votes.items()})
+        if hosts[counts.most_common(1)[0][0]] == 1 and max(hosts.values()) > 1:
+            counts = hosts
+    common, count = counts.most_common(1)[0]
+    return common if 2 * count > counts.total() else None
 
 
 def agree(names: Sequence[str], reported: Mapping[str, m.StateHashes], known: m.StateHashes | None = None) -> Agreement:
@@ -57,8 +71,7 @@ def agree(names: Sequence[str], reported: Mapping[str, m.StateHashes], known: m.
     agreed: dict[int, dict[str, Digests]] = defaultdict(dict)
     dissenters: set[str] = set()
     for (step, name), votes in claims.items():
-        common, count = Counter(votes.values()).most_common(1)[0]
-        right = common if 2 * count > len(votes) else None
+        right = _majority(votes)
         if known is not None and known.step == step:
             right = known.digests.get(name, right)
         dissenters.update(worker for worker, digests in votes.items() if digests != right)
@@ -70,15 +83,16 @@ def agree(names: Sequence[str], reported: Mapping[str, m.StateHashes], known: m.
 
 def disputed(step: int, of: m.ResultKind, results: Results) -> dict[str, m.DisputedResult]:
     """The workers whose result for some layer state is not that of most of its holders, each with one such result."""
-    votes: dict[str, Counter[str]] = defaultdict(Counter)
-    for own in results.values():
+    votes: dict[str, dict[str, str]] = defaultdict(dict)
+    for worker, own in results.items():
         for name, value in own.items():
-            votes[name][value] += 1
+            votes[name][worker] = value
+    right = {name: _majority(own) for name, own in votes.items()}
     return {
         worker: m.DisputedResult(step, of, name, value)
         for worker, own in results.items()
         for name, value in sorted(own.items())
-        if 2 * votes[name][value] <= votes[name].total()
+        if value != right[name]
     }
 
 
@@ -146,7 +160,7 @@ class Recovery:
     def problem(self, peer: m.Peer, problem: m.Problem, agreed_step: int, current: Round) -> None:
         """Takes a problem, other than corruption, that a member has reported."""
         says = f"Worker {peer.id} says: {problem.message}"
-        if problem.kind == "failed":
+        if problem.kind == "failed" or (problem.kind == "damaged" and self._is_damaged(peer.id, problem)):
             self.failure = self.failure or problem
         elif problem.kind == "raised":
             step = max(problem.step, agreed_step + 1)  # A worker that is still loading knows no step.
@@ -160,6 +174,16 @@ class Recovery:
                 self.restore.interrupted(len(current.members))
             if problem.kind == "store" and isinstance(current.command, m.Assign):
                 self.blame.note(m.Fault(peer.id, "unread", current.command.step + 1, problem.generation))
+            if problem.kind == "broken":  # Either end may be at fault, but a bad host is one of them every time.
+                for worker in filter(None, (peer.id, problem.sender)):
+                    step = max(agreed_step, self._log.saved) + 1
+                    self.blame.note(m.Fault(worker, "lost", step, problem.generation, summary=problem.message))
+
+    def _is_damaged(self, reader: str, problem: m.Problem) -> bool:
+        """Whether to believe the reader. Its own mount or memory may be at fault, so a second host must confirm it."""
+        self.blame.note(m.Fault(reader, "unread", self._log.saved + 1, problem.generation, problem.kind))
+        alike = [f for f in self.blame.faults if (f.kind, f.call, f.status) == ("unread", problem.kind, m.OPEN)]
+        return not self._is_replaceable((m.HOST, m.host_of(reader))) or self.failures.blames_job(alike, 1)
 
     def _raised(self, error: m.Fault, problem: m.Problem) -> None:
         is_new = self.blame.note(error)
@@ -301,6 +325,13 @@ class Recovery:
         """The `workers` that get no place because of their faults. They still send their state."""
         return self.blame.avoided(workers - self._membership.leaving, self._balancer.usable)
 
+    def out_of_reach(self, reported: Mapping[str, m.StateHashes]) -> set[str]:
+        """The workers that are left out because their messages get lost, and so cannot hand their state over either."""
+        lost = by_scope(fault for fault in self.blame.faults if (fault.kind, fault.status) == ("lost", m.OPEN))
+        slots = {name for (width, name), own in lost.items() if width == m.SLOT and attempts(own) >= _LOST_ATTEMPTS}
+        holders = {worker for worker, hashes in reported.items() if hashes.digests and m.slot_of(worker) in slots}
+        return holders and holders & self.avoided(reported.keys())
+
     def _is_replaceable(self, scope: m.Scope) -> bool:
         """Whether the other workers could hold a pipeline, if need be once those that are restarting are back."""
         live, absent = self._membership.live.keys(), self._membership.expected_back()
@@ -315,7 +346,7 @@ class Recovery:
     ) -> tuple[Layout, m.Repair | None] | None:
         """The layout that follows a quiesce. None if a doubted worker would have to train with no replica."""
         layout, repair = self._choose_layout(workers, reports, state)
-        if not (alone := self.blame.unwitnessed(layout.dp_groups)):
+        if not (alone := self.blame.unwitnessed(layout.dp_groups) or self._lone_disputants(layout, workers)):
             return layout, repair
         if not (rest := self._balancer.usable(set(workers) - set(alone))):
             why = "has computed wrong results repeatedly, and no replica is left to check it"
@@ -324,6 +355,12 @@ class Recovery:
         self.blame.lacks_witness(alone, state.step)
         self.may_repair = False
         return self.lay_out(rest, {w: report for w, report in reports.items() if w not in alone}, state)
+
+    def _lone_disputants(self, layout: Layout, workers: Sequence[str]) -> list[str]:
+        """The sides of a first tie that would decide it alone, if the run can do without both sides."""
+        sides = self.blame.in_dispute(workers)
+        alone = [group[0] for group in layout.dp_groups if len(group) == 1 and group[0] in sides]
+        return alone if alone and self._balancer.usable(set(workers) - sides) else []
 
     def _choose_layout(
         self, workers: Sequence[str], reports: Mapping[str, m.Report], state: m.StateHashes

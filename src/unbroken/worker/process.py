@@ -266,7 +266,7 @@ class _NetworkThread:
     def _collect_problems(self) -> None:
         report, generation = self._protocol.report_problem, self._protocol.seq.generation
         if peer := self._transport.lost_from:
-            report(m.Problem("broken", f"a message from {peer} was lost", generation))
+            report(m.Problem("broken", f"a message from {peer} was lost", generation, sender=peer))
         if failure := self._backend.failure():
             report(m.Problem("group", failure, generation))
         self._protocol.finding = m.most_serious(self._protocol.finding, self._spot_checks.finding)

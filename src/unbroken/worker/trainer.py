@@ -14,7 +14,7 @@ from unbroken.comm.distributed.group import GroupFailed
 from unbroken.comm.frames import Malformed
 from unbroken.comm.settings import Settings
 from unbroken.comm.transport import Abandoned, Transport
-from unbroken.errors import CallRaised, UnbrokenError
+from unbroken.errors import CallRaised, Damaged, UnbrokenError
 from unbroken.numerics.state import State
 from unbroken.numerics.step_result import StepStats
 from unbroken.worker.catch_up import StateTransfer, advance_learner, become_learner
@@ -96,7 +96,9 @@ class Trainer:
             replica.attempt = self._prepared = None
             if isinstance(task, Apply | CatchUp) and not replica.state_hashes.digests:  # An update failed halfway.
                 self._drop_state()
-            problem = m.Problem("failed", str(error), generation, error.status)
+            problem = m.Problem(
+                "damaged" if isinstance(error, Damaged) else "failed", str(error), generation, error.status
+            )
             if isinstance(error, CallRaised):
                 problem = m.Problem(
                     "raised", str(error), generation, error.status, retried_step, error.call, error.summary
