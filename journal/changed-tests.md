@@ -842,6 +842,11 @@ The bug that is planted for `repair_would_leave_a_two_way_pipeline_too_few_worke
 cases and limits. Two planted bugs in `tests/simulation/test_regressions.py` and one call in `test_findings.py` follow the new names. The seven scripts of bad hosts gave way to the two
 files named `test_bad_hosts.py`. The firewall between one worker and its peers, and the repeated tie in a group of two, are now only simulated.
 
+An independent audit compared these, and the changed tests of two-way pipelines, with what they replaced. The moved unit tests and the tests of two-way pipelines are as strict.
+The simulated tie was weaker, since its wrong update was random and was made only beside a replica. `test_a_host_that_repeats_one_wrong_update_in_a_pair_is_found_out` now has
+the script's fault, and `test_two_workers_of_a_host_that_hang_again_within_a_few_long_steps_do_not_fail_the_job` has that of the hanging host. Both are simulated, as the firewall
+still is; the three scripts passed with real processes. The simulated transport now names the sender of a lost message, as the real one does.
+
 ## Ties, notes and tokens
 
 | test | change and reason |

@@ -56,6 +56,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **cannot be fixed** |
 | [A state hash does not cover the shape of an optimizer's tensor](shape-of-an-optimizer-s-tensor.md) | **not a bug** |
 | [A constant in a host's batches is taken for a mark, although the model uses it](other-constant-taken-for-a-mark.md) | **open** |
+| [A disputed update can be kept if no third host can check it](disputed-update-without-a-third-host.md) | **open** |
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | **open** |
 | [An edit of a large data set goes unnoticed on a host that trains alone](large-data-set-on-a-host-alone.md) | **open** |
 | [Beyond the table of rates, a resume may compare only samples of the rates](rates-beyond-the-table.md) | **open** |
@@ -68,6 +69,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A host that was frozen or cut off brought its steps in doubt back after --from-save](old-host-undoes-from-save.md) | fixed |
 | [A host whose copy of the data differed in one example changed the bits in silence](stale-copy-of-the-data.md) | fixed |
 | [A host with another copy of the held-out set changed the evaluations in silence](stale-held-out-set.md) | fixed |
+| [A host's wrong update is kept although other hosts have disputed it](one-host-decides-a-dispute.md) | fixed |
 | [A label in an object that is nearly always the same was not compared between hosts](rare-label-taken-for-a-note.md) | fixed |
 | [A layer that acted on every 256th call trained on, with other bits after a resume](layer-acts-on-a-count.md) | fixed |
 | [A layer that kept a value in an attribute for its backward pass got wrong steps in a pipeline](value-kept-for-the-backward-pass.md) | fixed |
@@ -131,6 +133,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [ZeroMQ can abort a worker that has closed a connection in mid-message](zeromq-aborts-after-a-hang-up.md) | **open** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
 | [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
+| [A bug that hits hundreds of workers is retried for ever](faults-of-a-large-run-crowd-each-other-out.md) | fixed |
 | [A call in which every worker was killed was retried for ever](killed-call-is-retried-for-ever.md) | fixed |
 | [A coordinator that kept crashing was replaced for ever](crashing-coordinator-is-replaced-for-ever.md) | fixed |
 | [A deposed coordinator overwrote the status, even after the run had finished](deposed-coordinator-overwrites-the-status.md) | fixed |
@@ -158,6 +161,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [If only a host's main process froze, the whole run waited for 20 s](frozen-agent-stalls-everyone.md) | fixed |
 | [One bad host fails the job if another has two transient errors in the same step](bad-host-and-two-transient-errors.md) | fixed |
 | [One host that keeps hanging, crashing or flipping bits ends the run, and the job is blamed](one-bad-host-fails-the-job.md) | fixed |
+| [One host that misreads a sound checkpoint ends the run, and calls the checkpoint damaged](one-bad-read-fails-a-restore.md) | fixed |
+| [One host whose messages keep getting lost stops the run for ever](host-that-loses-messages-stops-the-run.md) | fixed |
 | [One host with wrong updates ties with the same replica again and again, until the job is blamed](wrong-updates-of-one-host-fail-the-job.md) | fixed |
 | [One preemption in the preflight made every worker of a host crash](preemption-in-the-preflight.md) | fixed |
 | [One request to the store that never returned stopped a restore, or all checkpoints](one-hung-request-to-the-store.md) | fixed |

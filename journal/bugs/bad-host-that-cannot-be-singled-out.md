@@ -8,6 +8,6 @@ Severity: crash or hang. Status: open.
 
 **Fix.** None was attempted. To go on with one side of a tie could give wrong bits. A third worker could repeat only the disputed update, and checksums could be kept for each link.
 
-**Test.** `tests/simulation/test_known_issues.py::test_a_third_worker_breaks_a_tie_although_it_cannot_hold_the_pipeline_alone` is expected to fail.
+**Test.** `tests/simulation/test_known_issues.py::test_a_third_worker_breaks_a_tie_although_it_cannot_hold_the_pipeline_alone` and `tests/simulation/test_known_issues.py::test_a_host_that_garbles_tensors_between_stages_is_left_out` are expected to fail.
 
 **Cost.** The run exits 1. Remove the bad host, and resume.

@@ -211,7 +211,8 @@ class CommitProtocol:
             self.admission.plan_ahead(self.round.members, self.state.step, command.seq.generation)
         step, all_stats = self.state.step + 1, [vote.stats for vote in votes.values()]
         if origin := _origin_of_non_finite(votes):
-            self.out.warn("not finite", f"The first number that is not finite came from worker {origin}. {_IF_FAULTY}")
+            warning = f"The first number that is not finite came from worker {origin}. {_IF_FAULTY}"
+            self.out.emit(events.Warned(self.out.wall, warning))
         rates_before = self._rates.before(RateHashes(), step) or self.log.carried_rates(step - 1)
         if (result := combine_step_stats(step, all_stats, self.config.profile.clip_norm, rates_before)) is None:
             return self._rescale(command, step)
