@@ -386,3 +386,17 @@ def test_a_host_that_repeats_one_wrong_update_in_a_pair_is_found_out(
     script.declare("miscompute")
     make_the_same_mistake(bad, monkeypatch)
     script.finish()
+
+
+@jitters
+@pytest.mark.parametrize("bad", ["h1", "h2"])
+def test_a_host_that_lacks_the_store_is_left_out_of_a_restore_although_it_was_there_first(seed: int, bad: str) -> None:
+    """The two hosts need a stage each, so only the blame for the failed reads gives that stage to a newcomer."""
+    script = training(seed, (0, 1, 1), stages=2)
+    script.declare("kill_stage")
+    script.run.bad_host.spoil(bad, "loses the store")
+    script.run.workers[f"{bad}-0-0"].kill()
+    script.until(lambda: any("says" in warning.message for warning in script.events(events.Warned)))
+    script.run.add_host(1)
+    script.until(lambda: script.events(events.Restored), within=4 * DEADLINE)
+    script.finish()
