@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
 
 **Test.** `tests/simulation/test_bad_hosts.py::test_two_hosts_that_agree_outvote_any_number_of_workers_on_one`, `tests/simulation/test_bad_hosts.py::test_neither_side_of_a_first_tie_gets_a_stage_to_itself`
 
-**Cost.** A sound side of a tie that the planner would leave alone is barred as the faulty one would be, and then needs a replica for 100 steps.
+**Cost.** A sound side of a tie that the planner would leave alone stays out until the step is settled.

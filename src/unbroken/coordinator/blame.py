@@ -205,7 +205,7 @@ class Blame:
             fault = max(reversed(faults), key=lambda fault: _RULES[fault.kind].max_backoff)
             rule = _RULES[fault.kind]
             repeats = _count(recent.get(scope, ()), fault.kind, by_step=fault.kind == "raised") >= rule.bar_after
-            relapsed = scope in self._bars and self._bars[scope].kind == fault.kind
+            relapsed = scope in self._bars and fault.kind in (self._bars[scope].kind, "wrong")
             if (repeats or relapsed) and not within(scope, placed):
                 bars.append((self._bar(scope, fault.kind, step), fault))
         return bars
@@ -219,10 +219,10 @@ class Blame:
         slots = set(map(m.slot_of, but))
         self._close(lambda fault: fault.kind == "unwritten" and m.slot_of(fault.worker) not in slots)
 
-    def lacks_witness(self, doubted: Iterable[str], step: int) -> None:
+    def lacks_witness(self, workers: Iterable[str], step: int) -> None:
         """No layout has a replica for these workers. They wait out a back-off before the next one is tried."""
-        for worker in doubted:
-            self._bar(scopes_of(worker)[m.SLOT], "wrong", step)
+        for worker in workers:  # A bar for wrong results would leave the sound side of a first tie doubted.
+            self._bar(scopes_of(worker)[m.SLOT], "wrong" if self.doubted([worker]) else "corrupt", step)
 
     def _bar(self, scope: Scope, kind: FaultKind, step: int) -> m.Bar:
         rule, last = _RULES[kind], self._bars.get(scope)
