@@ -847,6 +847,8 @@ The simulated tie was weaker, since its wrong update was random and was made onl
 the script's fault, and `test_two_workers_of_a_host_that_hang_again_within_a_few_long_steps_do_not_fail_the_job` has that of the hanging host. Both are simulated, as the firewall
 still is; the three scripts passed with real processes. The simulated transport now names the sender of a lost message, as the real one does.
 
+`test_a_corrupted_message_is_dropped_or_well_typed` failed now and then, since a roster holds a set, which can be encoded in either order. It now compares each field's encoding, with sets sorted.
+
 ## Ties, notes and tokens
 
 | test | change and reason |

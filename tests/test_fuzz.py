@@ -129,12 +129,20 @@ def test_a_tensor_is_exactly_the_bytes_that_came(
         assert bytes(memory_of(tensor)) == data
 
 
+def encoded_fields(value: Any) -> object:
+    """Equal for equal bits, NaN included, in whatever order a set is encoded."""
+    if isinstance(value, msgspec.Struct):
+        return type(value), [encoded_fields(field) for field in msgspec.structs.astuple(value)]
+    return msgspec.msgpack.encode(sorted(value) if isinstance(value, frozenset) else value)
+
+
 @pytest.mark.parametrize("kind", [m.ToCoordinator, m.ToWorker, m.ToHost], ids=["coordinator", "worker", "host"])
 @settings(fuzz, max_examples=150)
 @given(data=st.data())
 def test_a_corrupted_message_is_dropped_or_well_typed(kind: Any, data: st.DataObject) -> None:
-    intact, codec = encode(data.draw(any_of(kind))), Codec[Any](kind)
-    assert encode(codec.decode(intact)) == intact
+    message, codec = data.draw(any_of(kind)), Codec[Any](kind)
+    intact = encode(message)
+    assert encoded_fields(codec.decode(intact)) == encoded_fields(message)
     assert isinstance(codec.decode(data.draw(corrupted(intact))), kind | None)
 
 
