@@ -944,3 +944,11 @@ weighted on purpose, which is now an expected failure of its own. Zeroed memory 
 | `test_the_hash_is_carried_on_when_all_who_knew_it_have_been_restarted`, an expected failure, is replaced by a test in `tests/coordinator/test_inputs.py`. | It had no coordinator and no history, so no fix could pass it. The new one requires the exact hash, and none from a table alone. |
 | The case "scheduler" of `test_rates_that_no_table_would_have_get_no_hash_that_a_resume_would_refuse` goes by a parameter's size. | A random scheduler now has a hash, and a test that a resume accepts it. The assertion is the same. |
 | The trap "optimizer" of `late.py` counts by its position in a file. | The preflight now finds the text, which is the trap "text". It acts at the same update. |
+
+## Waits that had no end
+
+An independent audit compared the tests that replace the seven scripts for hung requests and stalls with those scripts. They force the same faults, and all but the one for a worker's start also require the reference's bits or the eviction's time.
+Three wait up to `PATIENCE` for a run that hangs for ever without the fix, where the scripts waited one or two minutes. The time to the repeat has a test in simulated time.
+
+`test_nobody_steps_down_when_all_requests_hang` meant to cut the store while no checkpoint was being committed. But its gate could lie behind the run if a checkpoint took five steps.
+`test_a_restore_bypasses_a_coordinator_whose_requests_hang` could then wait for a checkpoint that its own gate kept from starting. Both now use `between_checkpoints`, with the same faults and assertions.

@@ -11,3 +11,10 @@ Severity: crash or hang. Status: fixed.
 **Test.** `tests/checkpoint/test_hung_requests.py::test_checkpoints_go_on_past_a_write_that_hangs_and_survive_its_arrival`, the others in that file, and the simulation's seeds from 44000000000.
 
 **Cost.** A thread for each request. A store that is slower than 1 MiB/s for one worker gets some duplicate requests, until the limit has adapted. A host whose mount hangs as it starts exits 2 after a minute or two, where it used to wait in silence.
+
+**Faults of this fix.** An independent audit found four, which are fixed:
+
+- A late write of `reinstated.N.json` could lower its step. A failed spot check then no longer counted against a checkpoint that had been brought back, and the run trained on from it. Each such file is now written once. `tests/checkpoint/test_timelines.py::test_a_write_that_arrives_late_does_not_hide_a_reinstated_checkpoint_from_a_finding`
+- A late write of `open-checks.json` stayed, so a restart could forget a lost host and prune its checkpoint. Each clean-up now reads the file again while a check is open. `tests/checkpoint/test_counting.py::test_a_clean_up_mends_the_open_checks_after_a_late_write`
+- On S3, a write to a log that its own repeat had overtaken looked like a server that cannot compare, which ended that process's use of `If-Match`. `tests/checkpoint/test_store.py::test_a_write_that_its_own_repeat_overtook_leaves_logs_protected`
+- A slow write failed if its repeat was refused, as in a store with no room for both. An error now waits for the other copies, until they are overdue. `tests/checkpoint/test_hung_requests.py::test_a_slow_write_is_not_failed_by_the_refusal_of_its_repeat`

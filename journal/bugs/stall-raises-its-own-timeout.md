@@ -10,4 +10,6 @@ Severity: broken promise. Status: fixed.
 
 **Test.** `tests/worker/test_call_timeout.py::test_a_second_hang_is_evicted_as_quickly_as_the_first`
 
-**Cost.** A call that overruns now and then gets its worker evicted each time. Set `--call-timeout` for it.
+**A fault of this fix.** An optimizer that took 1.3 deadlines in every tenth update had cost one eviction. Now it overran each time, and the job failed at step 40. So a call's second overrun on a worker is a measurement too. `tests/worker/test_call_timeout.py::test_a_call_that_is_slow_in_every_tenth_step_overruns_only_twice`
+
+**Cost.** A call that overruns now and then gets its worker evicted twice. After two hangs that ended by themselves, a third in the same call is noticed later, and a warning says so. `--call-timeout` avoids both.

@@ -22,6 +22,7 @@ from tests.checkpoint.test_timelines import save
 from tests.simulation.store import Files
 from tests.support.harness import JOBS, PATIENCE, Command, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
+from unbroken.agent import startup_checks
 from unbroken.agent.fork_client import Child
 from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
 from unbroken.agent.spot_checks.marking import Marker
@@ -299,6 +300,20 @@ def test_a_note_that_was_left_over_does_not_condemn_the_mended_run(marked: bool)
 def test_a_finding_outlives_a_move_of_the_directory() -> None:
     unmarked.on_this_host("run", "/run").write("name", msgspec.json.encode(OWED))
     unmarked.deliver(unmarked.on_this_host("run", "/moved"), files := Files())
+    assert in_doubt.marked(files)
+
+
+@pytest.mark.timeout(PATIENCE)
+def test_a_noted_finding_is_delivered_past_a_request_that_hangs(monkeypatch: pytest.MonkeyPatch) -> None:
+    files, thawed, first = Files(), threading.Event(), threading.Lock()
+    hanging = Mock(wraps=files)
+    hanging.create.side_effect = lambda *write: thawed.wait() if first.acquire(blocking=False) else files.create(*write)
+    monkeypatch.setattr("unbroken.checkpoint.store.timeouts.request_seconds", lambda _: 1.0)
+    monkeypatch.setattr(startup_checks, "stored_run", lambda _: "run")
+    monkeypatch.setattr(startup_checks, "open_registered", lambda *_: hanging)
+    unmarked.on_this_host("run", "directory").write("note", msgspec.json.encode(OWED))
+    startup_checks.deliver_findings(files, None, "token", "directory")
+    thawed.set()
     assert in_doubt.marked(files)
 
 

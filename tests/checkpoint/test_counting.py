@@ -16,7 +16,9 @@ from tests.support.harness import PATIENCE
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.manifest import Manifest, decode_manifest, folder, manifest_path
 from unbroken.checkpoint.records.logs import history_log
+from unbroken.checkpoint.records.open_checks import read_open_checks, write_open_checks
 from unbroken.checkpoint.store import NoRoom, StoreError, open_store, temp_files
+from unbroken.comm.messages import OpenChecks
 from unbroken.comm.settings import KEPT
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint
 from unbroken.coordinator.storage_thread import StorageThread
@@ -227,3 +229,17 @@ def test_no_late_request_of_a_commit_takes_the_manifest_that_replaced_another_ru
     for method, arguments in late:
         getattr(files, method)(*arguments)
         assert newest(files) == 20
+
+
+def test_a_clean_up_mends_the_open_checks_after_a_late_write(monkeypatch: pytest.MonkeyPatch) -> None:
+    files, machine, cleaned = Files(), CoordinatorHarness().machine, SimpleQueue[object]()
+    monkeypatch.setattr(files, "list", lambda _: [])  # Two threads write.
+    monkeypatch.setattr(machine, "cleaned_up", lambda _, error: cleaned.put(error))
+    storage, lost = StorageThread(files, machine, lambda call: call(), KEPT), (OpenChecks("lost", 10, 0.0),)
+    try:
+        for _ in range(2):
+            write_open_checks(files, ())
+            storage.clean_up(CleanUp(OLD, 10, lost))
+            assert cleaned.get(timeout=PATIENCE) is None and read_open_checks(files) == lost
+    finally:
+        storage.close(PATIENCE)

@@ -12,7 +12,7 @@ from tests.simulation.system import SimulatedSystem
 from tests.simulation.world import Process, Thread, World
 from tests.support.fault_trial import Trial, settled
 from tests.support.servers import eventually
-from unbroken.checkpoint.store import StoreError
+from unbroken.checkpoint.store import NoRoom, StoreError
 from unbroken.checkpoint.store.timeouts import MAX_READS, ReadThreads, RepeatingStore
 
 LIMIT = 10.0
@@ -80,6 +80,34 @@ def test_a_caller_that_gives_up_gets_through_a_slow_store_at_last() -> None:
         timed.store.get("a")
 
     assert timed.time(read) < 300
+
+
+class Cramped(Timed):
+    """It has no room for a write while another is under way."""
+
+    is_writing = False
+
+    def put(self, *_: object) -> None:
+        if self.is_writing:
+            raise NoRoom("No space left on device.")
+        self.is_writing = True
+        self.request()
+        self.is_writing = False
+
+
+def test_a_slow_write_is_not_failed_by_the_refusal_of_its_repeat() -> None:
+    timed = Cramped(3 * LIMIT)
+    assert timed.time(lambda: timed.store.put("a", b"")) == pytest.approx(3 * LIMIT)
+
+
+def test_the_refusal_is_reported_if_the_first_request_hangs() -> None:
+    timed = Cramped(math.inf, on_overdue=lambda *_: None)
+
+    def write() -> None:
+        with pytest.raises(NoRoom):
+            timed.store.put("a", b"")
+
+    assert timed.time(write) < 5 * LIMIT
 
 
 def test_a_mount_that_is_replaced_is_used_however_many_requests_hang_in_the_old_one() -> None:

@@ -372,6 +372,24 @@ def test_a_write_that_a_gateway_applies_again_takes_nothing_out_of_a_log(
     assert len(open_store(s3).list("history")) == (1 if conditions == "honoured" else 2)
 
 
+def test_a_write_that_its_own_repeat_overtook_leaves_logs_protected(s3: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    store, modes = S3Store(s3), list[object]()
+    client = store._client()
+
+    def put(path: str, data: bytes, **options: Any) -> object:
+        modes.append(options.get("mode"))
+        if len(modes) == 2:
+            store.put(path, data)
+        return client.put(path, data, **options)
+
+    monkeypatch.setattr(store, "_client", lambda *_, **__: SimpleNamespace(put=put))
+    log = history_log(store, 1)
+    for number in range(4):
+        log.append(Restored(0, number))
+        log.flush()
+    assert isinstance(modes[-1], dict)
+
+
 def test_s3_notices_every_change_of_the_record_that_it_remembers(s3: str) -> None:
     plain, owned = open_store(s3), open_store(s3, owner=Owner("run.json", "ours"))
     for record, error in (b'"them"', "another run"), (None, "has no run.json"):

@@ -8,10 +8,10 @@ import subprocess
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
-from itertools import pairwise
+from contextlib import ExitStack, contextmanager, suppress
+from itertools import count, pairwise
 from pathlib import Path
-from time import time
+from time import sleep, time
 
 import pytest
 
@@ -89,6 +89,30 @@ def cluster(folder: Path, monkeypatch: pytest.MonkeyPatch, killed: int = 0) -> I
                 listener.shutdown(socket.SHUT_RDWR)
 
 
+@contextmanager
+def between_checkpoints(trial: Trial, watcher: Command, steps_after: int) -> Iterator[None]:
+    """Holds the run that many steps after a checkpoint fell due, with none under way.
+
+    One that fell due during another starts only with a later step. The run then has to go on to the next.
+    """
+
+    def is_saved(due: int) -> bool:
+        watcher.wait_for("step", lambda event: event["step"] >= due + steps_after)
+        end = time() + 2 * DEADLINE
+        while watcher.all("saved")[-1]["step"] < due and time() < end:
+            sleep(0.02)
+        return bool(watcher.all("saved")[-1]["step"] >= due)
+
+    held = ExitStack()
+    for due in count((watcher.all("step")[-1]["step"] // 5 + 2) * 5, 5):
+        with held.pop_all():
+            held.enter_context(trial.gate(due + steps_after + 1))
+        if is_saved(due):
+            break
+    with held:
+        yield
+
+
 def checkpoint_of_a_later_step(host: Command) -> float:
     """Waits for a checkpoint of a later step, and returns the time at which it was reported."""
     reached = host.all("step")[-1]["step"] + 1
@@ -112,7 +136,7 @@ def test_checkpoints_bypass_a_host_whose_requests_hang(
 def test_nobody_steps_down_when_all_requests_hang(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     with cluster(tmp_path, monkeypatch) as c:
         watcher = c.hosts[0]
-        with c.trial.gate(watcher.all("saved")[-1]["step"] + 5):  # So that no checkpoint is being committed.
+        with between_checkpoints(c.trial, watcher, steps_after=4):  # So that none is being committed.
             c.network.cut(HOSTS, [STORE])
         struck = time()
         eventually(lambda: watcher.all("warning") and time() > struck + 2 * DEADLINE, "a warning, and two deadlines")
@@ -135,10 +159,7 @@ def test_a_restore_bypasses_readers_whose_requests_hang(tmp_path: Path, monkeypa
 def test_a_restore_bypasses_a_coordinator_whose_requests_hang(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     with cluster(tmp_path, monkeypatch, killed=len(HOSTS)) as c:
         watcher = c.hosts[1]
-        with c.trial.gate(step := (watcher.all("step")[-1]["step"] // 5 + 2) * 5 + 3):
-            watcher.wait_for("step", lambda event: event["step"] == step - 1)
-            # So that no checkpoint reveals the hang first.
-            watcher.wait_for("saved", lambda event: event["step"] >= step - 3)
+        with between_checkpoints(c.trial, watcher, steps_after=2):  # So that none reveals the hang first.
             c.network.cut(HOSTS[:1], [STORE])
             for pid in pids(c.layout):
                 os.kill(pid, signal.SIGKILL)

@@ -15,6 +15,7 @@ from tests.simulation.test_findings import CoordinatorHarness
 from tests.support.harness import PATIENCE
 from unbroken.checkpoint import attempts, catalog, timelines
 from unbroken.checkpoint.manifest import folder, manifest_path
+from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm import messages as m
 from unbroken.comm.messages import LAST_TIMELINE, SequenceNumber, first_generation, first_term, timeline_of
@@ -23,7 +24,7 @@ from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import CommitCheckpoint, Resign, Send
 from unbroken.coordinator.storage_thread import StorageThread
 from unbroken.errors import Damaged, Refused, WentBack
-from unbroken.events import Saved, Started
+from unbroken.events import Failed, Saved, Started
 
 
 def seq(timeline: int, number: int) -> SequenceNumber:
@@ -264,3 +265,24 @@ def test_a_commit_takes_no_more_reads_after_going_back_many_times() -> None:
         return files.reads - before
 
     assert reads(30) == reads(1)
+
+
+def test_a_write_that_arrives_late_does_not_hide_a_reinstated_checkpoint_from_a_finding() -> None:
+    save(files := Files(), 0, 10, 20, 30)
+    assert catalog.go_back(files, start(1, 10))
+    catalog.settle(files)
+    requests: list[Callable[[], object]] = []
+
+    class Repeating:
+        def __getattr__(self, method: str) -> object:
+            def request(*arguments: object) -> object:
+                requests.append(partial(getattr(files, method), *arguments))
+                return requests[-1]()
+
+            return request
+
+    catalog.reinstate(Repeating())
+    in_doubt.mark(files, Failed(0, "A wrong gradient.", 1, (25, 31)), [10, 20])
+    for late in reversed(requests):
+        late()
+        assert newest(files) == (30, 0) and in_doubt.marked(files)

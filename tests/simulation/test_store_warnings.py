@@ -111,3 +111,19 @@ def test_only_a_coordinator_that_alone_loses_the_store_as_a_checkpoint_begins_st
     assert (script.leader is leader) == everyone
     assert everyone or script.world.now - struck < 2 * DEADLINE
     script.finish()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/needless-failover-during-a-commit.md")
+def test_nobody_steps_down_if_the_whole_store_vanishes_during_a_commit() -> None:
+    script = Script(scenario((1, 1, 1), Shape(3, False, 3, 0), LayoutConfig(1, 1, "auto")), JITTERS[0])
+    script.declare("hang_store")
+    script.until_event(events.Saved)
+    leader, hosts = script.leader, [host.name for host in script.run.hosts]
+    script.until(lambda: (attempt := leader.machine.checkpointing.checkpoint) and attempt.committing)
+    heal = script.cut(hosts, ["store"])
+    script.run.storage.silent_to.update(hosts)
+    script.wait(3 * DEADLINE)
+    script.run.storage.silent_to.clear()
+    heal()
+    script.until_event(events.Saved)
+    assert script.leader is leader

@@ -119,6 +119,16 @@ def test_a_call_that_has_become_slow_overruns_only_once() -> None:
         assert calls.survives(LAYER, 8.5)
 
 
+def test_a_call_that_is_slow_in_every_tenth_step_overruns_only_twice() -> None:
+    """As in an optimizer that renews its preconditioner now and then. A third overrun could fail the job."""
+    calls, overruns = Calls(QUICK), []
+    for step in range(1, 100):
+        calls.timer.begin_update()
+        overruns += [] if calls.survives(LAYER, 0.01 if step % 10 else 6.5) else [step]
+    assert overruns == [10, 20] and calls.timer.slowest
+    assert not calls.survives(LAYER, 30) and calls.timer.slowest.timeout < 20
+
+
 def test_a_second_hang_is_evicted_as_quickly_as_the_first(tmp_path: Path) -> None:
     with Trial(tmp_path, "--max-stages", 1) as trial:
         run = trial.run(2)

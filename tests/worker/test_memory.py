@@ -8,6 +8,7 @@ import tempfile
 import threading
 from collections import defaultdict
 from pathlib import Path
+from unittest.mock import Mock
 
 import psutil
 import pytest
@@ -115,6 +116,27 @@ def test_training_does_not_wait_for_a_jammed_local_disk(tmp_path: Path, monkeypa
     shards = write_all(writer, told)
     assert "spill" in [thread.name for thread in threading.enumerate()]
     assert read_tensors(store, shards[0])["0.weight"].equal(torch.ones(MIB))
+    thawed.set()
+    writer.close(PATIENCE)
+
+
+@pytest.mark.parametrize("call", ["fileno", "close"])
+def test_a_local_disk_that_jams_under_a_spilled_shard_holds_up_no_checkpoint(
+    call: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Either the share is written, or the trouble is reported, so that peer replicas write it."""
+    thawed, told = threading.Event(), queue.SimpleQueue[Writing]()
+    file = Mock(wraps=(real := (tmp_path / "spilled").open("w+b", buffering=0)))
+    getattr(file, call).side_effect = lambda: thawed.wait() and getattr(real, call)()
+    monkeypatch.setattr(tempfile, "TemporaryFile", lambda **_: file)
+    writer = Writer(store := open_store(str(tmp_path)), "worker", told.put, deadline=1)
+    monkeypatch.setattr(writer._spiller, "_timeout", PATIENCE)
+    writer.save(SequenceNumber(1, 1), 1, {"0": {"0.weight": torch.ones(MIB)}}, room=0)
+    while call == "fileno" and "TMPDIR" not in (writing := told.get(timeout=PATIENCE)).trouble:
+        writer.permit(Permit(writing.seq, writing.asks, granted=True))
+    if call == "fileno":
+        thawed.set()
+    assert read_tensors(store, write_all(writer, told)[0])["0.weight"].equal(torch.ones(MIB))
     thawed.set()
     writer.close(PATIENCE)
 

@@ -4,6 +4,8 @@ import hashlib
 import os
 import queue
 import signal
+import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -17,6 +19,7 @@ from tests.support.fault_trial import DEADLINE, JOB, Trial, boss, evicted_in_tim
 from tests.support.harness import PATIENCE
 from tests.support.servers import eventually
 from unbroken.comm.timings import FIRST_CALL
+from unbroken.device.arithmetic import Arithmetic, environment
 from unbroken.numerics.names import BETWEEN_CALLS
 from unbroken.worker.stall_timer import StallTimer
 
@@ -119,6 +122,19 @@ def test_a_worker_that_hangs_as_it_loads_the_job_is_replaced(tmp_path: Path) -> 
         run.wait_for("warning", lambda event: "has not loaded the job" in event["message"])
         settled(run, 1, without=[victim])
         assert not armed.exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/first-load-of-the-job-hangs.md")
+def test_a_hosts_first_load_of_the_job_has_a_time_limit(tmp_path: Path) -> None:
+    (job := tmp_path / "job.py").write_text("import time\ntime.sleep(3)\nprint('300 timeouts have passed')")
+    play = (
+        "from unbroken.agent.preflight_runner.runner import JobFile, preflight\n"
+        "from unbroken.device.arithmetic import Arithmetic\n"
+        f"preflight(JobFile({str(job)!r}, (), Arithmetic()), 0.01, 1 << 30)"
+    )
+    environ = os.environ | environment(Arithmetic())
+    result = subprocess.run([sys.executable, "-c", play], env=environ, capture_output=True, text=True)
+    assert "have passed" not in result.stdout + result.stderr
 
 
 def test_nobody_waits_for_a_host_whose_main_process_is_frozen(tmp_path: Path) -> None:

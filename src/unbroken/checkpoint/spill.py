@@ -40,21 +40,25 @@ class Spiller:
         return join(parts)
 
 
-def read(data: Payload) -> Data:
+def read(data: IO[bytes]) -> Data:
     """A large file is mapped, so that it need not be in memory all at once."""
-    if isinstance(data, Data):
-        return data
-    if os.fstat(data.fileno()).st_size > 2 * PIECE_BYTES:
+    if (size := os.fstat(data.fileno()).st_size) > 2 * PIECE_BYTES:
         return memoryview(mmap.mmap(data.fileno(), 0, access=mmap.ACCESS_READ))
-    data.seek(0)
-    return data.read()
+    # Without the file's position, which an earlier read that hung may still move.
+    if len(whole := os.pread(data.fileno(), size, 0)) != size:
+        raise OSError("A temporary file could not be read to its end.")
+    return whole
 
 
 def free(data: Payload) -> None:
-    """Deletes the file, if there is one. This may block on the disk."""
+    """Deletes the file, if there is one. That takes a thread, since it may block on the disk."""
     if not isinstance(data, Data):
-        with suppress(OSError):
-            data.close()
+        threading.Thread(target=_close, args=(data,), name="free", daemon=True).start()
+
+
+def _close(file: IO[bytes]) -> None:
+    with suppress(OSError):
+        file.close()
 
 
 def _write(parts: Sequence[Any], news: "queue.SimpleQueue[IO[bytes] | bool]") -> None:

@@ -15,7 +15,7 @@ from contextlib import suppress
 
 import msgspec
 
-from unbroken.checkpoint.store import Store
+from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.base import Data
 from unbroken.comm.messages import first_generation, first_term
 from unbroken.errors import Damaged, WentBack
@@ -66,18 +66,19 @@ def begin(store: Store, start: Started) -> bool:
 
 def reinstated(store: Store, timeline: int) -> dict[int, int]:
     """The checkpoints that `timeline` has brought back: for each timeline that wrote some, their highest step."""
-    path = _reinstated_path(timeline)
-    try:
-        return msgspec.json.decode(store.get(path, _LARGEST) or b"{}", type=dict[int, int])
-    except _UNREADABLE:
-        return {0: sys.maxsize}  # It may have been any.
+    return _read_reinstated(store, timeline)[0]
 
 
 def note_reinstated(store: Store, timeline: int, writer: int, step: int) -> None:
     """Call before a checkpoint counts again, so that a finding that is marked at any later time can reach it."""
-    earlier = reinstated(store, timeline)
-    if step > earlier.get(writer, 0):
-        store.put(_reinstated_path(timeline), msgspec.json.encode(earlier | {writer: step}))
+    earlier, version = _read_reinstated(store, timeline)
+    while step > earlier.get(writer, 0):
+        # Each file is written once, or a write that arrives late could lower the step.
+        if store.create(path := _reinstated_path(timeline, version), msgspec.json.encode({writer: step})):
+            return
+        earlier, version = _read_reinstated(store, timeline)
+        if path == _reinstated_path(timeline, version):
+            raise StoreError(f"{path} exists, but cannot be read yet.")
 
 
 def is_abandoned(timelines: Timelines, timeline: int, step: int) -> bool:
@@ -150,8 +151,22 @@ def _decode(data: bytes, number: int) -> Started:
         raise Damaged(f"The run's record is damaged: {_path(number)} cannot be read. Put the file back.") from None
 
 
-def _reinstated_path(timeline: int) -> str:
-    return f"reinstated.{timeline}.json"
+def _read_reinstated(store: Store, timeline: int) -> tuple[dict[int, int], int]:
+    """Also returns the number of files."""
+    highest: dict[int, int] = {}
+    version = 0
+    while (data := store.get(_reinstated_path(timeline, version), _LARGEST)) is not None:
+        try:
+            found = msgspec.json.decode(data, type=dict[int, int])
+        except _UNREADABLE:
+            found = {0: sys.maxsize}  # It may have been any.
+        highest |= {writer: max(step, highest.get(writer, 0)) for writer, step in found.items()}
+        version += 1
+    return highest, version
+
+
+def _reinstated_path(timeline: int, version: int) -> str:
+    return f"reinstated.{timeline}.{version}.json" if version else f"reinstated.{timeline}.json"
 
 
 def _path(number: int) -> str:

@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 
 from unbroken.checkpoint.manifest import shard_prefix
 from unbroken.checkpoint.records.logs import Evidence, evidence_log
@@ -64,7 +65,7 @@ class Writer:
         self._next: _Share | None = None  # The latest share, until the thread picks it up.
         self._latest: _Share | None = None
         self._closing = False
-        self._spiller = Spiller(deadline / 2)
+        self._spiller, self._spill_readers = Spiller(deadline / 2), ReadThreads()
         self._deadline = deadline
         self._watchdog = StoreWatchdog(store, deadline, self._report_silence, ReadThreads(system))
         self._thread = system.start("writer", self._run, is_vital=True)
@@ -174,10 +175,16 @@ class Writer:
         data, contents = share.unwritten[0]
         path = f"{shard_prefix(share.step, share.seq)}{self._worker}-{len(share.written)}.safetensors"
         with self._watchdog.watching():
-            share.written.append(write_shard(self._store, path, read(data), contents))
+            share.written.append(write_shard(self._store, path, self._read(data), contents))
         del data
         self._drop_first(share)
         share.trouble = ""
+
+    def _read(self, data: Payload) -> Data:
+        if isinstance(data, Data):
+            return data
+        complaint = "A shard that waits in this host's TMPDIR cannot be read: that disk does not answer."
+        return self._spill_readers.within(request_seconds(self._deadline), partial(read, data), complaint)
 
     def _drop_first(self, share: _Share) -> None:
         with self._changed:

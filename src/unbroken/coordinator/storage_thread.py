@@ -3,6 +3,7 @@
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from unbroken.checkpoint import attempts, catalog, timelines
@@ -244,6 +245,8 @@ class StorageThread:
             try:
                 if self._in_doubt:
                     return
+                with suppress(StoreError):  # Read again, since an earlier write may have arrived late.
+                    self._stored_checks = read_open_checks(store) if request.open_checks else self._stored_checks
                 # Before looking for a mark, so that whoever writes one too late for that sees these.
                 if request.open_checks != self._stored_checks and write_open_checks(store, request.open_checks):
                     self._stored_checks = request.open_checks

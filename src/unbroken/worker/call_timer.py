@@ -64,6 +64,8 @@ class CallTimer:
         """The timeout of each call that has run at least once."""
         self._on_trial: dict[str, tuple[float, int]] = {}
         """For each call that has just overrun, its timeout for now, and the updates for which that holds."""
+        self._overran: set[str] = set()
+        """The calls whose last overrun was not taken as a measurement."""
         self._kinds: set[str] = set()
         """The names of the calls so far, without the numbers of their layers."""
         for name, times in preflight.items():
@@ -109,9 +111,13 @@ class CallTimer:
         return int(call.seconds / (_OVERRUN * call.timeout))
 
     def _learn_from(self, ended: _Call) -> None:
-        """A call that overran is no measurement. If it is that slow by nature, its retry will be one."""
+        """One overrun is no measurement. If the call is that slow by nature, its retry or its next overrun is one."""
         seconds = ended.seconds
-        if seconds >= _OVERRUN * ended.timeout:
+        overran = seconds >= _OVERRUN * ended.timeout
+        if overran and ended.name in self._overran:
+            self._overran.remove(ended.name)
+        elif overran:
+            self._overran.add(ended.name)
             if not self._fixed:
                 self._on_trial[ended.name] = _MARGIN * seconds, _TRIAL_UPDATES
             seconds = 0.0

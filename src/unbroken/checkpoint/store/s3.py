@@ -52,6 +52,8 @@ class S3Store:
         self._last_segments: dict[str, tuple[str, str | None]] = {}
         """For each log, the path and the ETag of the last write, if that was acknowledged."""
         self._takes_if_match = True
+        self._latest_writes: dict[str, object] = {}
+        """For each log, a token of the write that began last."""
 
     def get(self, path: str, limit: int | None = None) -> bytes | None:
         with self._request("read", path):
@@ -97,13 +99,16 @@ class S3Store:
         if not (self._takes_if_match and (segment := _SEGMENT.fullmatch(path))):
             client.put(path, data, use_multipart=False)
             return
+        self._latest_writes[segment[1]] = this_write = object()
         last_path, tag = self._last_segments.pop(segment[1], ("", None))
         mode: PutMode = {"e_tag": tag} if tag and last_path == path else "create"
         try:
             self._last_segments[segment[1]] = path, client.put(path, data, mode=mode, use_multipart=False)["e_tag"]
         except BaseError as error:
-            # A log has one writer, so this server cannot compare. Each refusal would cost the log a new segment.
-            if mode != "create" and _code(error) in ("NotImplemented", "PreconditionFailed"):
+            # A log has one writer, so unless a repeat has overtaken this request, the server cannot compare.
+            # Each refusal would cost the log a new segment.
+            is_alone = self._latest_writes[segment[1]] is this_write
+            if mode != "create" and is_alone and _code(error) in ("NotImplemented", "PreconditionFailed"):
                 self._takes_if_match = False
             raise
 

@@ -4,8 +4,8 @@ A store says nothing about a write until the write ends, and a hung mount has no
 outstanding, a watchdog probes the store with small reads. And a request that is late is sent again.
 """
 
-from collections.abc import Callable, Iterator
-from concurrent.futures import Future
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, wait
 from contextlib import contextmanager, suppress
 from functools import partial
 from typing import NoReturn, TypeVar
@@ -69,6 +69,12 @@ class ReadThreads:
             run()
         return answer
 
+    def within(self, seconds: float, request: Callable[[], T], complaint: str) -> T:
+        """For a request to one of this host's other disks. Raises `StoreError` if it has no answer in time."""
+        if (answer := self.start(request)) is None or not wait([answer], seconds).done:
+            raise StoreError(complaint)
+        return answer.result()
+
 
 class StoreWatchdog:
     """Calls `on_silence` repeatedly, with the seconds of silence, while the store is silent beyond `timeout`."""
@@ -123,10 +129,14 @@ def give_up(error: StoreError, _: float) -> NoReturn:
     raise error
 
 
+def _best_answer(copies: Iterable[Future[T]]) -> Future[T] | None:
+    return min((copy for copy in copies if copy.done()), key=lambda copy: bool(copy.exception()), default=None)
+
+
 class RepeatingStore:
     """Wraps a store so that a request which is late is sent again, each time after twice as long.
 
-    The first answer counts, so a slow store loses no work. The other copies may still arrive at any time, as when a
+    The first success counts, so a slow store loses no work. The other copies may still arrive at any time, as when a
     gateway repeats a request, which the `Store` interface allows for. If the repeats are late too, `on_overdue` is
     called again and again, with the seconds waited. It may raise, to end the wait.
     """
@@ -166,19 +176,28 @@ class RepeatingStore:
         limit, done = usual * slowness, threads.system.Event()
         sent: dict[Future[T], float] = {}
         waited = due = 0.0  # Counted in polls, so that a freeze of this process is not held against the store.
+
+        def take(copy: Future[T]) -> None:
+            # An error waits for the other copies, which may be its cause, as when they take the last room.
+            if not copy.exception() or all(other.done() for other in list(sent)):
+                done.set()
+
         while True:
             if waited >= due and (copy := threads.start(request)):
                 sent[copy], due = waited, max(limit, 2 * waited)
-                copy.add_done_callback(lambda _: done.set())
+                copy.add_done_callback(take)
             if done.wait(self._poll_seconds):
                 break
             waited += self._poll_seconds
             self._while_waiting()
             if waited > _OVERDUE * limit:
                 threads.slowness[kind] = 2 * slowness  # So a caller that gives up gets through a slow store at last.
+                if answer := _best_answer(sent):
+                    return answer.result(), True
                 message = f"The store has not answered a request to {verb} {path} for {waited:.0f} s, nor its repeats."
                 self._on_overdue(StoreError(message), waited)
-        answer = next(copy for copy in sent if copy.done())
+        answer = _best_answer(sent)
+        assert answer
         threads.slowness[kind] = max(1.0, _MARGIN * (waited - sent[answer]) / usual, slowness / 2)
         return answer.result(), len(sent) > 1
 
