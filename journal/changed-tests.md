@@ -883,7 +883,7 @@ now pass with one generator too, so it hides no failure there. The audit made th
 | The trap "giving" is on `snapshots.cut`, and "giving-in-a-quiesce" on `HandOver._send_pieces` | As strict, by an independent audit. The first still fires once for each snapshot, to a learner or in a new layout. `LayoutLoader._send` is gone. The second still fires in a sender of a new layout, before its first piece. |
 | `send_snapshot` has lost its argument `copy`, and the simulation's stand-ins have three more methods | As strict, by that audit. No assertion changed. |
 | The six scripts of large state are now `test_full_workers.py`, `test_hand_over.py` and `test_large_shards.py` | As strict, by that audit, once the test of a slow link again waited for over 12 workers and not 8. It counts only evictions as cut off, since a busy machine can silence one of 17 workers. The tensor of 2 GiB with `--deadline 1` would fail on a busy machine, so one test measures how long another thread is kept from running, and another saves and restores 256 MiB in a real run. |
-| The two tests of frozen layers take their limit from `plan`, where it was 1,000 MiB | That allowed 850 MiB for a plan of 848 or 849, so one more import would have had the job refused. The limit is now about 1,008 MiB, and holding the layers twice takes 540 more. Changed by the audit. |
+| The two tests of frozen layers take their limit from `plan`, where it was 1,000 MiB | That allowed 850 MiB for a plan of 848 to 850, so in one run of nine the second host found that the job did not fit, and paused. The limit is now about 1,008 MiB, and holding the layers twice takes 540 more. Changed by the audit. |
 
 ## The scripts of the hosts that do not fit
 
