@@ -169,7 +169,7 @@ def test_a_new_host_that_starts_just_after_etcd_was_emptied_comes_to_have_the_ru
         host.signal_all(signal.SIGSTOP)
         etcd.restart_empty()
         monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "another home"))
-        newcomer = trial.join(etcd.endpoints, 1)
+        newcomer = trial.join(f"{etcd.endpoints},{etcd.endpoints}", 1)  # Its spelling is new too.
         newcomer.wait_for("step" if wins else "started")
         host.signal_all(signal.SIGCONT)
         assert set(pids(before)) < set(pids(settled(newcomer, 3))) and host.all("restored") == []
