@@ -245,7 +245,7 @@ def test_a_seed_gives_one_transcript_whatever_the_order_of_sets() -> None:
 _TRIED_FIRST = {
     "uploads to an aborted checkpoint are not awaited": 1207,
     "new quotas ignore the memory for repairs": 10529,
-    "keepers of two generations mixed": 238,
+    "keepers of two generations mixed": 354,
     "a quiesce cuts an offload short": 3851,
     "an offload ignores the peer's memory": 3647,
     "a silent fall back to an older checkpoint": 746,
