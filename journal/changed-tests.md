@@ -952,3 +952,15 @@ Three wait up to `PATIENCE` for a run that hangs for ever without the fix, where
 
 `test_nobody_steps_down_when_all_requests_hang` meant to cut the store while no checkpoint was being committed. But its gate could lie behind the run if a checkpoint took five steps.
 `test_a_restore_bypasses_a_coordinator_whose_requests_hang` could then wait for a checkpoint that its own gate kept from starting. Both now use `between_checkpoints`, with the same faults and assertions.
+
+## An independent check of the loops, the stops and the newcomers
+
+Nine parts of these fixes were taken out in turn, and each time a test failed.
+
+| Test | Verdict |
+|---|---|
+| `test_a_newcomer_joins_a_live_coordinator_whose_lease_has_lapsed`, for `newcomer_unseats_a_living_coordinator.py` | As strict. The script waits for a layout after the newcomer has joined already, and passes without that wait. The test only slept for the lease, and now sees that the claim is gone. |
+| The simulated tests for the two scripts with a firewall | As strict, and they assert that the newcomer has won. Both scripts pass too. |
+| The tests for failed loads, for a host that misses a failure, and for the two stops | As strict or stricter. |
+| `test_a_wrong_token_cannot_join_and_etcd_cannot_steer`, and the two that build a `Supervisor` | No assertion changed. |
+| New | Nothing tested a stop while a recovery waits for a long pass, or how a host tells a worker's kill by the kernel from others. |

@@ -10,6 +10,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | bug | status |
 |---|---|
 | [A spot check that fails on a host that was long silent may find no checkpoint to go back to](finding-of-a-long-silent-host.md) | **open** |
+| [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | **open** |
+| [New hosts that do not fit keep the run if they have more workers than it had](larger-newcomer-takes-the-run.md) | **open** |
 | [--from-save was obeyed again at each restart, also after the run had finished](from-save-obeyed-again.md) | fixed |
 | [A `qint8` or `complex32` buffer crashed every worker at the first checkpoint](quantised-buffer-crashes-the-first-checkpoint.md) | fixed |
 | [A checkpoint with an MX data type was reported as saved, and could not be loaded](mx-dtype-cannot-be-loaded.md) | fixed |

@@ -2,18 +2,22 @@
 
 import math
 import signal
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.checkpoint_runs import JOB, UNHURRIED, step_on
 from tests.support.fault_trial import Trial, settled
 from tests.support.harness import Command, sets, unbroken
 from tests.support.servers import EtcdCluster
 from unbroken.agent.setbacks import OutOfMemoryKills, Setbacks
+from unbroken.agent.worker_processes import WorkerProcesses
+from unbroken.cli import flags
+from unbroken.cli.main import command_line
 from unbroken.comm.messages import HOST, Setback
 from unbroken.coordinator.blame import Blame
 from unbroken.coordinator.failure_counter import FailureCounter
@@ -90,6 +94,42 @@ def test_a_host_gives_up_on_a_worker_only_after_many_failed_starts_and_a_long_pa
     assert isinstance(setbacks.reason_to_exit(13.0, paused_for=13.0), Refused)
     setbacks.started("slot")
     assert setbacks.reason_to_exit(100.0, paused_for=100.0) is None
+
+
+@pytest.fixture
+def workers() -> Iterator[WorkerProcesses]:
+    """One slot, whose process the test plays."""
+    settings = flags.host_settings(command_line().parse_args(["run", "job.py", "--dir", "d"]), 1)
+    processes = WorkerProcesses(replace(settings, workers=1), Mock(), Mock())
+    processes.tend(0.0)
+    processes.children[0].poll.return_value = None
+    yield processes
+    if watchdog := processes._slots[0].watchdog:
+        watchdog.close()
+
+
+@pytest.mark.parametrize("kind", ["killed", "memory"])
+def test_a_worker_s_death_is_put_down_to_memory_only_if_the_kernel_s_count_has_risen(
+    kind: str, workers: WorkerProcesses, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(OutOfMemoryKills, "_read", staticmethod(lambda: 10**9 if kind == "memory" else 0))
+    (child,), (slot,) = workers.children, workers._slots
+    slot.watchdog.step = 7
+    slot.watchdog.write(3, "a layer")
+    child.status = child.poll.return_value = -signal.SIGKILL
+    workers.tend(1.0)
+    assert workers.setbacks.current == (Setback(kind, slot.name, "a layer", 7, 3),)
+
+
+def test_a_worker_that_has_loaded_the_job_has_started_although_no_coordinator_has_a_task_for_it(
+    workers: WorkerProcesses,
+) -> None:
+    (slot,) = workers._slots
+    for now in range(5):
+        workers.setbacks.failed_to_start(slot.name, Refused("No such file."), now, is_final=False)
+    slot.watchdog.tick(0, 0)
+    workers.tend(20.0)
+    assert workers.setbacks.reason_to_exit(1000.0, paused_for=1000.0) is None
 
 
 def test_a_sum_of_losses_overflows_in_every_order_or_in_none() -> None:

@@ -3,7 +3,8 @@
 import os
 import signal
 import socket
-import time
+import subprocess
+import sys
 from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
@@ -32,7 +33,7 @@ from unbroken.comm.settings import Settings
 from unbroken.comm.shared_flags import SharedFlags, shared_flags
 from unbroken.comm.sockets import Codec, Keys, encode
 from unbroken.coordinator.dispatcher import Dispatcher
-from unbroken.coordinator.election import Claim, Election, Leadership, lease_seconds
+from unbroken.coordinator.election import Claim, Election, Leadership
 from unbroken.errors import Refused
 
 
@@ -146,12 +147,22 @@ def test_other_flags_are_refused_between_two_coordinators_and_accepted_once_all_
         assert 210 in bits and bits.items() <= reference(JOB, *sets(seed=0, steps=210)).items()
 
 
+_HAS_LAPSED = """
+import sys
+from unbroken.comm.etcd import Etcd
+from unbroken.coordinator.election import has_claim
+print(not has_claim(Etcd(sys.argv[1]), sys.argv[2]))
+"""
+
+
 def test_a_newcomer_joins_a_live_coordinator_whose_lease_has_lapsed(tmp_path: Path) -> None:
     with cluster(tmp_path, [1, 0], "--max-stages", 1) as c:
         c.hosts[1].kill()
         c.network.cut([0], [2])
-        time.sleep(lease_seconds(DEADLINE) + 1)
-        c.hosts[1] = newcomer = c.trial.join(f"{c.network.address(2)}:2379", 1, prefix=c.network.prefix(1))
+        etcd, run = f"{c.network.address(2)}:2379", stored_run(open_store(str(c.trial.directory)))
+        has_lapsed = [*c.network.prefix(1), sys.executable, "-c", _HAS_LAPSED, etcd, run]
+        eventually(lambda: subprocess.check_output(has_lapsed, text=True) == "True\n", "the claim to lapse")
+        c.hosts[1] = newcomer = c.trial.join(etcd, 1, prefix=c.network.prefix(1))
         assert c.pid(0) in pids(newcomer.wait_for("layout"))
         c.network.heal()
         settled(newcomer, 2)

@@ -340,6 +340,34 @@ def test_a_stop_checkpoints_although_the_coordinator_and_etcd_are_gone(stopped: 
     assert_exact(tmp_path / "run", tmp_path, *hosts)
 
 
+@pytest.mark.parametrize("successor", ["dead", "alive"])
+def test_a_stop_without_etcd_checkpoints_although_a_host_has_missed_an_election(successor: str, tmp_path: Path) -> None:
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as stack:
+        flags = ("--etcd", etcd.endpoints, "--save-every", "1h", "--stages", 2, "--schedule", "1f1b")
+        hosts = [stack.enter_context(start(tmp_path / "run", *flags, command="join")) for _ in range(2)]
+        first = [laid_out(host, 2) for host in hosts][-1]["coordinator"]["pid"]
+        awake, sleeper = hosts
+        seen = len(awake.events)
+        sleeper.signal_all(signal.SIGSTOP)
+        os.kill(first, signal.SIGKILL)
+        awake.wait_for("paused", since=seen)
+        store = open_store(str(tmp_path / "run"))
+        eventually(lambda: read_status(store).state == "paused" and read_status(store).step, "the successor's status")
+        etcd.kill(0)
+        if successor == "dead":
+            (second,) = (p for p in psutil.Process(awake.process.pid).children() if p.name() == "ub-candidate")
+            second.kill()
+        sleeper.signal_all(signal.SIGCONT)
+        if successor == "alive":
+            awake.wait_for("layout", since=seen)
+        for host in hosts:
+            host.process.terminate()
+        for host in hosts:
+            host.wait(TERMINATED)
+    assert saved_steps(store)[-1:] == [max(last(host, "step") for host in hosts)]
+    assert_exact(tmp_path / "run", tmp_path, *hosts)
+
+
 def sleep_in(folder: Path, phase: str, seconds: float, again: bool) -> None:
     trap = {"only": None, "spare": [], "name": "fired", "again": again, "action": "sleep", "argument": seconds}
     (folder / "unarmed").write_text(json.dumps(trap))
@@ -394,3 +422,25 @@ def test_a_checkpoint_beside_a_pass_does_not_change_that_pass_s_random_numbers(t
         os.kill(boss(layout), signal.SIGKILL)
         (tmp_path / "go on").touch()
         trial.finish(host)
+
+
+def test_a_stop_checkpoints_although_a_recovery_is_already_waiting_for_a_long_pass(tmp_path: Path) -> None:
+    flags = ("--max-stages", 1, "--save-every", "1h", "--call-timeout", "1h", "--stop-timeout", 10)
+    with Trial(tmp_path, *flags, "--max-restarts", 0) as trial:
+        slow, dies = pids(settled(host := trial.run(2), 2))
+        trial.arm("forward", "sleep", 3600, only=slow).fired()
+        os.kill(dies, signal.SIGKILL)
+        host.wait_for("evicted")
+        host.process.terminate()
+        host.wait(TERMINATED)
+    assert saved_steps(open_store(str(trial.directory))) == [last(host, "step")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stop-in-a-long-update-saves-nothing.md")
+def test_a_stop_checkpoints_although_an_update_outlasts_the_stop_timeout(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--save-every", "1h", "--call-timeout", "1h", "--stop-timeout", 3) as trial:
+        settled(host := trial.run(1), 1)
+        trial.arm("applying", "sleep", 3600).fired()
+        host.process.terminate()
+        host.wait(None)
+    assert saved_steps(open_store(str(trial.directory)))

@@ -24,7 +24,7 @@ def shared_failure(store: Store, launched: float) -> Failed | None:
         checkpoint = catalog.newest_checkpoint(store)
         for shard in checkpoint.shards if checkpoint else ():
             if shard.path in failure.message:
-                catalog.read_shard(store, shard)
+                catalog.check_shard(store, shard)
     except Damaged as error:
         return Failed(time.time(), str(error), error.status)
     return None

@@ -191,7 +191,7 @@ def run_agent(
             finish.watch(lambda: client.silence, timeline)
         places = checks.places_for_findings(lasting_etcd, credentials, settings.directory)
         marker = _marker(store, places, candidacy, feed.warn)
-        stop_election = StopElection(store, client, settings)
+        stop_election = StopElection(store, client, settings, flags)
         REAL_SYSTEM.start("stop-election", stop_election.run, is_vital=True)
         parts = workers, checkers, client, feed, signals, server, finish, marker, stop_election
         supervisor = Supervisor(candidacy, *parts)

@@ -132,7 +132,7 @@ class WorkerProcesses:
         status, call = child.poll(), watchdog.read()
         if status == DataNotReproducible.worker_status and slot.starts == 1 and not call.name:
             raise DataNotReproducible
-        if call.generation:
+        if call.generation or (watchdog.has_started and now - slot.started > _SHORT_LIFE):
             self.setbacks.started(slot.name)
         if status is not None:
             self._note_death(slot, child, call, watchdog.step, now)

@@ -102,6 +102,21 @@ def test_a_newcomer_that_nobody_reaches_gives_way_each_time_it_wins(
     assert script.leader is last
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/larger-newcomer-takes-the-run.md")
+@pytest.mark.parametrize("add", [add_misfit, add_unreachable])
+def test_a_newcomer_that_is_larger_than_the_run_gives_way_too(add: Callable[..., RelayedHost]) -> None:
+    script = _training((1, 1), 0)
+    script.leader.kill()
+    for process in (asleep := [process for host in script.run.hosts for process in (host, *host.workers)]):
+        process.freeze()
+    newcomer = add(script.run, 4)
+    script.until(lambda: script.leader.home is newcomer and script.leader.machine.commit.laid_out)
+    script.wait(DEADLINE / 2)
+    for process in asleep:
+        process.thaw()
+    _until_the_members_lead(script, (1, 1), 4 * DEADLINE)
+
+
 def _cut_off_a_member(script: Script) -> None:
     script.cut(["h3"], ["h0", "h1", "h2"])
 
