@@ -188,6 +188,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An eviction for a cut between two workers, or for a hung call, is late if the coordinator changes meanwhile](late-complaint-in-a-failover.md) | **open** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |
 | [In a large run, a failover can evict healthy workers whose first packets are slow](failover-in-a-large-run.md) | **open** |
+| [Kills from outside fail a sound job if they keep striking one call and no step gets through](storm-in-one-call-fails-the-job.md) | **open** |
 | [The coordinator steps down if the whole store vanishes while it writes a manifest](needless-failover-during-a-commit.md) | **open** |
 | [With a short deadline or with relays, an eviction is late if the coordinator freezes just before it](election-outlasts-the-rest-of-a-deadline.md) | **open** |
 | [A --from-save that is still on the restart line is obeyed again if a later finding advises the same step](restart-line-lifts-a-finding.md) | fixed |

@@ -1,9 +1,10 @@
 """A failure that repeats with no step in between ends the run and names its cause. A storm or one bad host does not."""
 
 import math
+import os
 import signal
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -13,7 +14,7 @@ from msgspec.structs import replace
 from tests.support.checkpoint_runs import JOB, UNHURRIED, step_on
 from tests.support.fault_trial import Trial, settled
 from tests.support.harness import Command, sets, unbroken
-from tests.support.servers import EtcdCluster
+from tests.support.servers import EtcdCluster, eventually
 from unbroken.agent.setbacks import OutOfMemoryKills, Setbacks
 from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.cli import flags
@@ -200,6 +201,20 @@ def test_a_layer_in_which_every_worker_is_killed_fails_the_job(tmp_path: Path) -
         trial.arm("forward", "kill", again=True)
         assert "got SIGKILL, or exited, in the forward pass of layer 0" in host.wait(1).all("failed")[0]["message"]
     assert status(str(trial.directory)).state == "failed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/storm-in-one-call-fails-the-job.md")
+def test_kills_from_outside_do_not_fail_the_job_even_if_all_strike_one_call(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--max-stages", 1, "--call-timeout", "1h") as trial:
+        settled(host := trial.run(2), 2)
+        trap, killed = trial.arm("forward", "sleep", 3600, again=True), set[int]()
+        while len(killed) < 40:
+            eventually(lambda: host.all("failed") or len(trap.firings()) > len(killed), "a worker to enter the call")
+            assert host.all("failed") == []
+            for pid in {firing.pid for firing in trap.firings()} - killed:
+                with suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+                killed.add(pid)
 
 
 BUG_IN_THE_COORDINATOR = """
