@@ -17,6 +17,23 @@ from tests.support.servers import EtcdCluster, eventually
 from tests.worker.test_memory import MIB, peak
 from unbroken.agent.etcd_server import etcd_binary
 from unbroken.chaos.network import VirtualNetwork, why_no_cuts
+from unbroken.checkpoint.records.footprints import agree_on_footprint, recorded_footprint
+from unbroken.checkpoint.store import open_store
+
+WITH_BALLAST = """
+import os, torch, unbroken
+BALLAST = b"x" * (int(os.environ.get("BALLAST", 0)) << 20)
+def job():
+    return unbroken.Job(
+        layers=[lambda: torch.nn.Linear(2, 2)],
+        dataset=[(torch.ones(2), torch.zeros(2))] * 2,
+        loss=lambda output, target: ((output - target).square().sum(), len(target)),
+        optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.01),
+        global_batch=2,
+        micro_batch=1,
+        steps=10**5,
+    )
+"""
 
 
 @pytest.fixture
@@ -100,6 +117,32 @@ def test_a_host_that_is_full_of_frozen_layers_hands_them_over(directory: Path, t
         reached = first.wait(143).all("step")[-1]["step"]
         second.wait_for("step", lambda event: event["step"] > reached + 1)
         assert not second.all("restored")
+
+
+def test_a_host_that_measures_a_little_more_leads_and_joins_full_workers(directory: Path, tmp_path: Path) -> None:
+    (job := tmp_path / "job.py").write_text(WITH_BALLAST)
+    with EtcdCluster(tmp_path / "etcd", 1) as etcd, ExitStack() as hosts:
+
+        def join(ballast: int, *flags: object) -> Command:
+            words, prefix = (job, "--etcd", etcd.endpoints, *flags), ("env", f"BALLAST={ballast}")
+            return hosts.enter_context(start(directory, *words, command="join", prefix=prefix))
+
+        (first := join(0, "--workers", 0)).wait_for("started")
+        first.process.send_signal(signal.SIGTERM)
+        first.wait(143)
+        (footprint,) = json.loads((directory / "fingerprints/footprints-000000000.json").read_text())
+        (leader := join(8, "--workers", 0)).wait_for("started")
+        join(8, "--workers", 1, "--memory", f"{(footprint >> 20) + 2}MiB").wait_for("started")
+        trains_on(leader, 1)
+
+
+def test_only_footprints_that_are_alike_are_replaced(tmp_path: Path) -> None:
+    store = open_store(str(tmp_path))
+    assert recorded_footprint(store, 399 * MIB) == 399 * MIB
+    agreed = [agree_on_footprint(store, size * MIB) // MIB for size in (400, 402, 398, 500, 502, 401)]
+    assert agreed == [400, 400, 400, 500, 500, 400]
+    store.put("fingerprints/footprints-000000000.json", b"damaged")
+    assert agree_on_footprint(store, 402 * MIB) == 402 * MIB
 
 
 def test_the_coordinator_may_die_while_full_workers_trade_layers(directory: Path, tmp_path: Path) -> None:

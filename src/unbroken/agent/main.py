@@ -34,6 +34,7 @@ from unbroken.checkpoint.notes import Notes
 from unbroken.checkpoint.records import in_doubt, unmarked
 from unbroken.checkpoint.records.fingerprints import read_hashing
 from unbroken.checkpoint.records.logs import highest_term
+from unbroken.checkpoint.records.footprints import agree_on_footprint, recorded_footprint
 from unbroken.checkpoint.records.run import (
     open_registered,
     read_bits,
@@ -96,7 +97,10 @@ def run_agent(
             saved = _saved_step(store)
         preflight = checks.preflight_job(fork_client, settings, saved)
         sources = read_sources(preflight)
-        Planner(preflight.profile, settings.layout_config).check(settings.memory)
+        footprint = preflight.profile.footprint
+        with suppress(StoreError):
+            footprint = recorded_footprint(store, footprint)
+        _fitting_profile(preflight, footprint, settings)
         retry = partial(checks.retry_until_available, deadline=settings.deadline, warn=feed.warn)
         checks.claim_directory(store, settings.directory, stack, alone=local)
         registration = Registration(etcd, token, settings.directory)
@@ -127,6 +131,8 @@ def run_agent(
         is_new = retry(lambda: stored_run(store)) is None
         run = retry(lambda: register_run(store, preflight, settings.workers > 0, changed_inputs))
         feed.store = store = for_host(open_registered(settings.directory, run.id), settings.deadline)
+        footprint = retry(lambda: agree_on_footprint(store, preflight.profile.footprint))
+        preflight = replace(preflight, profile=_fitting_profile(preflight, footprint, settings))
         if hashing := retry(lambda: read_hashing(store)):
             preflight = replace(preflight, hashed=hashing.hashed, notes=hashing.notes, constants=hashing.constants)
             preflight = replace(preflight, profile=replace(preflight.profile, hashing_is_agreed=True))
@@ -276,6 +282,13 @@ def _saved_step(store: Store) -> int:
     with suppress(Damaged):  # The checks that follow the preflight report that.
         return max(catalog.saved_steps(store), default=0)
     return 0
+
+
+def _fitting_profile(preflight: PreflightResult, footprint: int, settings: Settings) -> JobProfile:
+    """The job's profile with this footprint. Raises `Refused` if the job then does not fit this host's workers."""
+    profile = replace(preflight.profile, footprint=footprint)
+    Planner(profile, settings.layout_config).check(settings.memory)
+    return profile
 
 
 def _as_the_run_began(
