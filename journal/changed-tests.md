@@ -964,3 +964,14 @@ Nine parts of these fixes were taken out in turn, and each time a test failed.
 | The tests for failed loads, for a host that misses a failure, and for the two stops | As strict or stricter. |
 | `test_a_wrong_token_cannot_join_and_etcd_cannot_steer`, and the two that build a `Supervisor` | No assertion changed. |
 | New | Nothing tested a stop while a recovery waits for a long pass, or how a host tells a worker's kill by the kernel from others. |
+
+## An audit of the second round's tests of jobs and memory
+
+By a reader who wrote none of them.
+
+| Test | Verdict |
+|---|---|
+| The two tests of frozen layers that take their limit from `plan` | As strict for their own bug: about 8 MiB more room, where holding the layers twice takes 540. But the old limit had shown [a real bug](bugs/successor-finds-the-workers-too-small.md), which the new one hid. That is now fixed, and has a test that does not depend on noise. |
+| The replacement for the expected failure of the rates after a restart | Stricter, by reading: it requires the exact hash, and another test kills a real worker and coordinator. |
+| The case "scheduler" | As strict, by reading: the assertion is the same, for a schedule that still has no table. |
+| The trap "optimizer" of `late.py` | As strict, by reading. It acts at the same update, and its old form is now required to be refused. |

@@ -132,6 +132,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A bad host still ends the run if nothing shows which host it is](bad-host-that-cannot-be-singled-out.md) | **open** |
 | [A host from before the salted keys is not told why it cannot join](older-host-is-not-told.md) | **open** |
 | [A host waits for ever if its first load of the job hangs](first-load-of-the-job-hangs.md) | **open** |
+| [A read error under a large spilled shard kills the worker](disk-error-under-a-large-spill.md) | **open** |
 | [Checkpoints stop while etcd is away and the coordinator's host lacks the store](no-checkpoints-without-etcd-and-the-coordinators-store.md) | **open** |
 | [ZeroMQ can abort a worker that has closed a connection in mid-message](zeromq-aborts-after-a-hang-up.md) | **open** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
@@ -148,6 +149,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A job that mapped one of its functions over spawned processes hung every command](spawned-pool-hangs.md) | fixed |
 | [A job that terminated a process of its own hung the start, or dismissed its worker](job-cannot-terminate-its-processes.md) | fixed |
 | [A malformed `--advertise` crashed the other hosts, and an interface in `--bind` hung in silence](bad-address-crashes-every-host.md) | fixed |
+| [A new coordinator paused for ever a run whose workers were just large enough](successor-finds-the-workers-too-small.md) | fixed |
 | [A new host replaced a live coordinator whose lease had lapsed](newcomer-unseats-a-living-coordinator.md) | fixed |
 | [A new host that nobody could reach won an election and kept the leadership](unreachable-newcomer-keeps-the-leadership.md) | fixed |
 | [A new host with other flags won an election, and all other hosts exited without a checkpoint](newcomer-with-other-flags-ends-the-run.md) | fixed |
@@ -183,6 +185,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An older run that multiplied its injected mean loss by a fixed count is refused](mean-weighted-on-purpose-is-refused.md) | **cannot be fixed** |
 | [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | **cannot be fixed** |
 | [After --from-save, a JSON reader that has only doubles rounds a layout's generation](generation-beyond-a-double.md) | **not a bug** |
+| [A job that sends large tensors between stages can be refused with a `--memory` that it would keep to](plan-far-above-the-peak.md) | **open** |
 | [A pause of the coordinator that is too short for a failover can delay an eviction](pause-of-the-coordinator-delays-an-eviction.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [An eviction for a cut between two workers, or for a hung call, is late if the coordinator changes meanwhile](late-complaint-in-a-failover.md) | **open** |
@@ -190,6 +193,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [In a large run, a failover can evict healthy workers whose first packets are slow](failover-in-a-large-run.md) | **open** |
 | [Kills from outside fail a sound job if they keep striking one call and no step gets through](storm-in-one-call-fails-the-job.md) | **open** |
 | [The coordinator steps down if the whole store vanishes while it writes a manifest](needless-failover-during-a-commit.md) | **open** |
+| [What a data set puts into its own objects in only some loads is taken for a cache](attribute-taken-for-a-cache.md) | **open** |
 | [With a short deadline or with relays, an eviction is late if the coordinator freezes just before it](election-outlasts-the-rest-of-a-deadline.md) | **open** |
 | [A --from-save that is still on the restart line is obeyed again if a later finding advises the same step](restart-line-lifts-a-finding.md) | fixed |
 | [A bit flip during a pause also got the workers that were given the state evicted as corrupt](flip-in-a-pause-blames-the-receiver.md) | fixed |

@@ -650,3 +650,21 @@ def test_what_a_layer_caches_in_the_data_set_s_objects_is_no_edit(store: Store) 
     assert start(store, job(), 2) == []
     used.dataset[3][0].weight = 2
     assert reader.held_out(1) != held_out
+
+
+class SometimesNoisy(list[Graph]):
+    """Returns its own objects, and gives about half of them new noise in each load."""
+
+    def __getitem__(self, index: Any) -> Any:
+        vars(graph := super().__getitem__(index))["_noise"] = torch.randn(2) if torch.rand(()) < 0.5 else None
+        return graph, graph.features
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="See journal/bugs/attribute-taken-for-a-cache.md.", strict=True)
+def test_what_the_data_set_puts_into_its_own_objects_is_no_cache() -> None:
+    def reader() -> BatchReader:
+        rows = SometimesNoisy(map(Graph, X[:20]))
+        return BatchReader(replace(JOB, dataset=rows, collate=lambda b: (*zip(*b, strict=True),)), 0)
+
+    (earlier := reader()).step(1)
+    assert earlier.step(2) == reader().step(2)

@@ -3,6 +3,8 @@
 import mmap
 import queue
 import re
+import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -131,3 +133,22 @@ def test_permits_arrive_while_shards_are_moved_to_a_slow_disk(tmp_path: Path, mo
     (shard,) = write_all(writer, told)
     writer.close(PATIENCE)
     assert in_time == [True] and read_tensors(store, shard)[NAME].equal(table())
+
+
+_READ_FROM_A_FAILING_DISK = """
+import contextlib, zlib
+from unbroken.checkpoint import spill
+from unbroken.checkpoint.store.base import PIECE_BYTES, in_pieces
+data = spill.read(file := spill.Spiller(600).spill([bytes(3 * PIECE_BYTES)]))
+file.truncate(0)
+with contextlib.suppress(OSError):
+    for piece in in_pieces(data):
+        zlib.crc32(piece)
+"""
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="See journal/bugs/disk-error-under-a-large-spill.md.", strict=True)
+def test_a_spilled_shard_that_cannot_be_read_kills_no_process() -> None:
+    """To a mapping, a page beyond the file's end is the same as one that the disk cannot read."""
+    command = ["prlimit", "--core=0", sys.executable, "-c", _READ_FROM_A_FAILING_DISK]
+    assert subprocess.run(command, timeout=PATIENCE, check=False).returncode == 0

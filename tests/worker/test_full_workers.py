@@ -86,6 +86,12 @@ def test_training_keeps_to_the_plan(directory: Path, kind: str, size: int, layou
         assert max(map(peak, run.all("layout")[-1]["workers"])) <= memory
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="See journal/bugs/plan-far-above-the-peak.md.", strict=True)
+def test_large_tensors_between_stages_are_planned_near_their_peak() -> None:
+    """With one micro-batch in flight, the fuller worker takes about 505 MiB."""
+    unbroken("plan", *full("activations", 2), "--workers", 2, "--stages", 2, "--schedule", "1f1b", "--memory", "600MiB")
+
+
 def test_a_tensor_that_fills_its_workers_is_saved_restored_and_passed_on(directory: Path) -> None:
     memory = just_enough(*(job := full("frozen table", 256))) + 16 * MIB  # Otherwise the margin is within the noise.
     flags = ("--workers", 2, "--max-stages", 1, "--memory", f"{memory >> 20}MiB", "--save-every", 2)
