@@ -12,4 +12,4 @@ coordinator. A host that differs by more has other libraries or limits, and reco
 
 **Test.** `tests/worker/test_full_workers.py::test_a_host_that_measures_a_little_more_leads_and_joins_full_workers`
 
-**Cost.** A small file in `fingerprints/`, and six small reads when a host starts. A host's plan can be up to 16 MiB under its own measurement.
+**Cost.** A small file in `fingerprints/`, and four small reads when a host starts. A host's plan can be up to 16 MiB under its own measurement.

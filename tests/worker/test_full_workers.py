@@ -17,7 +17,7 @@ from tests.support.servers import EtcdCluster, eventually
 from tests.worker.test_memory import MIB, peak
 from unbroken.agent.etcd_server import etcd_binary
 from unbroken.chaos.network import VirtualNetwork, why_no_cuts
-from unbroken.checkpoint.records.footprints import agree_on_footprint, recorded_footprint
+from unbroken.checkpoint.records.footprints import agree_on_footprint
 from unbroken.checkpoint.store import open_store
 
 WITH_BALLAST = """
@@ -144,7 +144,6 @@ def test_a_host_that_measures_a_little_more_leads_and_joins_full_workers(directo
 
 def test_only_footprints_that_are_alike_are_replaced(tmp_path: Path) -> None:
     store = open_store(str(tmp_path))
-    assert recorded_footprint(store, 399 * MIB) == 399 * MIB
     agreed = [agree_on_footprint(store, size * MIB) // MIB for size in (400, 402, 398, 500, 502, 401)]
     assert agreed == [400, 400, 400, 500, 500, 400]
     store.put("fingerprints/footprints-000000000.json", b"damaged")

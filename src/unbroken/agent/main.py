@@ -34,7 +34,7 @@ from unbroken.checkpoint.notes import Notes
 from unbroken.checkpoint.records import in_doubt, unmarked
 from unbroken.checkpoint.records.fingerprints import read_hashing
 from unbroken.checkpoint.records.logs import highest_term
-from unbroken.checkpoint.records.footprints import agree_on_footprint, recorded_footprint
+from unbroken.checkpoint.records.footprints import agree_on_footprint, like_footprint, read_footprints
 from unbroken.checkpoint.records.run import (
     open_registered,
     read_bits,
@@ -91,16 +91,13 @@ def run_agent(
         feed = EventFeed(store, show)
         stack.callback(feed.close, partial(signals.has_waited, settings.stop_timeout))
         # Check the job, then the run directory.
-        saved = 0
+        saved, footprints = 0, list[int]()
         with suppress(StoreError):
             settings = replace(settings, job=with_run_revision(settings.job, store))
-            saved = _saved_step(store)
+            saved, footprints = _saved_step(store), read_footprints(store)
         preflight = checks.preflight_job(fork_client, settings, saved)
         sources = read_sources(preflight)
-        footprint = preflight.profile.footprint
-        with suppress(StoreError):
-            footprint = recorded_footprint(store, footprint)
-        _fitting_profile(preflight, footprint, settings)
+        _fitting_profile(preflight, like_footprint(footprints, preflight.profile.footprint), settings)
         retry = partial(checks.retry_until_available, deadline=settings.deadline, warn=feed.warn)
         checks.claim_directory(store, settings.directory, stack, alone=local)
         registration = Registration(etcd, token, settings.directory)
