@@ -33,8 +33,8 @@ from unbroken.checkpoint.manifest import describe_beyond_the_end
 from unbroken.checkpoint.notes import Notes
 from unbroken.checkpoint.records import in_doubt, unmarked
 from unbroken.checkpoint.records.fingerprints import read_hashing
-from unbroken.checkpoint.records.logs import highest_term
 from unbroken.checkpoint.records.footprints import agree_on_footprint, like_footprint, read_footprints
+from unbroken.checkpoint.records.logs import highest_term
 from unbroken.checkpoint.records.run import (
     open_registered,
     read_bits,
