@@ -18,3 +18,7 @@ Severity: crash or hang. Status: fixed.
 - A late write of `open-checks.json` stayed, so a restart could forget a lost host and prune its checkpoint. Each clean-up now reads the file again while a check is open. `tests/checkpoint/test_counting.py::test_a_clean_up_mends_the_open_checks_after_a_late_write`
 - On S3, a write to a log that its own repeat had overtaken looked like a server that cannot compare, which ended that process's use of `If-Match`. `tests/checkpoint/test_store.py::test_a_write_that_its_own_repeat_overtook_leaves_logs_protected`
 - A slow write failed if its repeat was refused, as in a store with no room for both. An error now waits for the other copies, until they are overdue. `tests/checkpoint/test_hung_requests.py::test_a_slow_write_is_not_failed_by_the_refusal_of_its_repeat`
+
+**A fault in that.** The callback that lets an error wait for the other copies formed a cycle with them, so every answer stayed in memory until the next garbage collection. A restore of a tensor
+of 256 MiB took up to 170 MiB more than `--memory`. The cycle is now broken when the answer is taken:
+`tests/checkpoint/test_large_shards.py::test_an_answer_of_the_store_is_freed_without_the_garbage_collector`.

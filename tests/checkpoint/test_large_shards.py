@@ -1,5 +1,6 @@
 """A tensor that is larger than a shard is saved and loaded in pieces, in the same format as ever."""
 
+import gc
 import mmap
 import queue
 import re
@@ -8,6 +9,7 @@ import sys
 import tempfile
 import threading
 import time
+import weakref
 from collections.abc import Callable
 from itertools import pairwise
 from pathlib import Path
@@ -21,10 +23,12 @@ from tests.checkpoint.test_store import s3 as s3
 from tests.checkpoint.test_store import server as server
 from tests.checkpoint.test_store import store as store
 from tests.support.harness import PATIENCE
+from tests.support.servers import eventually
 from tests.worker.test_memory import write_all
 from unbroken.checkpoint.catalog import check_shard
 from unbroken.checkpoint.shards import SHARD_BYTES, read_tensors, serialise, write_shard
 from unbroken.checkpoint.store import Store, open_store
+from unbroken.checkpoint.store.timeouts import RepeatingStore
 from unbroken.checkpoint.writer import Writer
 from unbroken.comm.messages import Permit, SequenceNumber, Shard, Writing
 from unbroken.device.host import tensor_digest
@@ -152,3 +156,13 @@ def test_a_spilled_shard_that_cannot_be_read_kills_no_process() -> None:
     """To a mapping, a page beyond the file's end is the same as one that the disk cannot read."""
     command = ["prlimit", "--core=0", sys.executable, "-c", _READ_FROM_A_FAILING_DISK]
     assert subprocess.run(command, timeout=PATIENCE, check=False).returncode == 0
+
+
+def test_an_answer_of_the_store_is_freed_without_the_garbage_collector(tmp_path: Path) -> None:
+    """Otherwise the pieces of a large tensor pile up during a restore."""
+    gc.disable()
+    try:
+        answer = weakref.ref(RepeatingStore(open_store(str(tmp_path)), PATIENCE).ask("read", "piece", table)[0])
+        eventually(lambda: answer() is None, "the answer to be freed")
+    finally:
+        gc.enable()

@@ -193,13 +193,16 @@ class RepeatingStore:
             if waited > _OVERDUE * limit:
                 threads.slowness[kind] = 2 * slowness  # So a caller that gives up gets through a slow store at last.
                 if answer := _best_answer(sent):
+                    sent.clear()
                     return answer.result(), True
                 message = f"The store has not answered a request to {verb} {path} for {waited:.0f} s, nor its repeats."
                 self._on_overdue(StoreError(message), waited)
         answer = _best_answer(sent)
         assert answer
         threads.slowness[kind] = max(1.0, _MARGIN * (waited - sent[answer]) / usual, slowness / 2)
-        return answer.result(), len(sent) > 1
+        repeated = len(sent) > 1
+        sent.clear()  # Each copy refers to it through `take`, and that cycle would keep the answers in memory.
+        return answer.result(), repeated
 
     def _while_waiting(self) -> None:
         pass
