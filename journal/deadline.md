@@ -24,6 +24,7 @@ With the coordinator frozen 3.7 s into a silence, the eviction came after 6.0 s 
 
 One that misses half of its workers, and has no word from etcd, cannot tell their fault from its own. It still trains, since a split may do that, but withholds `evicted`.
 It reports them if etcd then confirms its claim for three doubt timeouts, in which the other side would have doubted it. It drops them if the workers return.
+While etcd stays away, the store is the witness: hosts that had lost this coordinator and had etcd would have elected another, whose status the store would show.
 A winner that most workers never reach lets their hosts' doubt stand. Its successor does not do so again, or two small sides would depose each other for ever.
 
 ## What is left
@@ -34,7 +35,7 @@ an eviction therefore makes it late. A large run does not hurry at all, as its h
 **Hosts cannot report in a coordinator's place.** We worked this through, as each host has the roster and a clock. Take a host that last heard of a silent worker, and now hears neither the coordinator nor etcd.
 In one history the coordinator has died, and the worker is still frozen. In another the host itself is cut off, and the worker is back and takes part in steps. The host sees the same in both.
 To be in time in the first it must report, and that report is false in the second. Telling them apart takes a majority of hosts, which is an election, or a second etcd.
-The same argument holds for a coordinator that misses half of its workers while etcd is away.
+The same argument holds for a coordinator that misses half of its workers while it has neither etcd nor the store.
 
 **Once, or at least once.** A coordinator that was cut off a moment ago still hears most workers within its timeouts, and reports an eviction that only its own host and the store see.
 Its successor must report it too, or the other hosts would never hear of it. Conversely, an event that hosts have seen is missing from the history if its coordinator dies before it is written.

@@ -185,10 +185,12 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An older run that multiplied its injected mean loss by a fixed count is refused](mean-weighted-on-purpose-is-refused.md) | **cannot be fixed** |
 | [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | **cannot be fixed** |
 | [After --from-save, a JSON reader that has only doubles rounds a layout's generation](generation-beyond-a-double.md) | **not a bug** |
+| [A coordinator that has just been cut off reports an eviction, and its successor repeats it](cut-off-coordinator-s-eviction-is-repeated.md) | **open** |
 | [A job that sends large tensors between stages can be refused with a `--memory` that it would keep to](plan-far-above-the-peak.md) | **open** |
 | [A pause of the coordinator that is too short for a failover can delay an eviction](pause-of-the-coordinator-delays-an-eviction.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [An eviction for a cut between two workers, or for a hung call, is late if the coordinator changes meanwhile](late-complaint-in-a-failover.md) | **open** |
+| [An eviction that hosts have shown is missing from the history if the coordinator dies next](shown-eviction-is-not-in-the-history.md) | **open** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |
 | [In a large run, a failover can evict healthy workers whose first packets are slow](failover-in-a-large-run.md) | **open** |
 | [Kills from outside fail a sound job if they keep striking one call and no step gets through](storm-in-one-call-fails-the-job.md) | **open** |

@@ -78,6 +78,16 @@ def test_a_hiccup_during_a_failover_evicts_nobody(tmp_path: Path) -> None:
         assert not run.all("evicted")
 
 
+def test_a_coordinator_reports_the_other_of_two_hosts_although_etcd_is_lost_with_it(tmp_path: Path) -> None:
+    with cluster(tmp_path, [1, 1], "--max-stages", 1, deadline=_LONG) as c:
+        c.network.cut([0, 1], [2], False)
+        c.network.cut([0], [1], False)
+        struck = time.time()
+        assert c.hosts[0].wait_for("evicted")["time"] - struck < _LONG + LATENESS
+        assert evictions(c.hosts[0]).keys() == {c.pid(1)}
+        c.whole_again()
+
+
 @pytest.mark.parametrize("deaf", [False, True], ids=["both ways", "deaf"])
 def test_a_coordinator_that_is_cut_off_reports_no_healthy_worker(tmp_path: Path, deaf: bool) -> None:
     with cluster(tmp_path, [1, 1, 1], "--max-stages", 1) as c:

@@ -15,12 +15,14 @@ from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.coordinator import Coordinator
+from unbroken.coordinator.dispatcher import CHECK_SECONDS
 from unbroken.coordinator.effects import (
     CleanUp,
     CommitCheckpoint,
     Effect,
     Emit,
     FindCheckpoint,
+    FindRival,
     MarkInDoubt,
     Resign,
     Send,
@@ -158,6 +160,8 @@ class Leader(Process):
         if not self.alive:
             return None
         self.eviction_check.tick()
+        if self.machine.membership.now > CHECK_SECONDS / 2 and self.storage_thread.reaches_the_store:
+            self.run.storage.latest_status = max(self.run.storage.latest_status, self.machine.config.generation)
         if self._ticks % 4 == 0 and self.home.timeline < self.run.checks.timelines.current:
             self.storage_thread.write_status()
         self.lease.weak, self.lease.yielding = self.machine.weak, self.machine.yielding
@@ -218,6 +222,8 @@ class Leader(Process):
                 self.storage_thread.record(effect.event)
             case FindCheckpoint() | CommitCheckpoint() | MarkInDoubt():
                 self.storage_thread.take_on(effect)
+            case FindRival():
+                self.storage_thread.find_rival(effect)
             case CleanUp():
                 self.storage_thread.clean_up(effect)
             case Resign(unfit=True) if not self.lease.replaceable:

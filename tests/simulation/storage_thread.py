@@ -17,7 +17,7 @@ from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, request_seconds
 from unbroken.comm.messages import SequenceNumber, timeline_of
 from unbroken.comm.settings import KEPT
-from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, MarkInDoubt
+from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, FindRival, MarkInDoubt
 from unbroken.errors import UnbrokenError, WentBack
 from unbroken.events import Event, Stepped
 
@@ -60,6 +60,15 @@ class StorageThread:
     def clean_up(self, request: CleanUp) -> None:
         self._current, self._horizon, self._needs_clean_up = request.seq, request.horizon, True
         self._cleaner.wake()
+
+    @property
+    def reaches_the_store(self) -> bool:
+        leader = self._leader
+        return leader.run.network.connects(leader, self._storage) and leader.host not in self._storage.silent_to
+
+    def find_rival(self, request: FindRival) -> None:
+        if self.reaches_the_store:
+            self._leader.post(self._machine.found_rival, request, self._storage.latest_status)
 
     def write_status(self) -> None:
         """The status itself is not simulated, only that writing it shows whether the run has gone back."""

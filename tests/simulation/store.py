@@ -58,6 +58,8 @@ class Storage(Process):
         """For scripts: the extra seconds that the requests of these workers take."""
         self.client: Process | None = None
         """The process whose request is being served."""
+        self.latest_status = 0
+        """The latest generation of a coordinator that has written its status."""
         self.deletes = True
         self.holds_a_commit = False
         """Whether the next checkpoint commit is to outlive its coordinator, and go into `delayed`."""

@@ -104,10 +104,42 @@ def test_most_workers_are_evicted_in_time_if_etcd_or_their_hosts_still_answer(
 
 
 @_jittered
+@pytest.mark.parametrize(
+    ("hosts", "earlier", "deadlines"),
+    [(2, 0, 1), (2, 1, 1), (3, 1, 1), (3, -0.5, 1), (3, 0, 1.7)],
+    ids=["half, with etcd", "half, after etcd", "most, after etcd", "most, before etcd", "most, with etcd"],
+)
+def test_dead_hosts_are_reported_without_etcd_if_the_store_shows_no_rival(
+    hosts: int, earlier: float, deadlines: float, seed: int
+) -> None:
+    script = _training(seed, (1,) * hosts)
+    script.declare("kill_host", "etcd_away")
+    script.world.after(max(-earlier, 0) * DEADLINE, None, script.cut, ["etcd"], ["h0"])
+    script.wait(max(earlier, 0) * DEADLINE)
+    for host in script.run.hosts[1:]:
+        host.kill(quietly=True)
+    script.until(lambda: len(script.evicted()) == hosts - 1, within=deadlines * DEADLINE)
+
+
+@_jittered
+@pytest.mark.parametrize(("hosts", "etcd_elects"), [(2, 0), (3, 0), (3, 0.6)])
+def test_a_cut_off_coordinator_that_finds_its_rival_in_the_store_reports_nobody(
+    hosts: int, etcd_elects: float, seed: int
+) -> None:
+    script = _training(seed, (1,) * hosts)
+    script.declare("partition", "etcd_away")
+    others = [host.name for host in script.run.hosts[1:]]
+    script.cut(["h0"], [*others, "etcd"])
+    script.world.after(etcd_elects * DEADLINE, None, script.cut(["etcd"], others))
+    script.wait(4 * DEADLINE)
+    assert script.evicted() == {"h0-0-0"}
+
+
+@_jittered
 def test_evictions_that_were_withheld_while_etcd_was_away_are_reported_when_it_is_back(seed: int) -> None:
     script = _training(seed, (1, 1, 1))
-    script.declare("kill_host", "etcd_away")
-    heal = script.cut(["etcd"], ["h0"])
+    script.declare("kill_host", "etcd_away", "store_away")
+    heal = script.cut(["etcd", "store"], ["h0"])
     for host in script.run.hosts[1:]:
         host.kill(quietly=True)
     script.wait(3 * DEADLINE)

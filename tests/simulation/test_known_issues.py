@@ -13,6 +13,7 @@ from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.test_bad_hosts import make_the_same_mistake
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
+from unbroken.checkpoint.records.logs import read_terms
 from unbroken.comm import messages as m
 from unbroken.comm.settings import KEPT, Cadence
 from unbroken.coordinator.effects import Send
@@ -95,6 +96,38 @@ def test_an_eviction_is_in_time_with_relays_although_the_coordinator_freezes_jus
     script.wait(0.75 * DEADLINE)
     script.leader.freeze()
     expect(happens(script, script.evicted, within=0.25 * DEADLINE), "it was not evicted within the deadline")
+
+
+def test_most_hosts_are_evicted_in_time_although_etcd_is_lost_with_them(seed: int) -> None:
+    script = training(seed, (1, 1, 1))
+    script.declare("kill_host", "etcd_away")
+    cut_off_etcd(script)
+    for host in script.run.hosts[1:]:
+        host.kill(quietly=True)
+    expect(happens(script, script.evicted, within=DEADLINE), "nobody was evicted within the deadline")
+
+
+def test_an_eviction_is_reported_once_although_the_coordinator_is_cut_off_just_before_it(seed: int) -> None:
+    script = training(seed, (0, 1, 1, 1))
+    script.declare("freeze_worker", "partition")
+    script.run.workers["h3-0-0"].freeze()
+    script.wait(0.7 * DEADLINE)
+    script.cut(["h0"], ["h1", "h2", "h3", "etcd"])
+    script.wait(2 * DEADLINE)
+    assert script.evicted() == {"h3-0-0"}
+    expect(len(script.events(events.Evicted)) == 1, "two coordinators reported it")
+
+
+def test_an_eviction_that_hosts_have_shown_is_in_the_history_although_the_coordinator_dies_next(seed: int) -> None:
+    script = training(seed, (0, 1, 1, 1), steps=12)
+    script.declare("kill_worker", "kill_coordinator")
+    script.run.workers["h3-0-0"].kill()
+    script.until(script.evicted)
+    script.leader.kill()
+    script.finish()
+    history = [event for term in read_terms(script.run.storage.files) for event in term]
+    assert any(isinstance(event, events.LaidOut) for event in history)
+    expect(any(isinstance(event, events.Evicted) for event in history), "the history lacks it")
 
 
 # Bad hosts.

@@ -20,7 +20,7 @@ from unbroken.coordinator.catch_up import CatchUpTracker
 from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.commit import CommitProtocol
 from unbroken.coordinator.config import CoordinatorConfig
-from unbroken.coordinator.effects import CleanUp, Effect, EffectQueue, Resign, Topic
+from unbroken.coordinator.effects import CleanUp, Effect, EffectQueue, FindRival, Resign, Topic
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.open_checks import OpenCheckTracker
@@ -201,6 +201,8 @@ class Coordinator:
                 self.recovery.note_cuts(membership.cuts, self.command.seq.generation)
             self.commit.evict(cut_off)
         self.commit.evict_awaited()
+        if self.self_check.should_ask_the_store():
+            self.out.request(FindRival(membership.now))
         for learner in membership.unresponsive(self.catch_up.being_fed()):
             self.catch_up.drop(learner)
         unresponsive = membership.unresponsive(self.round.members)
@@ -381,6 +383,10 @@ class Coordinator:
         elif restore.needed:
             self.fail(checkpoint)
         restore.drop_answer()
+
+    def found_rival(self, request: FindRival, generation: int) -> None:
+        if m.coordinator_of(generation) <= m.coordinator_of(self.config.generation):
+            self.self_check.hear_of_no_rival(request.asked_at)
 
     def found_doubt(self, failure: events.Failed) -> None:
         """The store has the mark of a failed spot check, which this coordinator, another, or a host has put there."""

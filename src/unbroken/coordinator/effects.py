@@ -45,6 +45,12 @@ class FindCheckpoint(Struct, frozen=True):
     """Look up the newest checkpoint. Answered by `found`."""
 
 
+class FindRival(Struct, frozen=True):
+    """Look up the latest generation that has written a status. Answered by `found_rival`."""
+
+    asked_at: float
+
+
 class CommitCheckpoint(Struct, frozen=True):
     """Flush the history, then write this manifest. Answered by `checkpoint_committed`."""
 
@@ -78,7 +84,7 @@ class Resign(Struct, frozen=True):
     """Why this host must leave the run. The run itself may be sound, so its history gets no `failed` event."""
 
 
-Effect = Send | Emit | FindCheckpoint | CommitCheckpoint | CleanUp | MarkInDoubt | Resign
+Effect = Send | Emit | FindCheckpoint | FindRival | CommitCheckpoint | CleanUp | MarkInDoubt | Resign
 
 
 class EffectQueue:
@@ -97,7 +103,7 @@ class EffectQueue:
         effects, self._effects = self._effects, []
         return effects
 
-    def request(self, effect: FindCheckpoint | CommitCheckpoint | CleanUp | MarkInDoubt | Resign) -> None:
+    def request(self, effect: FindCheckpoint | FindRival | CommitCheckpoint | CleanUp | MarkInDoubt | Resign) -> None:
         self._effects.append(effect)
 
     def send(self, workers: Iterable[str], message: ToWorker) -> None:

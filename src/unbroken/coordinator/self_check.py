@@ -1,13 +1,13 @@
 """A coordinator's checks on itself. One that hears few workers, or keeps being paused, may be the one at fault.
 
 Such a coordinator still trains with the workers that it has. But it tells nobody of evictions for silence until etcd
-shows that it still leads, and it makes way for a host that may do better.
+or the store shows that it still leads, and it makes way for a host that may do better.
 """
 
 import math
 
 from unbroken.comm.messages import Report, Roster, host_of
-from unbroken.comm.timings import DISCOVERY_SECONDS, doubt_seconds
+from unbroken.comm.timings import DISCOVERY_SECONDS, doubt_seconds, timeout_scale
 from unbroken.coordinator.liveness import SILENCES, Reason
 from unbroken.coordinator.membership import SILENCE, Membership
 
@@ -25,6 +25,9 @@ _FRESH_ROSTER = 2
 """An older roster says nothing about why the previous coordinator was replaced."""
 _SETTLING = 3
 """Doubt timeouts within which hosts that cannot reach the coordinator find its claim in etcd, and doubt it."""
+_RIVAL, _MIN_RIVAL_SECONDS = 0.8, 4.0
+"""So long after a cut, a coordinator that the other side has elected has written its status to the store."""
+_ASK_AGAIN = 0.2
 
 
 class SelfCheck:
@@ -38,6 +41,10 @@ class SelfCheck:
         self._unconfirmed_at = self._blind_at = -math.inf
         """When etcd last failed to confirm the leadership, and when half of the workers were missing as well."""
         self._outnumbered_since, self._gathering = math.inf, True
+        self._etcd_seen_at, self._halved_since = 0.0, math.inf
+        """When etcd last confirmed the leadership, and since when half of the workers have been missing."""
+        self._asked_at = self._unrivalled_at = -math.inf
+        """When the store was last asked for a rival, and when it had none."""
         self._hosts: dict[str, tuple[float, float]] = {}
         """By host: since when it has been heard without a break, and when it was last heard."""
         self._pause_seconds = max(_PAUSE * deadline, _MIN_PAUSE_SECONDS)
@@ -52,6 +59,10 @@ class SelfCheck:
         """`Lease` describes the arguments."""
         if confirmations != self._confirmations or not confirmed:
             self._confirmations, self._confirmed_at = confirmations, self._membership.now if confirmed else -math.inf
+            self._etcd_seen_at = max(self._etcd_seen_at, self._confirmed_at)
+
+    def hear_of_no_rival(self, asked_at: float) -> None:
+        self._unrivalled_at = asked_at
 
     def hear_host(self, host: str) -> None:
         now = self._membership.now
@@ -63,9 +74,10 @@ class SelfCheck:
         now, (present, missing) = self._membership.now, self._membership.head_count(_IN_TOUCH * self._deadline)
         self._gathering = now - last_return < self._doubt_seconds / 2
         self._outnumbered_since = min(self._outnumbered_since, now) if missing > present else math.inf
+        self._halved_since = min(self._halved_since, now) if missing >= max(present, 1) else math.inf
         if now - self._confirmed_at > _ETCD_AWAY * self._deadline:
             self._unconfirmed_at = now
-        if now - self._confirmed_at > _IN_TOUCH * self._deadline and missing >= max(present, 1):
+        if now - self._confirmed_at > _IN_TOUCH * self._deadline and self._halved_since <= now:
             self._blind_at = now
 
     def may_report(self, worker: str, reason: Reason) -> bool:
@@ -80,7 +92,25 @@ class SelfCheck:
         is_explained = self._is_last_resort or (self._gathering and self._membership.is_large_run)
         if now < self._on_trial_until and self._outnumbered_since <= now and not is_explained:
             return False
-        return now - self._blind_at > settling
+        is_unrivalled = reason is not Reason.NEVER_REPORTED and self._unrivalled_at >= self._rival_due()
+        return is_unrivalled or now - self._blind_at > settling
+
+    def should_ask_the_store(self) -> bool:
+        """Whether to look for a rival now. Without one, this coordinator leads the whole run, even if etcd is away."""
+        now = self._membership.now
+        if not self._membership.evictions.withheld or not self._unrivalled_at < self._rival_due() <= now:
+            return False
+        if is_time := now - self._asked_at > _ASK_AGAIN * self._deadline:
+            self._asked_at = now
+        return is_time
+
+    def _rival_due(self) -> float:
+        """When the store would show a rival, if the missing half of the workers had elected one."""
+        deadline, cut_at = self._deadline, self._halved_since - _IN_TOUCH * self._deadline
+        seconds = max(_RIVAL * deadline, _MIN_RIVAL_SECONDS) * timeout_scale(self._membership.world_size)
+        # To lose most workers and etcd at once is what a cut looks like. The other side's etcd may need a leader first.
+        looks_cut_off = self._outnumbered_since < math.inf and abs(self._etcd_seen_at - cut_at) < _IN_TOUCH * deadline
+        return cut_at + seconds * (2 if looks_cut_off else 1)
 
     def is_outnumbered(self) -> bool:
         """Whether most workers have been missing for long enough to rule out that they are just slow to arrive."""

@@ -30,7 +30,16 @@ from unbroken.coordinator.binding import Binding
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.dispatcher import CHECK_SECONDS, Dispatcher
-from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, Emit, FindCheckpoint, MarkInDoubt, Resign, Send
+from unbroken.coordinator.effects import (
+    CleanUp,
+    CommitCheckpoint,
+    Emit,
+    FindCheckpoint,
+    FindRival,
+    MarkInDoubt,
+    Resign,
+    Send,
+)
 from unbroken.coordinator.election import Candidacy, Claim, Election, claim_stop, directory_tag
 from unbroken.coordinator.lease import Lease
 from unbroken.coordinator.registration import Registered, Registration
@@ -242,6 +251,8 @@ class _Server:
                         self._dispatcher.tell_hosts(now, at_once=True)
                 case FindCheckpoint() | CommitCheckpoint() | MarkInDoubt():
                     self._storage.submit(effect)
+                case FindRival():
+                    self._storage.find_rival(effect)
                 case CleanUp():
                     self._storage.clean_up(effect)
                 case Resign() if self._lease.replaceable or not effect.unfit:

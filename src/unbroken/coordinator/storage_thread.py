@@ -18,7 +18,7 @@ from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.store.timeouts import RepeatingStore, StoreWatchdog, request_seconds
 from unbroken.comm.messages import OpenChecks, SequenceNumber, timeline_of
 from unbroken.coordinator.coordinator import Coordinator
-from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, MarkInDoubt
+from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, FindRival, MarkInDoubt
 from unbroken.errors import Damaged, Refused, UnbrokenError, WentBack, vital
 from unbroken.events import Event, Failed, LaidOut, Stepped
 
@@ -49,6 +49,7 @@ class StorageThread:
         self._changed = threading.Condition()
         self._events: list[Event] = []
         self._requests: list[_Request] = []
+        self._find_rival: FindRival | None = None
         self._logged = self._incomplete = 0
         self._urgent = self._closing = self._in_doubt = self._has_read_status = False
         self._recorded: range | None = None
@@ -79,6 +80,11 @@ class StorageThread:
         self._in_doubt |= isinstance(request, MarkInDoubt)
         with self._changed:
             self._requests.append(request)
+            self._changed.notify()
+
+    def find_rival(self, request: FindRival) -> None:
+        with self._changed:
+            self._find_rival, self._urgent = request, True
             self._changed.notify()
 
     def clean_up(self, request: CleanUp) -> None:
@@ -122,6 +128,9 @@ class StorageThread:
         if requests and self._ends_in_doubt(requests):
             requests = []
         self._read_last_status()
+        if question := self._find_rival:
+            self._find_rival = None
+            self._post(partial(self._coordinator.found_rival, question, self._status_writer.latest_generation()))
         self._follow_retractions()
         # A full store can still be read, so a restore does not wait for the history.
         for request in (request for request in requests if isinstance(request, FindCheckpoint)):

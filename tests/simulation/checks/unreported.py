@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
+from unbroken.coordinator.liveness import Reason
 
 if TYPE_CHECKING:
     from tests.simulation.coordinator import Leader
@@ -27,6 +28,7 @@ class UnreportedCheck:
         """The workers that were dead when they were evicted, each with the coordinator that evicted it."""
         self._owed: dict[str, tuple[float, float]] = {}
         """For each eviction that is due: when the worker stopped, and when a layout first lacked it."""
+        self._withheld_at: dict[str, float] = {}
 
     def evicted(self, leader: "Leader", worker: str) -> None:
         self._run.world.paths["eviction reported again"] += worker in self._reported and self._is_dead(worker)
@@ -56,13 +58,24 @@ class UnreportedCheck:
     def tick(self, leader: "Leader") -> None:
         if leader is not self._leader:
             return
-        if not self._run.network.connects(leader, self._run.etcd):  # Then it may be the coordinator that is cut off.
-            now, withheld = leader.awake - leader.eviction_check.lost_time, leader.machine.membership.evictions.withheld
-            self._owed |= {name: (stopped, now) for name, (stopped, _) in self._owed.items() if name in withheld}
+        now, withheld = leader.awake - leader.eviction_check.lost_time, leader.machine.membership.evictions.withheld
+        self._withheld_at = {name: self._withheld_at.get(name, now) for name in withheld}
+        for name in self._owed.keys() & withheld.keys():
+            if self._may_be_cut_off(leader, withheld[name].reason, now - self._withheld_at[name]):
+                self._owed[name] = self._owed[name][0], now
         for name, (stopped, since) in self._owed.items():
             worker, late = self._run.workers[name], leader.awake - leader.eviction_check.lost_time - since > DEADLINE
             if late and not worker.running and worker.stopped_at == stopped:
                 raise Violation("unreported", f"{name} has long been stopped and left out, and nobody has evicted it")
+
+    def _may_be_cut_off(self, leader: "Leader", reason: Reason, withheld_for: float) -> bool:
+        """Whether the coordinator cannot yet tell a worker's fault from its own: the known issue of etcd's absence."""
+        run, machine = self._run, leader.machine
+        if run.network.connects(leader, run.etcd):
+            return False
+        if not leader.storage_thread.reaches_the_store or run.storage.latest_status > machine.config.generation:
+            return True
+        return reason is Reason.NEVER_REPORTED or (machine.membership.outnumbered() and withheld_for < DEADLINE / 2)
 
     def _is_dead(self, worker: str) -> bool:
         return not self._run.workers[worker].alive

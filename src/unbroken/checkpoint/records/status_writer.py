@@ -19,19 +19,28 @@ class StatusWriter:
     def __init__(self, store: Store, clock: Callable[[], float] = time.monotonic) -> None:
         self._store, self._clock = store, clock
         self._found: Status | None = None
-        self._found_since = 0.0
+        self._found_since, self._latest = 0.0, 0
         self._has_written = self._has_failed = False
 
     def write(self, status: Status) -> None:
         """Writes nothing if the store has a better status from another coordinator."""
-        if (found := read_status(self._store)) != self._found:
-            self._found, self._found_since = found, self._clock()
-        if found is None or not self._yields(status, found):
+        if (found := self._read()) is None or not self._yields(status, found):
             write_status(self._store, status)
             self._has_written = True
             if status.failure and not self._has_failed:  # Only once, since a host may resume the run at any moment.
                 record_failure(self._store, status)
                 self._has_failed = True
+
+    def latest_generation(self) -> int:
+        """Of the store's status, and of all that this writer has found there and perhaps replaced."""
+        self._read()
+        return self._latest
+
+    def _read(self) -> Status | None:
+        if (found := read_status(self._store)) != self._found:
+            self._found, self._found_since = found, self._clock()
+        self._latest = max(self._latest, found.generation if found else 0)
+        return found
 
     def _yields(self, own: Status, other: Status) -> bool:
         if own.generation == other.generation or timeline_of(own.generation) != timeline_of(other.generation):
