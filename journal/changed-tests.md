@@ -922,7 +922,7 @@ The case `opaque` now covers it. Both pass.
 | `test_few_hosts_of_a_large_run_stand_for_election_and_the_rest_ask_etcd_in_turns` | It required that only 8 hosts stand within a deadline, which contradicted an expected failure. It now requires 8, 32 and 128 in three waves. |
 | The simulation's `unreported` check | **Eased:** its clock stops while a coordinator withholds the event and cannot reach etcd. Such a coordinator may be the one that is cut off. An independent audit found that this **hid a regression**: af57592 reported a dead half of the workers in time without etcd, and the change never did. That is mended. The clock now stops only if the coordinator also lacks the store, has a rival, or is new to that worker, and for half a deadline if most workers are missing. That is still weaker than before, and the README lists it. |
 | `test_evictions_that_were_withheld_while_etcd_was_away_are_reported_when_it_is_back` | It required the regression, and now cuts the store too. |
-| The starved case of `test_a_frozen_worker_s_deadline_outlives_the_coordinator` | New, but it starts the pauses 0.1 deadlines after the freeze, and so avoids [a known issue](bugs/pause-of-the-coordinator-delays-an-eviction.md). The simulation draws any delay, and has no allowance. |
+| The starved case of `test_a_frozen_worker_s_deadline_outlives_the_coordinator` | New, but it started the pauses 0.1 deadlines after the freeze, and so avoided [a bug](bugs/pause-of-the-coordinator-delays-an-eviction.md). That is fixed, and the allowance is gone. |
 | The check of the seeds from 46000000000 | New, but it ignores what a coordinator reports of struck workers after its host was cut off. That hides no late or false eviction, only [a repeated one](bugs/cut-off-coordinator-s-eviction-is-repeated.md), which now has an expected failure. |
 | The planted bug "a paused coordinator blames its workers" | It now also removes the coordinator's check on itself, which hides it. |
 | `test_a_frozen_worker_is_evicted_although_the_coordinator_that_suspected_it_dies` | Stricter: it counts from the worker's freeze, and no longer from the coordinator's death. |

@@ -25,7 +25,6 @@ def test_a_frozen_worker_s_deadline_outlives_the_coordinator(tmp_path: Path, fau
         os.kill(victim := min(pids(layout)), signal.SIGSTOP)
         frozen = time.time()
         if fault == "starve":
-            time.sleep(0.1 * _LONG)  # A last report that waits unread through a pause is a known issue.
             with suppress(ProcessLookupError):
                 while not run.all("evicted"):
                     for number, deadlines in ((signal.SIGSTOP, 0.2), (signal.SIGCONT, 0.02)):

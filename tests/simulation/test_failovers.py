@@ -61,6 +61,33 @@ def test_a_coordinator_that_fails_late_in_a_silence_costs_no_time(
 
 
 @_jittered
+def test_a_pause_of_the_coordinator_that_is_too_short_for_a_failover_delays_no_eviction(seed: int) -> None:
+    """The worker's last report waits unread through that pause."""
+    script = _training(seed, (0, 1, 1, 1))
+    script.declare("freeze_worker", "freeze_coordinator")
+    for host in script.run.hosts:
+        host.may_stand = False
+    script.leader.freeze()
+    script.world.after(0.28 * DEADLINE, None, script.leader.thaw)
+    script.wait(0.03 * DEADLINE)
+    script.run.workers["h3-0-0"].freeze()
+    script.until(script.evicted, within=DEADLINE)
+    assert script.evicted() == {"h3-0-0"}
+
+
+@pytest.mark.parametrize(
+    ("seed", "stall", "delay"),
+    [(36, "freeze_host", -0.007), (509, "freeze_newcomer", -0.018), (147, "freeze", 0.408), (753, "cut", 0.647)],
+    ids=["unread report", "unread first report", "doubted meanwhile", "one pause too many"],
+)
+def test_a_starved_coordinator_delays_no_eviction(seed: int, stall: str, delay: float) -> None:
+    script = _training(seed, (1, 1, 1, 1, 1))
+    script.declare("stall_in_failover")
+    failover = Failover(script.run, stall, "starve", delay * DEADLINE)
+    script.until(lambda: failover.is_over)
+
+
+@_jittered
 @pytest.mark.parametrize("etcd_away", [0, 0.5])
 @pytest.mark.parametrize("cut_for", [0, 0.85, 3])
 def test_a_winner_that_is_cut_off_reports_nobody_and_makes_way(cut_for: float, etcd_away: float, seed: int) -> None:

@@ -76,19 +76,6 @@ def test_a_worker_that_still_reports_is_evicted_in_time_although_the_coordinator
     expect(happens(script, script.evicted, within=(1 - delay) * DEADLINE), "nobody was evicted within the deadline")
 
 
-def test_a_pause_of_the_coordinator_that_is_too_short_for_a_failover_delays_no_eviction(seed: int) -> None:
-    """The worker's last report waits unread through that pause."""
-    script = training(seed, (0, 1, 1, 1))
-    script.declare("freeze_worker", "freeze_coordinator")
-    for host in script.run.hosts:
-        host.may_stand = False
-    script.leader.freeze()
-    script.world.after(0.28 * DEADLINE, None, script.leader.thaw)
-    script.wait(0.03 * DEADLINE)
-    script.run.workers["h3-0-0"].freeze()
-    expect(happens(script, script.evicted, within=DEADLINE), "it was not evicted within the deadline")
-
-
 def test_an_eviction_is_in_time_with_relays_although_the_coordinator_freezes_just_before_it(seed: int) -> None:
     script = with_relays(seed)
     script.declare("freeze_worker", "freeze_coordinator")

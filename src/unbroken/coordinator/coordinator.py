@@ -147,6 +147,7 @@ class Coordinator:
         if (skipped := paused + busy - (now - before)) > _CHECK_INTERVAL * deadline:
             membership.skipped += min(skipped, _MAX_BUSY * deadline)
         self.self_check.was_paused(paused)
+        membership.was_paused(paused)
         self.out.wall = wall
         frozen = max(now - before - busy, 0) if now - before > _LATE_TICK * deadline else 0.0
         self.rendezvous.was_frozen(frozen)

@@ -35,6 +35,8 @@ _ABSENCE = 3
 """How long it usually takes until an evicted worker is back, or has been restarted."""
 _LISTED = 0.07
 """A worker is listed as silent once its heartbeat is this late."""
+_BACKLOG, _MAX_WAITED = 0.05, 0.15
+"""How long the coordinator reads the reports that waited through its pause, and how much of their wait counts."""
 
 _MISSED_HEARTBEATS, _MIN_PATIENCE_SECONDS = 3.5, 0.3
 
@@ -47,6 +49,8 @@ class _Record:
     heard_at: float
     skipped: float = 0.0
     """`Membership.skipped` when it last reported."""
+    waited: float = 0.0
+    """The seconds for which that report lay unread while the coordinator was paused."""
     evicted_at: list[float] = field(default_factory=list)
     eviction: Eviction | None = None
     """Set while the worker is evicted."""
@@ -91,6 +95,7 @@ class Membership:
         self.world_size = 0
         """The most workers that the run is known to have had. It never falls, since workers would learn that late."""
         self._deadline = deadline
+        self._woke_at, self._pause_seconds = -math.inf, 0.0
         self._records: dict[str, _Record] = {}
         self._false_alarms: list[tuple[float, str]] = []
         """When a suspected worker came back, and its id."""
@@ -120,7 +125,7 @@ class Membership:
         # TCP delivers reports for a while after a one-way cut, so they count only if the worker hears the replies.
         stale = 0.0 if record.eviction else max(report.coordinator_silence - self._reply_interval(), 0.0)
         record.report, record.heard_at, record.relay_died_at = report, max(record.heard_at, self.now - stale), math.inf
-        record.skipped = self.skipped
+        record.skipped, record.waited = self.skipped, self._waited(report)
         if worker not in self.live:
             if record.eviction and not self._may_return(record, needed):
                 return False
@@ -185,6 +190,11 @@ class Membership:
 
     # Failure detection.
 
+    def was_paused(self, seconds: float) -> None:
+        """Notes that the coordinator has just not run for so long."""
+        if seconds > _HEARTBEAT * self._deadline:
+            self._woke_at, self._pause_seconds = self.now, seconds
+
     def lags(self, worker: str) -> None:
         """Notes that the worker's latest report shows that it has not taken its command."""
         record = self._records[worker]
@@ -226,13 +236,13 @@ class Membership:
         for worker, record in list(self._records.items()):
             # In a large run heartbeats are further apart, so a cut may be older than it looks. That counts as silence.
             older = max(min(record.report.coordinator_silence, replies) - usual, 0)
-            silence = (self.now - unread - record.heard_at + older) / self._deadline
+            silence = (self.now - unread - record.heard_at + record.waited + older) / self._deadline
             if record.eviction:
                 if silence > _EVICTION_MEMORY:
                     self.liveness.move(worker, Liveness.UNKNOWN, self.now)
                     del self._records[worker]
             elif silence > SILENCE:
-                found[worker] = Eviction(Reason.SILENT, self.now - record.heard_at)
+                found[worker] = Eviction(Reason.SILENT, self.now - record.heard_at + record.waited)
             elif (age := self._age(record.report)) - unread > _STALE * self._deadline:
                 found[worker] = Eviction(Reason.STALE, age)
             elif record.report.hung_call:
@@ -279,7 +289,7 @@ class Membership:
         """
         late = self.now - heartbeat(self._deadline, self.world_size) - _LISTED * self._deadline
         records = ((worker, self._records[worker]) for worker in self.live if worker not in self.leaving)
-        live = {w: record.heard_at - (self.skipped - record.skipped) for w, record in records if record.heard_at < late}
+        live = {w: r.heard_at - r.waited - (self.skipped - r.skipped) for w, r in records if r.heard_at < late}
         return live | self.awaited | {w: self._lost_at[w] - SILENCE * self._deadline for w in self.evictions.withheld}
 
     def head_count(self, seconds: float) -> tuple[int, int]:
@@ -336,6 +346,13 @@ class Membership:
         voters = [r for w, r in self.live.items() if self.now - self._records[w].heard_at < _RECENT * self._deadline]
         live_peers = Counter(peer for report in voters for peer in report.live_peers)
         return set(live_peers - Counter(peer for report in voters for peer in report.unreachable))
+
+    def _waited(self, report: Report) -> float:
+        """A worker heard nothing in the coordinator's pause, so its silence tells how far into that it reported."""
+        has_heard_since = report.stamp and report.stamp.time >= self._woke_at
+        if has_heard_since or self.now - self._woke_at > _BACKLOG * self._deadline:
+            return 0.0
+        return min(max(self._pause_seconds - report.coordinator_silence, 0.0), _MAX_WAITED * self._deadline)
 
     def _age(self, report: Report) -> float:
         """Upper bound on this report's age, in seconds."""

@@ -37,7 +37,7 @@ class SelfCheck:
         """Whether the previous coordinator was outnumbered too. If each made way for the next, none would stay."""
         self._on_trial_until = self._settling = _SETTLING * self._doubt_seconds
         """Until then, a coordinator that most workers have not reached assumes that it won while it was cut off."""
-        self._confirmations, self._confirmed_at = 0, math.inf
+        self._confirmations, self._confirmed_at, self._is_replaceable = 0, math.inf, True
         self._unconfirmed_at = self._blind_at = -math.inf
         """When etcd last failed to confirm the leadership, and when half of the workers were missing as well."""
         self._outnumbered_since, self._gathering = math.inf, True
@@ -55,8 +55,9 @@ class SelfCheck:
         was_away = roster.age > self._settling  # For longer than an election takes.
         self._on_trial_until = max(self._settling, SILENCE * self._deadline * was_away)
 
-    def hear_lease(self, confirmations: int, confirmed: bool) -> None:
+    def hear_lease(self, confirmations: int, confirmed: bool, replaceable: bool) -> None:
         """`Lease` describes the arguments."""
+        self._is_replaceable = replaceable
         if confirmations != self._confirmations or not confirmed:
             self._confirmations, self._confirmed_at = confirmations, self._membership.now if confirmed else -math.inf
             self._etcd_seen_at = max(self._etcd_seen_at, self._confirmed_at)
@@ -127,12 +128,19 @@ class SelfCheck:
         """Notes that the process has just not run for so long. Its clock skips most of that, which delays evictions."""
         if seconds > self._pause_seconds:
             now = self._membership.now
-            self._starved_at = now if now - self._paused_at < _STARVED * self._deadline else self._starved_at
+            if now - self._paused_at < _STARVED * self._deadline or self._has_missed_an_eviction():
+                self._starved_at = now
             self._paused_at = now
+
+    def _has_missed_an_eviction(self) -> bool:
+        """Whether a pause has kept back an eviction that is due. One more would leave no time for an election."""
+        membership = self._membership
+        silences = (membership.now - since for w, since in membership.silences().items() if w in membership.live)
+        return not membership.is_large_run and max(silences, default=0) > SILENCE * self._deadline
 
     def is_starved(self, report: Report) -> bool:
         """Whether to step down. If the workers were paused too, or etcd is away, a successor would do no better."""
         now = self._membership.now
         if now - self._starved_at > _JUST_NOW * self._deadline or report.coordinator_silence < self._pause_seconds:
             return False
-        return now - self._confirmed_at < _ETCD_AWAY * self._deadline
+        return self._is_replaceable and now - self._etcd_seen_at < _ETCD_AWAY * self._deadline
