@@ -176,6 +176,25 @@ def test_evictions_that_were_withheld_while_etcd_was_away_are_reported_when_it_i
 
 
 @_jittered
+def test_a_withheld_eviction_is_not_reported_once_its_worker_is_in_touch_again(seed: int) -> None:
+    """Seed 526. The worker is not readmitted at once."""
+    script = _training(seed, (1, 1))
+    script.declare("partition", "etcd_away")
+    script.cut(["etcd"], ["h0", "h1"])
+    heal, heal_store = script.cut(["h0"], ["h1"]), script.cut(["h0"], ["store"])
+    membership = script.leader.machine.membership
+    script.until(lambda: membership.evictions.withheld)
+    membership._may_return = lambda *_: False
+    heal()
+    script.wait(0.4 * DEADLINE)
+    heal_store()
+    script.wait(0.4 * DEADLINE)
+    del membership._may_return
+    script.until(lambda: "h1-0-0" in membership.live)
+    assert not script.evicted()
+
+
+@_jittered
 def test_workers_that_die_with_the_coordinator_are_reported_although_no_worker_knows_of_them(seed: int) -> None:
     script = _training(seed, (2,), stages=2)
     script.declare("kill_worker", "kill_coordinator")

@@ -572,7 +572,7 @@ class CommitProtocol:
         membership, known = self.membership, len(self.membership.evictions.announced)
         membership.give_up(self.rendezvous.replaced(), Eviction(Reason.RESTARTED))
         membership.give_up(self.rendezvous.overdue(), Eviction(Reason.NEVER_REPORTED))
-        membership.evictions.release()
+        membership.evictions.release(membership.is_returning)
         if len(membership.evictions.announced) > known and isinstance(self.round.command, m.Work):
             self.balancer.follow_eviction()
 

@@ -114,11 +114,10 @@ class EvictionLog:
         self.missing[worker] = eviction.reason.value.format(eviction.detail)
         self._emit(worker, self.missing[worker])
 
-    def release(self) -> None:
+    def release(self, is_returning: Callable[[str], bool]) -> None:
         """Announces the withheld evictions that may now be reported."""
-        withheld, self.withheld = self.withheld, {}
-        for worker, eviction in withheld.items():
-            self.announce(worker, eviction)
+        for worker in [worker for worker in self.withheld if not is_returning(worker)]:
+            self.announce(worker, self.withheld.pop(worker))
 
     def laid_out(self, workers: Sequence[str], previous: Sequence[str]) -> None:
         """A new layout is in force. Each new worker in it replaces one missing worker of the same machine."""

@@ -303,6 +303,12 @@ class Membership:
     def evicted_for(self, worker: str, *reasons: Reason) -> bool:
         return bool((record := self._records.get(worker)) and record.eviction and record.eviction.reason in reasons)
 
+    def is_returning(self, worker: str) -> bool:
+        """Whether a worker that was evicted as silent is in touch again, though not yet readmitted."""
+        if not self.evicted_for(worker, Reason.SILENT) or (record := self._records[worker]).report.hung_call:
+            return False
+        return max(self.now - record.heard_at, record.report.coordinator_silence) < _RECENT * self._deadline
+
     def expected_back(self) -> set[str]:
         """The workers that are awaited, or were evicted so recently that they or their successors may soon report."""
         since, evicted = self.now - _ABSENCE * self._deadline, self.liveness.workers(Liveness.EVICTED)
