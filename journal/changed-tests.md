@@ -956,6 +956,10 @@ Three wait up to `PATIENCE` for a run that hangs for ever without the fix, where
 `test_nobody_steps_down_when_all_requests_hang` meant to cut the store while no checkpoint was being committed. But its gate could lie behind the run if a checkpoint took five steps.
 `test_a_restore_bypasses_a_coordinator_whose_requests_hang` could then wait for a checkpoint that its own gate kept from starting. Both now use `between_checkpoints`, with the same faults and assertions.
 
+A second audit found both as strict as before: only the way to the precondition changed. The case that the first avoids, a store that vanishes during a commit, is a real fault, which it avoided before too.
+That is [an open bug](bugs/needless-failover-during-a-commit.md) with its own expected failure. The advice with `--timeline` in `test_going_back.py` and `test_checkers.py`, and the new spelling in `test_newcomers.py`, weaken nothing.
+`test_a_home_that_hangs_delays_a_host_only_once` now takes its set-up from a fixture, with the same assertions.
+
 ## An independent check of the loops, the stops and the newcomers
 
 Nine parts of these fixes were taken out in turn, and each time a test failed.

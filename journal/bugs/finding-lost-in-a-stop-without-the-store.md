@@ -10,14 +10,18 @@ Fixed unless every note is lost too. The status is that of the rest.
 
 **Fix.** Each host that knows of a finding first notes it on its own disk, and a `join` also in etcd, signed (`checkpoint/records/unmarked.py`). The notes go once the store has the mark.
 A starting host marks what it finds in either place, and is then refused like any plain resume. If other hosts have resumed already, the mark stops them. `export` refuses on a host that has a note, unless the run has retracted its steps since.
-A home that hangs at first kept a host from starting for ever. It now costs 10 s, and the host goes on without notes.
+A home that hangs at first kept a host from starting for ever. It now costs 10 s, and the host warns and goes on.
+An independent audit showed that such a home then counted as empty, and that no finding was noted for 30 s after a hang. Now a thread waits for the home and marks what it finds, which stops the run at its next checkpoint.
+Notes of findings wait for the home too, and `export` refuses if it is silent.
 
-**What remains.** A note that survives is not found if the directory has moved (on a host) or the token has changed (in etcd). A fix is left to try: look up notes by the run's id alone, and tell a move from a copy.
+**What remains.** A home that fails, or stays silent until the run ends, is as good as lost. A note that survives is not found if the directory has moved (on a host) or the token has changed (in etcd). A fix is left to try: look up notes by the run's id alone, and tell a move from a copy.
 The rest cannot be fixed: no host that knew comes back with its disk, and etcd was away, emptied or `run`'s own. Then nothing that was written survives, and the next start sees the same as after a sound run
 that lost its power during the outage. To be safe, every such resume would have to go back 100 steps, to before checkpoints that were reported as saved.
 
 **Test.** `tests/agent/test_findings.py::test_a_finding_outlives_a_stop_while_the_store_is_away`, `tests/agent/test_findings.py::test_it_reaches_another_host_through_etcd_even_one_that_can_keep_no_notes`,
-`tests/agent/test_findings.py::test_a_note_that_was_left_over_does_not_condemn_the_mended_run`, `tests/agent/test_findings.py::test_a_home_that_hangs_delays_a_host_only_once`.
+`tests/agent/test_findings.py::test_a_note_that_was_left_over_does_not_condemn_the_mended_run`, `tests/agent/test_findings.py::test_a_home_that_hangs_delays_a_host_only_once`,
+`tests/agent/test_findings.py::test_a_finding_in_a_slow_home_stops_the_run_when_it_has_been_read`, `tests/agent/test_findings.py::test_a_finding_is_noted_although_the_home_has_just_hung`,
+`tests/agent/test_findings.py::test_an_export_does_not_take_a_silent_home_for_one_without_notes`.
 `tests/agent/test_findings.py::test_a_finding_outlives_the_loss_of_the_host_s_disk_too` and `tests/agent/test_findings.py::test_a_finding_outlives_a_move_of_the_directory` are expected to fail.
 
 **Cost.** Hosts write small files in `$XDG_STATE_HOME/unbroken`, or `~/.local/state/unbroken`, if they can.

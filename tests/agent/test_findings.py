@@ -32,6 +32,7 @@ from unbroken.checkpoint import catalog
 from unbroken.checkpoint.notes import HostNotes
 from unbroken.checkpoint.records import in_doubt, unmarked
 from unbroken.checkpoint.store import open_store
+from unbroken.checkpoint.store.timeouts import ReadThreads
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.messages import Finding
 from unbroken.comm.sample_files import new_file
@@ -270,15 +271,66 @@ def test_a_host_does_without_notes(variable: str, place: str, monkeypatch: pytes
     notes.delete("name")
 
 
-def test_a_home_that_hangs_delays_a_host_only_once(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("unbroken.checkpoint.notes._root", lambda: threading.Event().wait(PATIENCE))
+@pytest.fixture
+def home_answers(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[threading.Event]:
+    """Requests for this host's notes hang until the event is set."""
+    answers = threading.Event()
+    monkeypatch.setattr("unbroken.checkpoint.notes._root", lambda: answers.wait() and str(tmp_path))
     monkeypatch.setattr("unbroken.checkpoint.notes._REQUEST_SECONDS", 0.01)
     monkeypatch.setattr("unbroken.checkpoint.notes._PAUSE_SECONDS", PATIENCE)
     monkeypatch.setattr(HostNotes, "_hung_until", 0.0)
+    monkeypatch.setattr(HostNotes, "_threads", ReadThreads(), raising=False)
+    yield answers
+    answers.set()
+
+
+@pytest.mark.usefixtures("home_answers")
+def test_a_home_that_hangs_delays_a_host_only_once(monkeypatch: pytest.MonkeyPatch) -> None:
     assert HostNotes("topic").read() == {}
     monkeypatch.setattr("unbroken.checkpoint.notes._root", root := Mock())
     HostNotes("other").write("name", b"data")
     root.assert_not_called()
+
+
+def test_a_finding_is_noted_although_the_home_has_just_hung(home_answers: threading.Event, tmp_path: Path) -> None:
+    assert HostNotes("topic").read() == {}
+    delete = unmarked.note(places_for_findings(None, Credentials("run", "token"), "/run", is_patient=True), OWED)
+    home_answers.set()
+    eventually(lambda: list(tmp_path.glob("findings/*/[!.]*")), "the note")
+    delete()
+
+
+@pytest.mark.usefixtures("home_answers")
+def test_an_export_does_not_take_a_silent_home_for_one_without_notes() -> None:
+    with pytest.raises(Refused, match="home does not answer"):
+        unmarked.refuse_if_noted(HostNotes("topic"), Files())
+
+
+SLOW_HOME = """
+import os, sys, time
+
+def hang(event, arguments):
+    while event == "open" and str(arguments[0]).endswith({note!r}) and not os.path.exists({release!r}):
+        time.sleep(0.1)
+
+sys.addaudithook(hang)
+"""
+
+
+def test_a_finding_in_a_slow_home_stops_the_run_when_it_has_been_read(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with train(tmp_path, "--stop-timeout", 2) as run:
+        lose_finding(tmp_path, run, signal.SIGTERM)
+    (hook := tmp_path / "hook").mkdir()
+    source = SLOW_HOME.format(note=notes_on_disk()[0].name, release=str(hook / "release"))
+    (hook / "sitecustomize.py").write_text(source)
+    monkeypatch.setenv("PYTHONPATH", str(hook), prepend=os.pathsep)
+    with train(tmp_path) as again:
+        again.wait_for("step")
+        (hook / "release").touch()
+        assert "Then resume with --from-save" in again.wait(1).errors
+        assert any("home does not answer" in warning["message"] for warning in again.all("warning"))
 
 
 @pytest.mark.parametrize("marked", [True, False])

@@ -222,3 +222,19 @@ def test_a_host_trains_with_an_interface_in_bind_and_exits_2_with_a_malformed_ad
         host, odd = trial.join(etcd.endpoints, 1, "--bind", "lo"), trial.join(etcd.endpoints, 0, "--advertise", "a ")
         assert odd.wait(2).errors.count("\n") == 1 and "--advertise 'a '" in odd.errors
         trial.finish(host)
+
+
+def test_two_paused_hosts_with_different_keys_come_together(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """They are of one size, and neither has any state, so neither has a better right to lead."""
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, Trial(tmp_path, "--stages", 2) as trial:
+        host = trial.join(etcd.endpoints, 1)
+        host.wait_for("paused", lambda event: event["have"] == 1)
+        host.signal_all(signal.SIGSTOP)
+        etcd.restart_empty()
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "another home"))
+        newcomer = trial.join(etcd.endpoints, 1)
+        newcomer.wait_for("paused", lambda event: event["have"] == 1)
+        host.signal_all(signal.SIGCONT)
+        settled(newcomer, 2)
+        assert len(host.all("started") + newcomer.all("started")) == 3
+        trial.finish(host)

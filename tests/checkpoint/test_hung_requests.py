@@ -118,6 +118,24 @@ def test_a_mount_that_is_replaced_is_used_however_many_requests_hang_in_the_old_
     assert timed.time(lambda: timed.store.get("a")) < 1
 
 
+def test_a_file_that_hangs_for_good_takes_few_threads_although_others_are_answered() -> None:
+    timed, hung = Timed(0.1), []
+
+    def hang() -> None:
+        hung.append(timed.world.now)
+        timed.world.sleep(math.inf)
+
+    def retry_for_an_hour() -> None:
+        while timed.world.now < 3600:
+            with pytest.raises(StoreError):
+                timed.store.ask("read", "bad", hang)
+            timed.store.get("good")
+
+    timed.time(retry_for_an_hour)
+    assert len(hung) < 2.5 * MAX_READS
+    assert timed.time(lambda: timed.store.get("good")) < 1
+
+
 HOOK = """
 import os, sys, time
 

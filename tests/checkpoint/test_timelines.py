@@ -286,3 +286,29 @@ def test_a_write_that_arrives_late_does_not_hide_a_reinstated_checkpoint_from_a_
     for late in reversed(requests):
         late()
         assert newest(files) == (30, 0) and in_doubt.marked(files)
+
+
+def test_a_write_that_hangs_across_two_goings_back_costs_no_checkpoint_that_was_set_aside() -> None:
+    save(files := Files(), 0, 10, 20)
+    assert catalog.go_back(files, start(1, 10))
+    catalog.settle(files)
+    late = {path: files.data[path] for path in files.list("set-aside")}
+    save(files, 1, 20)
+    catalog.clean(files)
+    assert catalog.go_back(files, start(2, 10))
+    catalog.settle(files)
+    files.data |= late
+    catalog.clean(files)
+    catalog.reinstate(files)
+    assert newest(files) == (20, 1)
+
+
+def test_a_checkpoint_that_an_earlier_version_set_aside_is_reinstated() -> None:
+    save(files := Files(), 0, 10)
+    assert catalog.go_back(files, start(1, 10))
+    save(files, 1, 20)
+    assert catalog.go_back(files, start(2, 10))
+    catalog.settle(files)
+    files.data["set-aside/step-000000020.json"] = files.data.pop("set-aside/step-000000020.1.json")
+    catalog.reinstate(files)
+    assert newest(files) == (20, 1)

@@ -30,7 +30,7 @@ from unbroken.agent.supervisor import StopSignals, Supervisor
 from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.manifest import describe_beyond_the_end
-from unbroken.checkpoint.notes import Notes
+from unbroken.checkpoint.notes import HostNotes, Notes
 from unbroken.checkpoint.records import in_doubt, unmarked
 from unbroken.checkpoint.records.fingerprints import read_hashing
 from unbroken.checkpoint.records.footprints import agree_on_footprint, like_footprint, read_footprints
@@ -192,7 +192,10 @@ def run_agent(
         finish.resumes = resumes
         if not local:
             finish.watch(lambda: client.silence, timeline)
-        places = checks.places_for_findings(lasting_etcd, credentials, settings.directory)
+        places = checks.places_for_findings(lasting_etcd, credentials, settings.directory, is_patient=True)
+        if HostNotes.have_hung():
+            feed.warn(f"{unmarked.SILENT_HOME} If one turns up later, it stops the run.")
+            unmarked.deliver_in_the_background(places[0], store)
         marker = _marker(store, places, candidacy, feed.warn)
         stop_election = StopElection(store, client, settings, flags)
         REAL_SYSTEM.start("stop-election", stop_election.run, is_vital=True)

@@ -264,9 +264,11 @@ def deliver_findings(store: Store, etcd: Etcd | None, token: str, directory: str
             unmarked.deliver(notes, for_host(open_registered(directory, run)))
 
 
-def places_for_findings(etcd: Etcd | None, credentials: Credentials, directory: str) -> list[Notes]:
+def places_for_findings(
+    etcd: Etcd | None, credentials: Credentials, directory: str, is_patient: bool = False
+) -> list[Notes]:
     """`etcd` is None if it ends with this host."""
-    run, own = credentials.run, unmarked.on_this_host(credentials.run, directory)
+    run, own = credentials.run, unmarked.on_this_host(credentials.run, directory, is_patient)
     return [own, ClusterNotes(etcd, run, Keys(credentials.token, run))] if etcd else [own]
 
 

@@ -30,7 +30,7 @@ from unbroken.checkpoint.records.logs import last_reported_save
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.store.base import PIECE_BYTES
 from unbroken.checkpoint.timelines import Timelines, is_abandoned, is_retracted
-from unbroken.comm.messages import SequenceNumber, Shard
+from unbroken.comm.messages import SequenceNumber, Shard, timeline_of
 from unbroken.comm.settings import DOUBT_STEPS, KEPT
 from unbroken.errors import Damaged, Refused, WentBack
 from unbroken.events import Started
@@ -252,7 +252,7 @@ def go_back(store: Store, start: Started) -> bool:
         steps, aside = saved_steps(store), [manifest.step for manifest in set_aside(store)]
         check_checkpoint_exists(steps + aside, step)
         if step in steps:  # The copy brings the checkpoint back if a coordinator is pruning it just now.
-            store.put(_set_aside_path(step), _read_checkpoint(store, step, known).encode())
+            _put_aside(store, _read_checkpoint(store, step, known))
         return timelines.begin(store, start)
     except WentBack:
         return False
@@ -313,7 +313,7 @@ def _move_aside(store: Store, known: Timelines, step: int) -> bool:
     if (manifest and not is_abandoned(known, manifest.timeline, step)) or _receipt(store, step) is not None:
         return False
     if manifest:
-        store.put(_set_aside_path(step), manifest.encode())
+        _put_aside(store, manifest)
     store.delete(manifest_path(step))
     return True
 
@@ -340,16 +340,25 @@ def _read_if_possible(store: Store, path: str) -> bytes | None:
 def _set_aside(store: Store, files: Collection[str], newest: int) -> list[Manifest]:
     found = []
     for step in sorted({step for step in map(_step_of, files) if step > newest}):
+        attempts = filter(None, (attempt_of(path) for path in files if path.startswith(folder(step))))
+        # Earlier versions used timeline 0's path for all.
+        writers = sorted({0, *(timeline_of(seq.generation) for _, seq in attempts)}, reverse=True)
         with suppress(Damaged):
-            if data := store.get(_set_aside_path(step), LARGEST_MANIFEST):
+            copies = (store.get(_set_aside_path(step, timeline), LARGEST_MANIFEST) for timeline in writers)
+            if data := next(filter(None, copies), None):
                 found.append(decode_manifest(data, step))
     known = timelines.read(store) if found else []
     whole = [manifest for manifest in found if {shard.path for shard in manifest.shards}.issubset(files)]
     return [manifest for manifest in whole if not is_retracted(known, manifest.timeline, manifest.step)]
 
 
-def _set_aside_path(step: int) -> str:
-    return f"set-aside/step-{step:09}.json"
+def _put_aside(store: Store, manifest: Manifest) -> None:
+    store.put(_set_aside_path(manifest.step, manifest.timeline), manifest.encode())
+
+
+def _set_aside_path(step: int, timeline: int) -> str:
+    """Each writer's timeline has its own, or a write that arrives late could replace a later checkpoint's copy."""
+    return f"set-aside/step-{step:09}" + (f".{timeline}.json" if timeline else ".json")
 
 
 def check_checkpoint_exists(steps: list[int], step: int) -> None:

@@ -1,17 +1,17 @@
 """Notes about a run that are kept outside its store, for times when the store is away or is not what it seems.
 
 Notes are a second line of defence. A host that cannot keep them, as with a read-only home or one on a
-mount that hangs, trains without.
+mount that hangs, trains without. Only threads that hold nothing up wait for such a home.
 """
 
 import os
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from typing import NoReturn, Protocol, TypeVar
+from typing import Protocol, TypeVar
 
 from unbroken.checkpoint.store import StoreError, open_store
-from unbroken.checkpoint.store.timeouts import RepeatingStore
+from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore
 from unbroken.errors import UnbrokenError
 
 T = TypeVar("T")
@@ -35,9 +35,16 @@ class HostNotes:
 
     _hung_until = 0.0
     """After a request has hung, none is made before this time, or each would delay the host's start anew."""
+    _threads = ReadThreads()
 
-    def __init__(self, topic: str) -> None:
-        self._topic = topic
+    def __init__(self, topic: str, is_patient: bool = False) -> None:
+        """Patient notes wait for a home that hangs, for as long as that takes."""
+        self._topic, self._is_patient = topic, is_patient
+
+    @staticmethod
+    def have_hung() -> bool:
+        """Whether this process may have missed a note, since it gave up on its home."""
+        return HostNotes._hung_until > 0
 
     def get(self, name: str) -> bytes:
         """Empty if there is no such note."""
@@ -55,15 +62,16 @@ class HostNotes:
         self._ask(lambda: open_store(_root()).delete(f"{self._topic}/{name}"))
 
     def _ask(self, request: Callable[[], T]) -> T | None:
-        if time.monotonic() >= HostNotes._hung_until:
+        if self._is_patient or time.monotonic() >= HostNotes._hung_until:
             with suppress(UnbrokenError):
-                return RepeatingStore(open_store("/"), _REQUEST_SECONDS, _give_up).ask("keep", "notes", request)[0]
+                home = RepeatingStore(open_store("/"), _REQUEST_SECONDS, self._on_overdue, HostNotes._threads)
+                return home.ask("keep", self._topic, request)[0]
         return None
 
-
-def _give_up(error: StoreError, _: float) -> NoReturn:
-    HostNotes._hung_until = time.monotonic() + _PAUSE_SECONDS
-    raise error
+    def _on_overdue(self, error: StoreError, _: float) -> None:
+        if not self._is_patient:
+            HostNotes._hung_until = time.monotonic() + _PAUSE_SECONDS
+            raise error
 
 
 def _root() -> str:

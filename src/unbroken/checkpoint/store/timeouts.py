@@ -45,15 +45,19 @@ class ReadThreads:
         self.system = system
         self.slowness: dict[tuple[str, bool], float] = {}
         """The factor by which time limits are raised, for each kind of request and for whether it is large."""
-        self._unanswered, self._started_at = 0, 0.0
+        self._unanswered: dict[str, tuple[int, float]] = {}
+        """For each subject, and under "" for all: the requests since the last answer, and when the latest began."""
 
-    def start(self, request: Callable[[], T]) -> Future[T] | None:
-        """Starts `request`. Returns None and starts nothing if too many have hung since the last one returned."""
-        now, hung = self.system.monotonic(), self._unanswered / MAX_READS
-        if hung >= 1 and now - self._started_at < _SPARSE_SECONDS * hung**2:
+    def start(self, request: Callable[[], T], subject: str = "") -> Future[T] | None:
+        """Starts `request`. Returns None and starts nothing if too many have hung since the last one returned.
+
+        Those of one `subject` also count by themselves, since one file can hang for good while others are answered.
+        """
+        now, counts = self.system.monotonic(), {key: self._unanswered.get(key, (0, 0.0)) for key in ("", subject)}
+        if any(n >= MAX_READS and now - last < _SPARSE_SECONDS * (n / MAX_READS) ** 2 for n, last in counts.values()):
             return None
-        self._unanswered, self._started_at, answer = self._unanswered + 1, now, Future[T]()
-        unstarted = [request]
+        self._unanswered.update({key: (n + 1, now) for key, (n, _) in counts.items()})
+        answer, unstarted = Future[T](), [request]
 
         def run() -> None:
             try:
@@ -61,7 +65,8 @@ class ReadThreads:
             except Exception as error:
                 answer.set_exception(error)
             finally:
-                self._unanswered = 0
+                for key in counts:
+                    self._unanswered.pop(key, None)
 
         try:
             self.system.start("request", run)
@@ -183,7 +188,7 @@ class RepeatingStore:
                 done.set()
 
         while True:
-            if waited >= due and (copy := threads.start(request)):
+            if waited >= due and (copy := threads.start(request, f"{verb} {path}")):
                 sent[copy], due = waited, max(limit, 2 * waited)
                 copy.add_done_callback(take)
             if done.wait(self._poll_seconds):
