@@ -289,6 +289,95 @@ def test_neither_side_of_a_first_tie_gets_a_stage_to_itself(
     script.until(lambda: script.leader.machine.ended, within=60 * DEADLINE)
 
 
+@jitters
+@pytest.mark.parametrize("hosts", [(0, 2, 1, 1), (0, 1, 1, 2)])
+def test_two_hosts_outvote_one_with_as_many_workers_in_any_order(
+    seed: int, hosts: tuple[int, ...], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = training(seed, hosts)
+    script.declare("miscompute")
+    make_the_same_mistake(bad := f"h{hosts.index(2)}", monkeypatch)
+    script.until(script.evicted)
+    assert set(map(m.host_of, script.evicted())) == {bad}
+
+
+@jitters
+@pytest.mark.parametrize(("hosts", "stages"), [((0, 1, 1), 1), ((0, 1, 1, 1), 2)])
+@pytest.mark.parametrize("dies", ["at once", "in the repeated update"])
+def test_the_run_pauses_rather_than_let_the_last_side_of_a_tie_decide_it(
+    seed: int, hosts: tuple[int, ...], stages: int, dies: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = training(seed, hosts, stages)
+    script.declare("miscompute", "kill_host")
+    bad, sound = max(script.dp_groups(), key=len)
+    make_the_same_mistake(bad.host, monkeypatch)
+    script.until(script.evicted)
+    tied = script.events(events.Stepped)[-1].step + 1
+    if dies != "at once":
+        script.until_command(m.Assign)
+        script.until_effect(lambda _: (done := script.commands(m.Work)[-1].decision) and done.result.step == tied)
+    next(host for host in script.run.hosts if host.name == sound.host).kill()
+    script.wait(6 * DEADLINE)
+    assert script.leader.machine.commit.paused and script.events(events.Stepped)[-1].step < tied
+    script.run.add_host(1)
+    script.until_event(events.Stepped, step=tied)
+    monkeypatch.undo()
+    script.finish()
+
+
+@jitters
+def test_a_host_does_not_confirm_its_own_side_of_a_tie(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    script = training(seed, (0, 2, 2))
+    script.declare("miscompute", "kill_host")
+    make_the_same_mistake("h1", monkeypatch)
+    script.until(script.evicted)
+    script.run.hosts[2].kill()
+    check = script.run.checks._event
+    script.run.checks._event = lambda leader, event: isinstance(event, events.Failed) or check(leader, event)
+    script.until(lambda: script.events(events.Failed))
+    assert "h1-0-0, h1-1-0, h2-0-0" in script.events(events.Failed)[0].message
+
+
+@jitters
+@pytest.mark.parametrize(("hosts", "stages"), [((0, 1, 1), 1), ((0, 1, 1, 1), 2), ((0, 2), 1), ((0, 3), 2)])
+@pytest.mark.parametrize("killed", ["nobody", "its replica", "it"])
+def test_one_wrong_update_in_a_pair_needs_no_further_host(
+    seed: int, hosts: tuple[int, ...], stages: int, killed: str
+) -> None:
+    script = training(seed, hosts, stages)
+    script.declare("miscompute", "kill_worker")
+    faulty, sound = max(script.dp_groups(), key=len)
+    faulty.trainer.miscomputes = True
+    script.until(script.evicted)
+    if killed != "nobody":
+        (faulty if killed == "it" else sound).kill()
+    script.finish()
+    assert killed != "nobody" or (len(script.events(events.Restored)) == 1 and not script.events(events.Paused))
+
+
+def lose_messages(host: str, side: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    deliver = Transport._deliver
+
+    def lose(transport: Transport, receiver: Worker, *message: Any) -> None:
+        if (transport.me if side == "sender" else receiver.name).startswith(host):
+            receiver.transport.lost = receiver.transport.lost or transport.me
+        deliver(transport, receiver, *message)
+
+    monkeypatch.setattr(Transport, "_deliver", lose)
+
+
+@jitters
+def test_a_host_that_can_neither_send_nor_save_its_state_is_left_out(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = Script(scenario((0, 1, 1, 1), _SHAPE, LayoutConfig(2, 2), cadence=Cadence(1000)), seed)
+    script.until_event(events.Stepped, step=3)
+    script.declare("lose_message", "kill_stage")
+    script.run.bad_host.spoil(bad := lone_host(script), "loses the store")
+    lose_messages(bad, "sender", monkeypatch)
+    script.finish()
+
+
 @pytest.mark.parametrize("bad", ["h1", "h2", "h3"])
 @pytest.mark.parametrize("stages", [1, 2])
 @pytest.mark.parametrize("side", ["sender", "receiver"])
@@ -296,17 +385,10 @@ def test_a_host_that_keeps_losing_messages_is_left_out_and_no_step_is_undone(
     bad: str, stages: int, side: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """Only the receiver notices, and it cannot tell which end is at fault."""
-    deliver = Transport._deliver
-
-    def lose(transport: Transport, receiver: Worker, *message: Any) -> None:
-        if (transport.me if side == "sender" else receiver.name).startswith(bad):
-            receiver.transport.lost = receiver.transport.lost or transport.me
-        deliver(transport, receiver, *message)
-
     script = Script(scenario((0, 1, 1, 1), _SHAPE, LayoutConfig(stages, stages), cadence=Cadence(1000)), 0)
     script.until_event(events.Stepped, step=3)
     script.declare("lose_message")
-    monkeypatch.setattr(Transport, "_deliver", lose)
+    lose_messages(bad, side, monkeypatch)
     script.finish()
     assert any(f"keep recurring on {bad}," in warning.message for warning in script.events(events.Warned))
     assert [event.step for event in script.events(events.Stepped)] == list(range(1, 31))

@@ -140,11 +140,8 @@ def test_a_host_that_garbles_tensors_between_stages_is_left_out(seed: int, monke
     expect(script.events(events.Finished), "the job was blamed")
 
 
-@pytest.mark.parametrize(("hosts", "stages"), [((0, 2, 1), 1), ((0, 1, 1, 1), 2)], ids=["outvoted", "left alone"])
-def test_a_wrong_update_that_one_replica_has_disputed_is_not_kept(
-    hosts: tuple[int, ...], stages: int, seed: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    script = Script(scenario(hosts, _SHAPE, LayoutConfig(stages, stages)), seed)
+def test_a_wrong_update_that_one_replica_has_disputed_is_not_kept(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    script = Script(scenario((0, 2, 1), _SHAPE, _ONE_STAGE), seed)
     script.until_event(events.Saved)
     script.declare("miscompute", "kill_host")
     make_the_same_mistake("h1", monkeypatch)

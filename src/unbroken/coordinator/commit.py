@@ -57,6 +57,7 @@ from unbroken.numerics.step_result import StepResult, combine_step_stats, evalua
 
 _CHANGED_ON_THE_WAY = "tensors between stages were not what their sender computed"
 _UNCONFIRMED = "it may be, since no replica is left to confirm its last update, and the store was away"
+_UNSETTLED = f"it may be, since {events.HASHES_DIFFER} for this update, and nobody has confirmed this side's"
 _IF_FAULTY = "If a resume without its host gets past this step, that host is faulty, and earlier steps may be wrong."
 _SMALL_GROUP = 3
 """Up to this size, a data-parallel group may well lose all workers but one along with the coordinator."""
@@ -279,6 +280,8 @@ class CommitProtocol:
         agreement = agree(self.config.profile.layer_states(), self.round.state_hashes())
         if agreement.dissenters or agreement.state is None:
             return self._discard_state(agreement.dissenters)
+        if sides := self._unsettled(agreement.state.step):
+            return self._discard_state(tuple(sides), _UNSETTLED, sides)
         groups = self.balancer.layout.dp_groups if self.balancer.layout else ()
         if workers := [worker for group in groups if 1 < len(group) <= _SMALL_GROUP for worker in group]:
             self.out.send(workers, m.Agreed(self.round.command.seq))  # See `Recovery.unconfirmed`.
@@ -303,6 +306,9 @@ class CommitProtocol:
             if event.evaluated:
                 self.out.emit(event.evaluated)
             self.out.emit(event)
+
+    def _unsettled(self, step: int) -> dict[str, m.DisputedResult]:
+        return self.recovery.unsettled(step, lambda: self._hashes_at(step))
 
     def _hashes_at(self, step: int) -> Results:
         held = {worker: own.digests for worker, own in self.round.state_hashes().items() if own.step == step}
@@ -410,6 +416,8 @@ class CommitProtocol:
         is_new = state and state.step > max(self.state.step, self.log.saved)
         if state and is_new and (unchecked := self.recovery.unchecked(self.round.state_hashes(), state.step)):
             return self._discard_state(unchecked)
+        if state and is_new and (sides := self._unsettled(state.step)):
+            return self._discard_state(tuple(sides), _UNSETTLED, sides)
         if state and state != self.state and (alone := self.recovery.unconfirmed(self.round.reports(), state.step)):
             if self.recovery.awaits_history():
                 return None
@@ -459,6 +467,13 @@ class CommitProtocol:
             self.quiesce()
         elif not self.checkpointing.checkpoint:
             self._save_without_layout(state)
+        elif (stuck := self.checkpointing.blocking()) and stuck <= holders and self._has_other_writers():
+            self.checkpointing.abandon()  # They can neither send nor save, so their state is as good as lost.
+            self.recovery.corrupt |= stuck
+            self.quiesce()
+
+    def _has_other_writers(self) -> bool:
+        return self.recovery.can_do_without_writers(self.checkpointing.unable)
 
     def _stop_beside_a_pass(self, state: m.StateHashes | None) -> None:
         """No layout can be made until the pass ends. So those that are leaving save the state, and not hand it over."""
@@ -612,9 +627,14 @@ class CommitProtocol:
         self._note_corruption(what, self.round.command.seq.generation, culprits or {})
         self.quiesce()
 
-    def _discard_state(self, dissenters: tuple[str, ...], why: str = events.HASHES_DIFFER) -> None:
+    def _discard_state(
+        self,
+        dissenters: tuple[str, ...],
+        why: str = events.HASHES_DIFFER,
+        sides: Mapping[str, m.DisputedResult] | None = None,
+    ) -> None:
         """Tells the workers whose hashes are wrong to drop their state."""
-        reported, claims = self.round.state_hashes(), dict[str, m.DisputedResult]()
+        reported, claims = self.round.state_hashes(), dict(sides or {})
         self.recovery.discard_state(dissenters, reported, self.state)
         self.recovery.condemn(dict.fromkeys(sorted(self.recovery.corrupt), self.round.command.seq.generation))
         for step in sorted({reported[worker].step for worker in dissenters}):

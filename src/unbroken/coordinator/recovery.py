@@ -56,7 +56,8 @@ def _majority(votes: Mapping[str, T]) -> T | None:
     counts = Counter(votes.values())
     if len(counts) > 1:
         hosts = Counter(value for _, value in {(m.host_of(worker), value) for worker, value in votes.items()})
-        if hosts[counts.most_common(1)[0][0]] == 1 and max(hosts.values()) > 1:
+        most = max(counts.values())
+        if max(hosts.values()) > 1 and any(count == most and hosts[value] == 1 for value, count in counts.items()):
             counts = hosts
     common, count = counts.most_common(1)[0]
     return common if 2 * count > counts.total() else None
@@ -225,6 +226,28 @@ class Recovery:
                 return describe_corruption(sides, step)
         return None
 
+    def unsettled(self, step: int, results: Callable[[], Results]) -> dict[str, m.DisputedResult]:
+        """The sides of a tie that have made its update again unchecked, each with its result. The replicas agree.
+
+        A side may be alone if it has now got the other side's result, or another worker has got its own.
+        """
+        found: dict[str, m.DisputedResult] = {}
+        for name, faults in self.blame.claims(step, "update").items():
+            sides: dict[str, set[str]] = defaultdict(set)
+            for fault in faults:
+                sides[fault.claim.value if fault.claim else ""].add(m.slot_of(fault.worker))
+            if len(sides) < 2 or any(fault.status != m.OPEN for fault in faults):
+                continue
+            held = results()
+            backers = {s for w, own in held.items() if name in own for s in (m.slot_of(w), *sides.get(own[name], ()))}
+            for side in (side for side in sides.values() if not (backers & side and backers - side)):
+                checked = {layer for worker, own in held.items() if m.slot_of(worker) not in side for layer in own}
+                for worker, own in held.items():
+                    if alone := own.keys() - checked:
+                        layer = name if name in alone else max(alone)
+                        found[worker] = m.DisputedResult(step, "update", layer, own[layer])
+        return found
+
     def unchecked(self, reported: Mapping[str, m.StateHashes], step: int) -> tuple[str, ...]:
         """The doubted workers that have updated a layer state to `step`, and have lost the replica to check that."""
         current = {worker: hashes.digests for worker, hashes in reported.items() if hashes.step == step}
@@ -349,7 +372,7 @@ class Recovery:
         if not (alone := self.blame.unwitnessed(layout.dp_groups) or self._lone_disputants(layout, workers)):
             return layout, repair
         if not (rest := self._balancer.usable(set(workers) - set(alone))):
-            why = "has computed wrong results repeatedly, and no replica is left to check it"
+            why = "has had results in dispute repeatedly, and no replica is left to check it"
             self._out.warn("left out", f"Worker {alone[0]} {why}. Add hosts, or mend its host and restart that.")
             return None
         self.blame.lacks_witness(alone, state.step)
