@@ -467,8 +467,8 @@ class CommitProtocol:
             self.quiesce()
         elif not self.checkpointing.checkpoint:
             self._save_without_layout(state)
-        elif (stuck := self.checkpointing.blocking()) and stuck <= holders and self._has_other_writers():
-            self.checkpointing.abandon()  # They can neither send nor save, so their state is as good as lost.
+        elif (stuck := self.checkpointing.blocking()) and self._has_other_writers():
+            self.checkpointing.abandon()  # The state can be neither sent nor saved, so an older one is restored.
             self.recovery.corrupt |= stuck
             self.quiesce()
 
