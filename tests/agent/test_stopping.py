@@ -368,6 +368,39 @@ def test_a_stop_without_etcd_checkpoints_although_a_host_has_missed_an_election(
     assert_exact(tmp_path / "run", tmp_path, *hosts)
 
 
+LOSES_THE_STORE = """
+import errno, os, socket, sys
+
+def fail(event, arguments):
+    if event == "open" and arguments[0] == {root!r} and os.path.exists({switch!r}):
+        raise OSError(errno.EIO, "Input/output error")
+
+sys.addaudithook(fail)
+socket.gethostname = lambda: "without-store"
+"""
+
+
+def test_a_stop_checkpoints_although_etcd_is_gone_and_the_coordinator_lacks_the_store(tmp_path: Path) -> None:
+    root, switch = tmp_path / "run", tmp_path / "lost"
+    (tmp_path / "sitecustomize.py").write_text(LOSES_THE_STORE.format(root=str(root), switch=str(switch)))
+    env = UNHURRIED | {"UNBROKEN_TOKEN": "the secret of a test", "PYTHONPATH": str(tmp_path)}
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as stack:
+        flags = ("--etcd", etcd.endpoints, "--save-every", "1h", "--stages", 1, "--deadline", 5)
+        first = stack.enter_context(Command("join", JOB, "--dir", root, "--json", *flags, env=env))
+        laid_out(first, 1)
+        second = stack.enter_context(start(root, *flags, command="join"))
+        laid_out(second, 2)
+        etcd.kill(0)
+        switch.touch()
+        for host in (first, second):
+            host.process.terminate()
+        for host in (first, second):
+            host.wait(TERMINATED)
+    assert saved_steps(open_store(str(root))) == [last(second, "step")] == [last(second, "saved")]
+    assert last(first, "step") <= last(second, "saved")
+    assert_exact(root, tmp_path, first, second)
+
+
 def sleep_in(folder: Path, phase: str, seconds: float, again: bool) -> None:
     trap = {"only": None, "spare": [], "name": "fired", "again": again, "action": "sleep", "argument": seconds}
     (folder / "unarmed").write_text(json.dumps(trap))

@@ -163,11 +163,11 @@ class CommitProtocol:
         """Tells the members to apply `decision`, and then to compute the next step."""
         step, seq = decision.result.step if decision else self.state.step, self.round.next_seq()
         held_out, steps, unsaved = self.config.profile.held_out, self.config.profile.steps, step > self.log.saved
-        last = step >= steps or self._stopping()
+        last = step >= steps or self.stopping()
         # An evaluation is part of the next step's round. The final one has its own round, before the last checkpoint.
         unevaluated = self.owes_evaluation or (unsaved and not self._evaluated_at_end)
         final_evaluation = held_out is not None and step >= steps and unevaluated
-        if final_evaluation and self._stopping() and self._stop_is_overdue():
+        if final_evaluation and self.stopping() and self._stop_is_overdue():
             final_evaluation, self.owes_evaluation = False, True  # The checkpoint comes first, and a resume evaluates.
         cannot_write = self.checkpointing.cannot_write(self.balancer.layout)
         writers = self.round.members - cannot_write
@@ -270,7 +270,7 @@ class CommitProtocol:
         held_out = self.log.held_out or self.config.profile.hashing_is_agreed * held_out_hash(self._votes())
         decision = self.log.decide(m.Decision(command.seq, result, seconds, keep, evaluated, held_out))
         self.catch_up.decided(decision)
-        continues = step < self.config.profile.steps and not self._stopping()
+        continues = step < self.config.profile.steps and not self.stopping()
         if continues and not self.admission.hold_for_learners(self.state.step) and self._layout_should_change():
             return self.quiesce()  # A `Quiesce` carries the decision too.
         return self._work(decision)
@@ -350,7 +350,7 @@ class CommitProtocol:
         members, rival_is_ahead = self.round.members, self.log.saved > self.state.step + 1
         return rival_is_ahead or bool(self.membership.leaving & members) or self.admission.wants_quiesce(members)
 
-    def _stopping(self) -> bool:
+    def stopping(self) -> bool:
         """Whether no sound pipeline will be left. Hosts that are left out for their faults may never save the state."""
         live, leaving, usable = self.membership.live.keys(), self.membership.leaving, self.balancer.usable
         if self.closing or not leaving:
@@ -366,7 +366,7 @@ class CommitProtocol:
         computes = isinstance(command, m.Work) and (command.compute or command.evaluate)
         waits_for_passes = isinstance(command, m.Quiesce) and not command.for_a_stop and self.round.unanswered
         if (computes or waits_for_passes) and self._stop_is_overdue():
-            self.recovery.may_repair &= self._stopping()  # A repair would keep the leaving workers in their places.
+            self.recovery.may_repair &= self.stopping()  # A repair would keep the leaving workers in their places.
             self.quiesce()
 
     def _stop_is_asked(self) -> bool:
@@ -379,7 +379,7 @@ class CommitProtocol:
         return any(isinstance(answer, m.Inventory) and answer.in_pass for answer in answers)
 
     def _stop_is_overdue(self) -> bool:
-        patience = _STOP_PATIENCE if self._stopping() else _HAND_OVER_PATIENCE
+        patience = _STOP_PATIENCE if self.stopping() else _HAND_OVER_PATIENCE
         return self.membership.now - self._stop_asked_at > patience * self.config.stop_timeout
 
     # Quiesce: stop, and find the state to continue from.

@@ -16,7 +16,7 @@ from unbroken.comm import messages as m
 from unbroken.comm.timings import Stopwatch, timeout_scale
 from unbroken.coordinator.admission import Admission
 from unbroken.coordinator.balancer import Balancer
-from unbroken.coordinator.catch_up import CatchUpTracker
+from unbroken.coordinator.catch_up import CatchUpTracker, up_to_date
 from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.commit import CommitProtocol
 from unbroken.coordinator.config import CoordinatorConfig
@@ -126,6 +126,15 @@ class Coordinator:
         stuck = self.commit.paused and not self.round.unanswered
         done = stuck or (self.log.progress <= self.log.saved and (self._idle or self.commit.waits_for_a_pass))
         return self.commit.closing and bool(self.checkpointing.checkpoint or (self.round.members and not done))
+
+    def another_host_would_save(self) -> bool:
+        """Whether the run is stopping, and would be saved without this host and without etcd: see stop_election.py."""
+        state, live = self.commit.state, self.membership.live
+        others = {worker: report for worker, report in live.items() if report.peer.host != self.config.process.host}
+        writers = others.keys() - self.checkpointing.unable
+        held = {name for worker in writers for name in up_to_date(others[worker].state_hashes, state)}
+        would_stand = not self.membership.leaving.isdisjoint(writers)
+        return would_stand and held >= state.digests.keys() and state.step > self.log.saved and self.commit.stopping()
 
     def effects(self) -> list[Effect]:
         if not (self.ended or self.commit.finding) and (seq := self.checkpointing.clean_up_if_due()):
@@ -438,7 +447,7 @@ class Coordinator:
         self.commit.fail(error)
 
     def _resign_as_unfit(self) -> None:
-        if not self.commit.closing:
+        if not self.commit.closing or self.another_host_would_save():
             self.out.request(Resign(m.term_of(self.config.generation), unfit=True))
 
 

@@ -255,7 +255,9 @@ class _Server:
                     self._storage.find_rival(effect)
                 case CleanUp():
                     self._storage.clean_up(effect)
-                case Resign() if self._lease.replaceable or not effect.unfit:
+                case Resign() if (
+                    self._lease.replaceable or not effect.unfit or self._coordinator.another_host_would_save()
+                ):
                     self._resign(effect.term, effect.unfit, effect.refusal)
                     break
         self._dispatcher.flush(now, at_once=self._resigned or self._leave_at is not None)
