@@ -92,6 +92,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Gradients of float64 parameters near 1e-316 became 0](tiny-float64-gradients-become-0.md) | fixed |
 | [Layer-wise decay gave every layer the full rate](layer-wise-decay-flat.md) | fixed |
 | [NumPy and PyTorch drew the same random numbers in every call](numpy-and-torch-draw-the-same-numbers.md) | fixed |
+| [One side of a tie repeats its wrong update alone, and it is kept](last-side-of-a-tie-decides-it.md) | fixed |
 | [Optimizers that look across parameters were accepted, and then worked on each layer by itself](coupled-optimizers-accepted.md) | fixed |
 | [Sixteen refused resumes, or one damaged history file, turned off the check of recomputed steps](recorded-results-stop-binding.md) | fixed |
 | [Spot checks compared neither the loss's count nor any evaluation](spot-checks-ignore-count-and-evaluations.md) | fixed |

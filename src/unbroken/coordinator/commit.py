@@ -57,7 +57,7 @@ from unbroken.numerics.step_result import StepResult, combine_step_stats, evalua
 
 _CHANGED_ON_THE_WAY = "tensors between stages were not what their sender computed"
 _UNCONFIRMED = "it may be, since no replica is left to confirm its last update, and the store was away"
-_UNSETTLED = f"it may be, since {events.HASHES_DIFFER} for this update, and nobody has confirmed this side's"
+_UNSETTLED = f"{events.HASHES_DIFFER}, and no other worker confirms this side of the tie"
 _IF_FAULTY = "If a resume without its host gets past this step, that host is faulty, and earlier steps may be wrong."
 _SMALL_GROUP = 3
 """Up to this size, a data-parallel group may well lose all workers but one along with the coordinator."""

@@ -97,6 +97,11 @@ def disputed(step: int, of: m.ResultKind, results: Results) -> dict[str, m.Dispu
     }
 
 
+def _is_confirmed(side: Set[str], backers: Set[str]) -> bool:
+    """Both are slots: one side of a tie, and those that have got the latest result. A host cannot confirm itself."""
+    return bool(backers & side) and (not backers <= side or len({m.host_of(f"{slot}-") for slot in side}) > 1)
+
+
 def _renewed_in(inventory: m.Inventory) -> int:
     """The last generation in which the worker had no state, or one that a coordinator had accepted."""
     return max(inventory.stateless_in, inventory.as_of.generation)
@@ -240,7 +245,7 @@ class Recovery:
                 continue
             held = results()
             backers = {s for w, own in held.items() if name in own for s in (m.slot_of(w), *sides.get(own[name], ()))}
-            for side in (side for side in sides.values() if not (backers & side and backers - side)):
+            for side in (side for side in sides.values() if not _is_confirmed(side, backers)):
                 checked = {layer for worker, own in held.items() if m.slot_of(worker) not in side for layer in own}
                 for worker, own in held.items():
                     if alone := own.keys() - checked:
