@@ -164,6 +164,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A worker that hung while it loaded the job was never replaced](worker-hangs-as-it-starts.md) | fixed |
 | [An input's gradient that was sparse, or zeros without memory, crashed the preflight](sparse-or-zero-input-gradient.md) | fixed |
 | [An optimizer that copied a tied weight saw another initial value on a later stage](tied-weight-wrong-start.md) | fixed |
+| [Doubts about three of six hosts pause the run for ever](doubts-pause-the-run-for-ever.md) | fixed |
 | [If a spot check's `failed` event was lost, the mended run had to repeat the wrong results](steps-in-doubt-bind-the-mended-run.md) | fixed |
 | [If only a host's main process froze, the whole run waited for 20 s](frozen-agent-stalls-everyone.md) | fixed |
 | [One bad host fails the job if another has two transient errors in the same step](bad-host-and-two-transient-errors.md) | fixed |

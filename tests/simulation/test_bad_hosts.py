@@ -355,6 +355,25 @@ def test_one_wrong_update_in_a_pair_needs_no_further_host(
     assert killed != "nobody" or (len(script.events(events.Restored)) == 1 and not script.events(events.Paused))
 
 
+@pytest.mark.parametrize("bad", range(6))
+@pytest.mark.parametrize("mended", [0, 1])
+@pytest.mark.parametrize("lasts", [False, True])
+def test_doubts_about_half_the_hosts_do_not_pause_the_run(bad: int, mended: int, lasts: bool) -> None:
+    """Two hosts were wrong twice and a third once, which now ties. The other three can hold the pipeline."""
+    script = training(0, (0, *[1] * 6), stages=3)
+    script.declare("miscompute")
+    groups = script.dp_groups()
+    faulty = [worker for group in groups for worker in group][bad]
+    others = [worker for group in groups if faulty not in group for worker in group]
+    for generation, worker in enumerate([faulty, *2 * [others[mended], others[3]]]):
+        script.leader.machine.recovery.blame.note(m.Fault(worker.name, "wrong", 1, generation, status=m.CLOSED))
+    if lasts:
+        script.run.bad_host.spoil(faulty.host, "miscomputes")
+    else:
+        faulty.trainer.miscomputes = True
+    script.finish()
+
+
 def lose_messages(host: str, side: str, monkeypatch: pytest.MonkeyPatch) -> None:
     deliver = Transport._deliver
 

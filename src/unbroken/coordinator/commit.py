@@ -514,7 +514,8 @@ class CommitProtocol:
             return self._pause(held)
         if (state := held or self.recovery.restore.state()) is None:
             return None
-        if not (plan := self.recovery.lay_out(workers, {w: r for w, r in reports.items() if w not in avoided}, state)):
+        plan = self.recovery.lay_out(workers, {w: r for w, r in reports.items() if w not in avoided}, state)
+        if not (plan := plan or self.recovery.last_resort(reports, state)):
             return self._pause(held)
         layout, repair = plan
         transfers, results = self.catch_up.transfers(layout, state, reports, self.recovery.restore.readers)

@@ -10,6 +10,8 @@ from functools import cache, cached_property, partial
 from itertools import islice
 from typing import NamedTuple, TypeVar
 
+from msgspec.structs import replace
+
 from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.coordinator.balancer import Balancer
@@ -100,6 +102,11 @@ def disputed(step: int, of: m.ResultKind, results: Results) -> dict[str, m.Dispu
 def _is_confirmed(side: Set[str], backers: Set[str]) -> bool:
     """Both are slots: one side of a tie, and those that have got the latest result. A host cannot confirm itself."""
     return bool(backers & side) and (not backers <= side or len({m.host_of(f"{slot}-") for slot in side}) > 1)
+
+
+def _swapped(layout: Layout, one: str, other: str) -> Layout:
+    places = {one: other, other: one}
+    return replace(layout, dp_groups=tuple(tuple(places.get(w, w) for w in group) for group in layout.dp_groups))
 
 
 def _renewed_in(inventory: m.Inventory) -> int:
@@ -377,12 +384,45 @@ class Recovery:
         if not (alone := self.blame.unwitnessed(layout.dp_groups) or self._lone_disputants(layout, workers)):
             return layout, repair
         if not (rest := self._balancer.usable(set(workers) - set(alone))):
-            why = "has had results in dispute repeatedly, and no replica is left to check it"
-            self._out.warn("left out", f"Worker {alone[0]} {why}. Add hosts, or mend its host and restart that.")
             return None
         self.blame.lacks_witness(alone, state.step)
         self.may_repair = False
         return self.lay_out(rest, {w: report for w, report in reports.items() if w not in alone}, state)
+
+    def last_resort(self, reports: Mapping[str, m.Report], state: m.StateHashes) -> tuple[Layout, None] | None:
+        """If `lay_out` has found none. This takes back those that are left out, and lets workers change places."""
+        everyone, found = reports.keys() - self._membership.leaving, []
+        doubted = self.blame.doubted(everyone)
+        for workers in filter(None, map(self._balancer.usable, (everyone - doubted, everyone))):
+            layout = self._balancer.plan({w: up_to_date(reports[w].state_hashes, state) for w in workers})
+            found.append(self._with_witnesses(layout))
+        if found and not self._risk(best := min(found, key=self._risk))[0]:
+            return best, None
+        why = "has had results in dispute repeatedly, and no replica is left to check it"
+        for worker in sorted(doubted)[:1]:
+            self._out.warn("left out", f"Worker {worker} {why}. Add hosts, or mend its host and restart that.")
+        return None
+
+    def _with_witnesses(self, layout: Layout) -> Layout:
+        """Lets each worker that needs a witness change places with another, wherever that lowers the risk."""
+        for one in sorted(self.blame.doubted(layout.workers) | self.blame.in_dispute(layout.workers)):
+            if not any(self._risk(layout)):
+                break
+            swaps = (_swapped(layout, one, other) for other in layout.workers)
+            layout = min([layout, *filter(self._balancer.fits, swaps)], key=self._risk)
+        return layout
+
+    def _risk(self, layout: Layout) -> tuple[int, int]:
+        """How many doubted workers lack a witness, and how many stages would leave a tie to its own sides."""
+        sides, undecided = self.blame.in_dispute(layout.workers), 0
+        names = {fault.claim.name for fault in self.blame.faults if fault.claim and fault.status == m.OPEN}
+        doubted, unchecked = self.blame.doubted(layout.workers), set(self.blame.unwitnessed(layout.dp_groups))
+        for stage, group in enumerate(layout.dp_groups):
+            hosts = Counter(map(m.host_of, doubted.intersection(group)))
+            unchecked.update(worker for worker in group if 2 * hosts[m.host_of(worker)] > len(group))
+            if sides.issuperset(group):
+                undecided += not names.isdisjoint(self._profile.layer_states(layout.layers_of(stage)))
+        return len(unchecked), undecided
 
     def _lone_disputants(self, layout: Layout, workers: Sequence[str]) -> list[str]:
         """The sides of a first tie that would decide it alone, if the run can do without both sides."""
