@@ -849,6 +849,12 @@ still is; the three scripts passed with real processes. The simulated transport 
 
 `test_a_corrupted_message_is_dropped_or_well_typed` failed now and then, since a roster holds a set, which can be encoded in either order. It now compares each field's encoding, with sets sorted.
 
+A second reader checked these two changes, and the fixes that they came with. Both are **as strict.** The comparison still goes by each field's bits, and also by its type; only a set's order is free.
+The simulated transport names the first peer for an injected loss, as the real one names a sender, and no check was eased. The fixes had three faults, which now have tests: a hand-over through the store
+waited for ever for a host without the store, two hosts outvoted two workers of one only in some orders, and a side of a tie could still decide it alone.
+That reader moved the case "left alone" of `test_a_wrong_update_that_one_replica_has_disputed_is_not_kept`, an expected failure, to `test_the_run_pauses_rather_than_let_the_last_side_of_a_tie_decide_it`.
+It has the same fault and checks, and also requires a pause and, with a new host, the right end. Nobody else has checked that.
+
 ## Ties, notes and tokens
 
 | test | change and reason |
