@@ -278,8 +278,8 @@ def home_answers(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[th
     monkeypatch.setattr("unbroken.checkpoint.notes._root", lambda: answers.wait() and str(tmp_path))
     monkeypatch.setattr("unbroken.checkpoint.notes._REQUEST_SECONDS", 0.01)
     monkeypatch.setattr("unbroken.checkpoint.notes._PAUSE_SECONDS", PATIENCE)
-    monkeypatch.setattr(HostNotes, "_hung_until", 0.0)
-    monkeypatch.setattr(HostNotes, "_threads", ReadThreads(), raising=False)
+    monkeypatch.setattr(HostNotes, "hung_until", 0.0)
+    monkeypatch.setattr(HostNotes, "threads", ReadThreads())
     yield answers
     answers.set()
 

@@ -33,9 +33,9 @@ class Notes(Protocol):
 class HostNotes:
     """The notes on one `topic`, in a folder of this host's `$XDG_STATE_HOME/unbroken`."""
 
-    _hung_until = 0.0
+    hung_until = 0.0
     """After a request has hung, none is made before this time, or each would delay the host's start anew."""
-    _threads = ReadThreads()
+    threads = ReadThreads()
 
     def __init__(self, topic: str, is_patient: bool = False) -> None:
         """Patient notes wait for a home that hangs, for as long as that takes."""
@@ -44,7 +44,7 @@ class HostNotes:
     @staticmethod
     def have_hung() -> bool:
         """Whether this process may have missed a note, since it gave up on its home."""
-        return HostNotes._hung_until > 0
+        return HostNotes.hung_until > 0
 
     def get(self, name: str) -> bytes:
         """Empty if there is no such note."""
@@ -62,15 +62,15 @@ class HostNotes:
         self._ask(lambda: open_store(_root()).delete(f"{self._topic}/{name}"))
 
     def _ask(self, request: Callable[[], T]) -> T | None:
-        if self._is_patient or time.monotonic() >= HostNotes._hung_until:
+        if self._is_patient or time.monotonic() >= HostNotes.hung_until:
             with suppress(UnbrokenError):
-                home = RepeatingStore(open_store("/"), _REQUEST_SECONDS, self._on_overdue, HostNotes._threads)
+                home = RepeatingStore(open_store("/"), _REQUEST_SECONDS, self._on_overdue, HostNotes.threads)
                 return home.ask("keep", self._topic, request)[0]
         return None
 
     def _on_overdue(self, error: StoreError, _: float) -> None:
         if not self._is_patient:
-            HostNotes._hung_until = time.monotonic() + _PAUSE_SECONDS
+            HostNotes.hung_until = time.monotonic() + _PAUSE_SECONDS
             raise error
 
 
