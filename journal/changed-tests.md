@@ -988,3 +988,12 @@ By a reader who wrote none of them.
 | The replacement for the expected failure of the rates after a restart | Stricter, by reading: it requires the exact hash, and another test kills a real worker and coordinator. |
 | The case "scheduler" | As strict, by reading: the assertion is the same, for a schedule that still has no table. |
 | The trap "optimizer" of `late.py` | As strict, by reading. It acts at the same update, and its old form is now required to be refused. |
+
+## An independent check of the eased `unreported`
+
+| Test | Verdict |
+|---|---|
+| The `unreported` check | **Not as strict as at af57592, and it excused more than it said.** Its clock did not stop but began again, it excused a lack of the store however few workers were missing, and it excused any rival. Now an excused event is due 0.6 deadlines after the excuse ends, the store counts only if half of the workers are missing, and a rival is no excuse. |
+| What it still excuses, all without etcd | A worker that never reached a new coordinator; half of the workers missing without the store; and most missing, for half a deadline. Only one had an expected failure, which the old check would have passed. Each now has a strict one that runs the check without any excuse, and the README lists all three. af57592 reported such workers in time, so they are a cost of [the fix](bugs/cut-off-coordinator-evicts-the-healthy.md), and not a mistake of the old check. |
+| `test_evictions_that_were_withheld_while_etcd_was_away_are_reported_when_it_is_back` | As strict. It did not exist at af57592, and its assertions and limits are unchanged. Its first form required silence where the promise requires an event. That scenario is now the case "most, with etcd", which allows 1.7 deadlines and has an expected failure at one. |
+| New | Expected failures for a dead rival, which is never reported without etcd, and for [two false evictions](bugs/store-hides-a-rival.md). |

@@ -188,6 +188,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | **cannot be fixed** |
 | [After --from-save, a JSON reader that has only doubles rounds a layout's generation](generation-beyond-a-double.md) | **not a bug** |
 | [A coordinator that has just been cut off reports an eviction, and its successor repeats it](cut-off-coordinator-s-eviction-is-repeated.md) | **open** |
+| [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | **open** |
 | [A job that sends large tensors between stages can be refused with a `--memory` that it would keep to](plan-far-above-the-peak.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [An eviction for a cut between two workers, or for a hung call, is late if the coordinator changes meanwhile](late-complaint-in-a-failover.md) | **open** |

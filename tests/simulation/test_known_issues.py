@@ -94,6 +94,77 @@ def test_most_hosts_are_evicted_in_time_although_etcd_is_lost_with_them(seed: in
     expect(happens(script, script.evicted, within=DEADLINE), "nobody was evicted within the deadline")
 
 
+def expect_that_unreported_needs_no_excuse(script: Script) -> None:
+    script.run.checks.unreported._may_be_cut_off = lambda *_: False
+    try:
+        script.wait(3 * DEADLINE)
+    except Violation as violation:
+        assert violation.check == "unreported"
+        pytest.fail(str(violation))
+
+
+def test_a_dead_host_is_reported_although_most_hosts_and_etcd_are_lost_next(seed: int) -> None:
+    script = training(seed, (1, 1, 1, 1, 1))
+    script.declare("kill_host", "etcd_away")
+    script.run.hosts[4].kill(quietly=True)
+    script.wait(0.2 * DEADLINE)
+    cut_off_etcd(script)
+    for host in script.run.hosts[1:4]:
+        host.kill(quietly=True)
+    expect_that_unreported_needs_no_excuse(script)
+
+
+def test_half_of_the_hosts_are_reported_although_etcd_and_the_store_are_away(seed: int) -> None:
+    script = training(seed, (1, 1))
+    script.declare("kill_host", "etcd_away", "store_away")
+    script.cut(["etcd", "store"], ["h0"])
+    script.run.hosts[1].kill(quietly=True)
+    expect_that_unreported_needs_no_excuse(script)
+
+
+def test_a_dead_host_is_reported_although_etcd_goes_away_just_after_an_election(seed: int) -> None:
+    script = training(seed, (0, 1, 1, 1))
+    script.declare("kill_host", "kill_coordinator", "etcd_away")
+    script.run.hosts[3].kill(quietly=True)
+    script.leader.kill()
+    script.until_command(m.Assign)
+    cut_off_etcd(script)
+    expect_that_unreported_needs_no_excuse(script)
+
+
+def test_a_dead_host_is_reported_without_etcd_although_it_had_become_a_rival(seed: int) -> None:
+    script = training(seed, (1, 1))
+    script.declare("partition", "kill_host", "etcd_away")
+    script.cut(["h0"], ["h1", "etcd"])
+    script.elect(script.run.hosts[1])
+    script.wait(0.2 * DEADLINE)
+    script.run.hosts[1].kill(quietly=True)
+    expect(happens(script, lambda: "h1-0-0" in script.evicted(), within=DEADLINE), "it was not evicted in time")
+
+
+def test_a_cut_off_coordinator_reports_no_healthy_worker_although_its_rival_lacks_the_store(seed: int) -> None:
+    script = training(seed, (1, 1, 1))
+    script.declare("partition", "store_away")
+    script.cut(["h0"], ["h1", "h2", "etcd"])
+    script.cut(["store"], ["h1", "h2"])
+    script.wait(3 * DEADLINE)
+    expect(script.evicted() == {"h0-0-0"}, "it reported the rival's workers")
+
+
+def test_a_cut_off_coordinator_reports_no_healthy_worker_although_it_has_just_found_no_rival(seed: int) -> None:
+    script = training(seed, (1,) * 6)
+    script.declare("partition", "kill_host", "etcd_away")
+    script.cut(["h0"], ["etcd"])
+    script.wait(DEADLINE)
+    for host in script.run.hosts[3:]:
+        host.kill(quietly=True)
+    script.until(script.evicted)
+    script.wait(0.2 * DEADLINE)
+    script.cut(["h0"], ["h1", "h2"])
+    script.wait(3 * DEADLINE)
+    expect(script.evicted().isdisjoint({"h1-0-0", "h2-0-0"}), "it reported the rival's workers")
+
+
 def test_an_eviction_is_reported_once_although_the_coordinator_is_cut_off_just_before_it(seed: int) -> None:
     script = training(seed, (0, 1, 1, 1))
     script.declare("freeze_worker", "partition")

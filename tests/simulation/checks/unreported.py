@@ -13,6 +13,9 @@ if TYPE_CHECKING:
     from tests.simulation.coordinator import Leader
     from tests.simulation.run import Run
 
+_SETTLING = 0.6 * DEADLINE
+"""How soon a withheld eviction is due once the coordinator can tell that it is not cut off."""
+
 
 class UnreportedCheck:
     def __init__(self, run: "Run") -> None:
@@ -62,20 +65,27 @@ class UnreportedCheck:
         self._withheld_at = {name: self._withheld_at.get(name, now) for name in withheld}
         for name in self._owed.keys() & withheld.keys():
             if self._may_be_cut_off(leader, withheld[name].reason, now - self._withheld_at[name]):
-                self._owed[name] = self._owed[name][0], now
+                stopped, since = self._owed[name]
+                self._owed[name] = stopped, max(since, now + _SETTLING - DEADLINE)
         for name, (stopped, since) in self._owed.items():
             worker, late = self._run.workers[name], leader.awake - leader.eviction_check.lost_time - since > DEADLINE
             if late and not worker.running and worker.stopped_at == stopped:
                 raise Violation("unreported", f"{name} has long been stopped and left out, and nobody has evicted it")
 
     def _may_be_cut_off(self, leader: "Leader", reason: Reason, withheld_for: float) -> bool:
-        """Whether the coordinator cannot yet tell a worker's fault from its own: the known issue of etcd's absence."""
+        """Whether the coordinator cannot yet tell a worker's fault from its own: the known issue of etcd's absence.
+
+        Each case has an expected failure in test_known_issues.py.
+        """
         run, machine = self._run, leader.machine
         if run.network.connects(leader, run.etcd):
             return False
-        if not leader.storage_thread.reaches_the_store or run.storage.latest_status > machine.config.generation:
+        if reason is Reason.NEVER_REPORTED:
             return True
-        return reason is Reason.NEVER_REPORTED or (machine.membership.outnumbered() and withheld_for < DEADLINE / 2)
+        if not leader.storage_thread.reaches_the_store:
+            present, missing = machine.membership.head_count(DEADLINE / 4)
+            return missing >= present
+        return machine.membership.outnumbered() and withheld_for < DEADLINE / 2
 
     def _is_dead(self, worker: str) -> bool:
         return not self._run.workers[worker].alive
