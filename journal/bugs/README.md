@@ -134,6 +134,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A host from before the salted keys is not told why it cannot join](older-host-is-not-told.md) | **open** |
 | [A host waits for ever if its first load of the job hangs](first-load-of-the-job-hangs.md) | **open** |
 | [A read error under a large spilled shard kills the worker](disk-error-under-a-large-spill.md) | **open** |
+| [A tie ends the run although a host that was mended could help to break it](mended-host-does-not-break-a-tie.md) | **open** |
+| [After a tie, its faulty side can compute the steps since the checkpoint alone](side-of-a-tie-alone-before-the-tie.md) | **open** |
 | [Checkpoints stop while etcd is away and the coordinator's host lacks the store](no-checkpoints-without-etcd-and-the-coordinators-store.md) | **open** |
 | [ZeroMQ can abort a worker that has closed a connection in mid-message](zeromq-aborts-after-a-hang-up.md) | **open** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |

@@ -10,7 +10,7 @@ import pytest
 from tests.simulation.arithmetic import Shape
 from tests.simulation.relayed.test_regressions import relay_and_leaf, with_relays
 from tests.simulation.script import JITTERS, Script, scenario
-from tests.simulation.test_bad_hosts import make_the_same_mistake
+from tests.simulation.test_bad_hosts import make_the_same_mistake, placed
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
 from unbroken.checkpoint.records.logs import read_terms
@@ -198,6 +198,49 @@ def test_a_third_worker_breaks_a_tie_although_it_cannot_hold_the_pipeline_alone(
     script.run.bad_host.spoil(max(script.dp_groups(), key=len)[0].host, "miscomputes")
     script.until(lambda: script.leader.machine.ended)
     expect(script.events(events.Finished), "the job was blamed")
+
+
+def after_a_bad_host_was_mended(seed: int, hosts: int, spoilt_seconds: float) -> Script:
+    script = Script(scenario((0, *[1] * hosts), _SHAPE, LayoutConfig(3, 3), steps=60), seed)
+    script.until_event(events.Saved)
+    script.declare("kill_host", "kill_coordinator", "miscompute")
+    script.run.bad_host.spoil(max(script.dp_groups(), key=len)[0].host, "miscomputes")
+    script.wait(spoilt_seconds)
+    script.run.bad_host.mend()
+    return script
+
+
+def until_a_tie(script: Script) -> None:
+    earlier = len(script.events(events.Evicted))
+    script.until(lambda: len(script.events(events.Evicted)) > earlier)
+
+
+def test_a_mended_host_helps_to_break_a_later_tie(seed: int) -> None:
+    script = after_a_bad_host_was_mended(seed, hosts=6, spoilt_seconds=6)
+    mended = script.run.bad_host.name
+    script.until(lambda: len(placed(script)) == 6, within=60 * DEADLINE)
+    pair = next([w.host for w in group] for group in script.dp_groups() if all(w.host != mended for w in group))
+    script.run.bad_host.spoil(pair[0], "miscomputes")
+    until_a_tie(script)
+    script.until_event(events.LaidOut)
+    next(host for host in script.run.hosts[1:] if host.name not in (mended, *pair)).kill()
+    script.leader.kill()
+    script.run.checks._event = lambda *_: None  # It would fail before `expect` does.
+    script.until(lambda: script.events(events.Failed) or script.events(events.Finished), within=80 * DEADLINE)
+    expect(script.events(events.Finished), "the job was blamed")
+
+
+def test_no_side_of_a_tie_computes_the_steps_before_it_alone(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    script = after_a_bad_host_was_mended(seed, hosts=5, spoilt_seconds=8)
+    script.until(lambda: script.events(events.Stepped)[-1].step % 2 and len(placed(script)) == 4)
+    make_the_same_mistake(max(script.dp_groups(), key=len)[0].host, monkeypatch)
+    until_a_tie(script)
+    script.leader.kill()
+    try:
+        script.wait(4 * DEADLINE)
+    except Violation as violation:
+        expect(not str(violation).startswith("exact: "), str(violation))
+        raise
 
 
 def test_a_host_that_garbles_tensors_between_stages_is_left_out(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
