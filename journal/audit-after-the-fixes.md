@@ -20,6 +20,7 @@ trained from step 0. None of that happened afterwards, and no bit or report was 
 | 3311 | A host missed the job's failure, and stayed paused. |
 
 Two more seeds, 3201 and 3202 at 245957d, each found a stalled new worker that was not evicted after a failover, which is known too.
+Seeds 3401 to 3408 at af57592 (150 faults, 6,125 steps, 1,204 checkpoints) found only such known bugs, in six seeds, and so did 3501 to 3505, in two.
 
 ## The storm
 
@@ -36,3 +37,21 @@ Of the 85 scripts for lost work, wrong answers and security, 83 pass at d43963f.
 | A state that was found corrupt is adopted after a failover | It injects its fault through `learning_rate`, which workers now compare. | The simulation's `tie_` faults |
 
 Independent readers judged both replacements as strict. With its fault moved into the optimizer, the second script showed its bug in three runs of three before the fixes, and passed three of three after them.
+
+## After the fixes for crashes, hangs and evictions
+
+The recorder gained 13 kinds of episode: hosts that always raise, hang, crash or miscalculate, newcomers that do not fit, single hung requests, and stops without etcd. Its checker no longer allows
+a cut-off coordinator to report healthy workers. Nine seeds on the way found an endless pause, which was fixed, and a [late eviction](bugs/late-complaint-in-a-failover.md).
+
+At e033b3b, seeds 3701 to 3712 and 3609 had 244 faults, 5,950 steps and 1,124 checkpoints, on both stores. No bit was wrong and no checkpoint was lost. Nine seeds had no finding.
+
+| seed | finding |
+|---|---|
+| 3701 | [A tie ended the run](bugs/mended-host-does-not-break-a-tie.md) with exit 1, although enough hosts were sound by then. |
+| 3609 | [The faulty side of a tie got a stage alone](bugs/side-of-a-tie-alone-before-the-tie.md), and the run exited 2. |
+| 3706, 3712 | [Evictions after 2.18 and 3.38 s](bugs/election-outlasts-the-rest-of-a-deadline.md) at a deadline of 2 s. In the first, the run had relays, and the worker was cut off along with its coordinator. |
+
+`make storm` passed whole at 60c5255, a few fixes earlier (28 runs, 1,795 faults). Its check still allows a late eviction after a failover, and the longest wait was 3.55 s.
+
+Of the reviews' 170 scripts, 164 passed at 55d421e. One more missed its set-up on a loaded machine, and passed when it was run again. Two are those above. The other three cannot set up:
+one waits for a layout after its newcomer has already joined, one for a warning's old wording, and one allows a worker less memory than it now starts with. Tests of the project replace them.

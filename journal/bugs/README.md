@@ -137,6 +137,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A tie ends the run although a host that was mended could help to break it](mended-host-does-not-break-a-tie.md) | **open** |
 | [After a tie, its faulty side can compute the steps since the checkpoint alone](side-of-a-tie-alone-before-the-tie.md) | **open** |
 | [Checkpoints stop while etcd is away and the coordinator's host lacks the store](no-checkpoints-without-etcd-and-the-coordinators-store.md) | **open** |
+| [Two transient wrong sums in one step can fail a sound job](two-wrong-sums-fail-the-job.md) | **open** |
 | [ZeroMQ can abort a worker that has closed a connection in mid-message](zeromq-aborts-after-a-hang-up.md) | **open** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
 | [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
