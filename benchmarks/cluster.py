@@ -42,6 +42,8 @@ def parse_flags() -> Namespace:
     add("--index", type=int, help="this host's position in --hosts, from 0")
     add("--rehearse", type=int, metavar="HOSTS", help="start that many hosts here, each in a network namespace")
     add("--out", type=Path, required=True, help="a folder for this host's logs")
+    # --serve spares you setting up etcd and a store; that gain was not measured. It is off because it takes a host.
+    # Turn it on if the cluster has neither (journal/cluster-64.md).
     add("--serve", action="store_true", help="the last host starts etcd and a store, instead of --etcd and --dir")
     add("--etcd", metavar="A:PORT")
     add("--dir", help="a new location for each series. Every run gets a folder in it")

@@ -28,6 +28,8 @@ def add_comparison_flags(parser: ArgumentParser) -> None:
         metavar='"NAME=[TREE] FLAGS"',
         help="a variant of Unbroken; TREE is a folder or a git revision. Repeat it to compare (default: this tree)",
     )
+    # --no-unbroken saves the time of Unbroken's runs. It is off because a fair comparison alternates them with the
+    # peers' (journal/like-for-like.md). Turn it on to debug a peer. The gain was not measured.
     add("--no-unbroken", action="store_true", help="run only the peers")
     add("--peers", type=_names, default=PEERS, help=f'"" for none (default: {",".join(PEERS)})')
     add("--ideal-seconds", type=float, default=10.0, help="how long to measure the ideal (default: 10)")
@@ -42,7 +44,11 @@ def add_no_faults_flags(parser: ArgumentParser) -> None:
     add("--warm-up", type=int, default=12, help="steps that are not timed, at least 1 (default: 12)")
     add("--steps", type=int, default=40, help="steps that are timed (default: 40)")
     add("--schedules", type=_names, default=list(SCHEDULES), help=f"the peers get the fastest of {','.join(SCHEDULES)}")
+    # --same-bits catches a change that alters the results. It is off because variants may differ on purpose, as in
+    # their GEMM. Turn it on to compare two commits, as journal/one-machine.md does. No gain was measured.
     add("--same-bits", action="store_true", help="fail unless all runs of Unbroken have the same losses and hashes")
+    # --pinned gives a like baseline for --slow-after; that gain was not measured. It is off because it stops the
+    # rotation of cores, which users get. Turn it on beside a run with --slow-after (journal/step-overheads.md).
     add("--pinned", action="store_true", help="pin each worker to its own core, as --slow-after does")
     add("--slow-after", type=int, metavar="STEP", help="after this step, a busy loop shares one worker's core")
     add("--slow-until", type=int, metavar="STEP", help="stop the busy loop after this step (default: never)")
@@ -67,6 +73,8 @@ def add_time_lost_flags(parser: ArgumentParser) -> None:
     add("--kinds", type=_names, required=True, help="the kinds of fault, which are injected in turn")
     add("--count", type=int, default=30, help="how many faults to inject (default: 30)")
     add("--step", type=float, required=True, help="seconds that a step takes without faults")
+    # --coordinator times a failover with each fault. It is off because most faults strike other hosts. Turn it on to
+    # measure a change to elections (journal/failover.md). It changes what is measured, and has no measured gain.
     add("--coordinator", action="store_true", help="aim every fault at the coordinator's host")
     add("--flag", action="append", default=[], metavar="=--NAME=VALUE", help="an extra flag for `unbroken chaos`")
 

@@ -50,18 +50,17 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A constant in a host's batches is taken for a mark, although the model uses it](other-constant-taken-for-a-mark.md) | **open** |
+| [A disputed update can be kept if no third host can check it](disputed-update-without-a-third-host.md) | **open** |
+| [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | **open** |
+| [An edit of a large data set goes unnoticed on a host that trains alone](large-data-set-on-a-host-alone.md) | **open** |
+| [Beyond the table of rates, a resume may compare only samples of the rates](rates-beyond-the-table.md) | **open** |
 | [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | **cannot be fixed** |
 | [A layer that acts on the clock or on a changing file, rarely or only later, is not exact and may go unnoticed](layer-reads-the-clock.md) | **cannot be fixed** |
 | [A wrong update is kept if everyone who saw the replicas' hashes differ dies before the store has that](tie-dies-with-all-who-knew.md) | **cannot be fixed** |
 | [An optimizer's count that the preflight cannot set is left to spot checks](optimizer-counts-out-of-reach.md) | **cannot be fixed** |
 | [Extra state that a checkpoint cannot hold was assumed constant, even if the optimizer changed it](extra-state-that-cannot-be-saved.md) | **cannot be fixed** |
 | [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **cannot be fixed** |
-| [A state hash does not cover the shape of an optimizer's tensor](shape-of-an-optimizer-s-tensor.md) | **not a bug** |
-| [A constant in a host's batches is taken for a mark, although the model uses it](other-constant-taken-for-a-mark.md) | **open** |
-| [A disputed update can be kept if no third host can check it](disputed-update-without-a-third-host.md) | **open** |
-| [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | **open** |
-| [An edit of a large data set goes unnoticed on a host that trains alone](large-data-set-on-a-host-alone.md) | **open** |
-| [Beyond the table of rates, a resume may compare only samples of the rates](rates-beyond-the-table.md) | **open** |
 | [A batch lost its `requires_grad`, so layers with reentrant checkpointing were never trained](batch-loses-requires-grad.md) | fixed |
 | [A checkpoint's own `lm_head` was replaced by the embedding if its configuration tied the two](huggingface-head-discarded.md) | fixed |
 | [A cluster that was restarted within 30 s did not check its data](quick-restart-skips-the-data-check.md) | fixed |
@@ -114,6 +113,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [`verify` passed a run whose arithmetic.json was damaged or missing, which no host can resume](verify-passes-a-run-that-cannot-resume.md) | fixed |
 | [`verify` passed a run whose older checkpoint had been deleted with its folder](verify-misses-a-deleted-older-checkpoint.md) | fixed |
 | [verify failed a mended run for good, if a spot check had failed after the run's end](retracted-finish-fails-verify.md) | fixed |
+| [A state hash does not cover the shape of an optimizer's tensor](shape-of-an-optimizer-s-tensor.md) | **not a bug** |
 
 ## Security
 
@@ -186,10 +186,6 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
-| [An export lacks sparse buffers, and extra state that is not one tensor](export-needs-strict-false.md) | **cannot be fixed** |
-| [An older run that multiplied its injected mean loss by a fixed count is refused](mean-weighted-on-purpose-is-refused.md) | **cannot be fixed** |
-| [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | **cannot be fixed** |
-| [After --from-save, a JSON reader that has only doubles rounds a layout's generation](generation-beyond-a-double.md) | **not a bug** |
 | [A coordinator that has just been cut off reports an eviction, and its successor repeats it](cut-off-coordinator-s-eviction-is-repeated.md) | **open** |
 | [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | **open** |
 | [A job that sends large tensors between stages can be refused with a `--memory` that it would keep to](plan-far-above-the-peak.md) | **open** |
@@ -202,6 +198,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [The coordinator steps down if the whole store vanishes while it writes a manifest](needless-failover-during-a-commit.md) | **open** |
 | [What a data set puts into its own objects in only some loads is taken for a cache](attribute-taken-for-a-cache.md) | **open** |
 | [With a short deadline or with relays, an eviction is late if the coordinator freezes just before it](election-outlasts-the-rest-of-a-deadline.md) | **open** |
+| [An export lacks sparse buffers, and extra state that is not one tensor](export-needs-strict-false.md) | **cannot be fixed** |
+| [An older run that multiplied its injected mean loss by a fixed count is refused](mean-weighted-on-purpose-is-refused.md) | **cannot be fixed** |
+| [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | **cannot be fixed** |
 | [A --from-save that is still on the restart line is obeyed again if a later finding advises the same step](restart-line-lifts-a-finding.md) | fixed |
 | [A bit flip during a pause also got the workers that were given the state evicted as corrupt](flip-in-a-pause-blames-the-receiver.md) | fixed |
 | [A compiled layer that kept coming to a worker used up the compiler's variants, and stopped a sound run](rebuilt-layers-use-up-variants.md) | fixed |
@@ -250,3 +249,4 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [With no fault, a worker used more memory than `plan` said, and than `--memory` allowed](worker-exceeds-the-plan.md) | fixed |
 | [`chaos` passed a late eviction, and looked for no false one](chaos-passes-a-late-eviction.md) | fixed |
 | [`status` said `dead` of a run that trained while no host reached the store](status-calls-a-training-run-dead.md) | fixed |
+| [After --from-save, a JSON reader that has only doubles rounds a layout's generation](generation-beyond-a-double.md) | **not a bug** |

@@ -30,11 +30,16 @@ def register(add_command: AddCommand) -> None:
     option("--gap SECONDS", duration, "mean time between random faults", unset="3 deadlines")
     about = "inject nothing more once no step has completed for this long, since a fault could hide a hang"
     option("--hold-after SECONDS", duration, about, unset="8 deadlines")
+    # --harsh also tests leaving hosts and restores from a checkpoint; how many more bugs it finds was not measured. It
+    # is off because some of its faults lose steps by design, which lowers the goodput that `chaos` reports. Turn it on
+    # to test correctness, as half of `make storm`'s seeds do (journal/chaos.md).
     parser.switch("--harsh", "also inject SIGTERMs, cuts between two hosts, the loss of a stage and power failures")
     option("--faults FILE", str, _FAULTS_HELP, unset="random faults")
     option("--max-faults N", at_least(0), "stop injecting after N faults, and let the run finish", unset="no limit")
     option("--per-host N", at_least(1), "workers per simulated host", 1)
     option("--spare N", at_least(0), "number of hosts that are never killed", 0)
+    # --cold makes restarts as slow as on real machines. It is off because a host then took 3.8 to 4.6 s to return, in
+    # place of 0.9 to 1.0 s, so fewer faults fit in a run. Turn it on to measure goodput (journal/chaos.md).
     parser.switch("--cold", "restarted hosts import PyTorch again, as real machines do", unset="hosts are forked")
     option("--against DIR", str, "a finished `unbroken reference` of this job", unset="run the reference afterwards")
     option("--ideal RATE", float, "tokens/s of plain PyTorch on one worker, to report goodput as a share of the ideal")

@@ -38,12 +38,17 @@ def add_job_flags(parser: Parser) -> None:
     parser.add_argument("job", metavar="JOB.py", help="a file whose function job() returns an unbroken.Job")
     add_set_flag(parser)
     fixed = "fixed when the run first starts"
+    # `portable` gives the same bits on Intel and AMD: 2 of 852 cases differed, against 70 of 161. It is off because a
+    # transformer's step took 86 ms in place of 44 on Intel, and 59 in place of 48 on AMD. Turn it on if the run will
+    # ever use two kinds of processor (journal/portable-arithmetic.md).
     parser.choice("--arithmetic", ["native", "portable"], f"portable gives the same bits on different CPUs; {fixed}")
     parser.option("--threads N", at_least(1), f"compute threads per worker; {fixed}", 1)
 
 
 def add_output_flags(parser: Parser) -> None:
     parser.add_argument("--dir", required=True, help="where checkpoints and logs go: a shared directory or s3:// URL")
+    # --json gives every event in a form that programs can parse. It is off because people read the display more easily.
+    # Turn it on for scripts and collected logs. No gain was measured, and no journal entry covers it.
     parser.switch("--json", "print events as JSON lines", unset="a progress display")
 
 
@@ -74,6 +79,10 @@ def add_host_flags(parser: Parser) -> None:
     option("--timeline N", at_least(1), again, unset="each step only once")
     option("--keep-saves N", at_least(KEPT), "number of checkpoints to keep", KEPT)
     option("--max-restarts N", at_least(0), "how many times a dead worker is restarted", unset="no limit")
+    # `torch` sends all tensors through torch.distributed. It gained no speed: 50.2% of the ideal on 64 hosts, against
+    # ZeroMQ's 53.4%. It is off because it is not encrypted, and ZeroMQ recovers from a fault 2 to 7 times as fast. Turn
+    # it on to compare the two on a network that you trust (journal/all-reduce-backends.md,
+    # journal/activations-on-gloo.md).
     parser.add_argument(
         "--exchange",
         choices=get_args(BackendName),
@@ -82,7 +91,13 @@ def add_host_flags(parser: Parser) -> None:
         help="the backend that sends activations and all-reduces gradients (default: zeromq)",
     )
     option("--stop-timeout SECONDS", duration, "time allowed to hand over work or checkpoint after SIGTERM", 60.0)
+    # --trace shows where a step's time went. It is off because every worker writes a record of each traced step to the
+    # store. Turn it on for a few steps of a run that is slower than planned. Neither its gain nor its cost was
+    # measured; journal/large-runs.md shows what a trace found.
     option("--trace N,N", step_list, "steps to record for `unbroken trace`", (), unset="none")
+    # --no-repair saved 12 to 19 MiB on the fullest of 12 workers, and about 40 MiB a worker on 64 hosts. It is off
+    # because a crash then cost a median of 0.64 s in place of 0.15 s, and it gained no speed beyond the noise. Turn it
+    # on if that memory matters more than the time lost to faults (journal/repair.md).
     parser.switch("--no-repair", "after a failure, recompute the entire step instead of the lost work; saves memory")
     option("--ports LOW-HIGH", port_range, "ports for the coordinator and workers to listen on", unset="any free ports")
     option("--fan-in N", at_least(2), "hosts and workers per relay; relays are used above 2N workers", FAN_IN)

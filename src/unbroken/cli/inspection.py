@@ -31,9 +31,13 @@ def register(add_command: AddCommand) -> None:
         return parser
 
     parser = add("status", _status, "Show a run's step, loss, last checkpoint, layout and missing workers.")
+    # --json gives the fields in a form that programs can parse. It is off because people read the table more easily.
+    # Turn it on in scripts. No gain was measured, and no journal entry covers it.
     parser.switch("--json", "print one JSON object", unset="a table")
 
     parser = add("history", _history, "Print a run's events as JSON lines.")
+    # --examples shows which data each step used; that gain was not measured. It is off because the indices are most of
+    # a history (journal/watching.md). Turn it on to find the batch behind a spike, or to audit an epoch.
     parser.switch("--examples", "include the data set indices that each step used")
 
     parser = add("verify", _verify, "Check a run's history and checkpoints. Exit 1 if a promise was broken.")

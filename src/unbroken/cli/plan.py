@@ -30,6 +30,8 @@ def register(add_command: AddCommand) -> None:
     flags.add_layout_flags(parser)
     option("--hardware FILE.toml", str, "the hosts' hardware, as in docs/projection.md", unset="like this machine")
     option("--fault-every TIME", duration, "mean time between failures, such as 2h", math.inf, unset="never")
+    # --json gives the fields in a form that programs can parse. It is off because people read the table more easily.
+    # Turn it on in scripts. No gain was measured, and no journal entry covers it.
     parser.switch("--json", "print one JSON object", unset="a table")
 
 

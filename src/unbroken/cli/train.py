@@ -31,6 +31,9 @@ def register(add_command: AddCommand) -> None:
     for parser in (run, join):
         flags.add_host_flags(parser)
         flags.add_dashboard_flag(parser, optional=True)
+        # --tensorboard keeps TensorBoard's curves current during the run; that gain was not measured. It is off because
+        # it needs an optional package and adds many small files to the store. With the dashboard it took at most 0.4%
+        # of 12 cores. Turn it on if you watch runs in TensorBoard (journal/watching.md).
         parser.switch("--tensorboard", "write TensorBoard files to DIR/tensorboard")
     revisions = [str(revision) for revision in range(REVISION, 0, -1)]
     reference.choice("--revision", revisions, "of the arithmetic; an older run's is `format` in its run.json")

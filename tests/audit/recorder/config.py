@@ -26,5 +26,9 @@ class Config:
     skip: list[str] = field(default_factory=list)  # Leave out the episodes with these kinds of fault.
     begin: float = 125  # Seconds before the first episode, which leave time for faults from outside.
     burn: float = 0  # Processor seconds that each layer call wastes.
+    # The load provokes false evictions; how many more bugs it finds was not measured. It is off because the limits on
+    # time assume a core for each host. Turn it on for a cluster of real machines (journal/final-audit.md).
     busy_loop: bool = False  # Run a busy loop on each host throughout.
+    # A control: without fsync, two losses of power in two failed the audit (journal/audit.md). It is off because it
+    # breaks a promise on purpose. Turn it on once for each new way of cutting the power.
     no_fsync: bool = False  # Disable fsync, to show that a loss of power then fails the audit.

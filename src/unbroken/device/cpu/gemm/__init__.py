@@ -22,6 +22,9 @@ _VARIABLE = "UNBROKEN_PRODUCTS"
 
 def install() -> None:
     """Replaces MKL's GEMM if that is faster or was asked for. Only for a process that computes with one thread."""
+    # On Intel this GEMM is off, since an earlier draft ran at 0.93 to 0.98 of MKL's speed there. On AMD, where it is
+    # on, the example GPT's plain loop was 1.08 to 1.19 times as fast. Set `own` to test or time it on Intel. Set
+    # `stock` to resume, on AMD, a run that began with MKL's (journal/gemm.md).
     choice = os.environ.get(_VARIABLE) or "auto"
     if choice not in ("auto", "own", "stock"):
         raise Refused(f"{_VARIABLE} is {choice!r}. Set it to auto, own or stock.")
