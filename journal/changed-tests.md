@@ -997,3 +997,9 @@ By a reader who wrote none of them.
 | What it still excuses, all without etcd | A worker that never reached a new coordinator; half of the workers missing without the store; and most missing, for half a deadline. Only one had an expected failure, which the old check would have passed. Each now has a strict one that runs the check without any excuse, and the README lists all three. af57592 reported such workers in time, so they are a cost of [the fix](bugs/cut-off-coordinator-evicts-the-healthy.md), and not a mistake of the old check. |
 | `test_evictions_that_were_withheld_while_etcd_was_away_are_reported_when_it_is_back` | As strict. It did not exist at af57592, and its assertions and limits are unchanged. Its first form required silence where the promise requires an event. That scenario is now the case "most, with etcd", which allows 1.7 deadlines and has an expected failure at one. |
 | New | Expected failures for a dead rival, which is never reported without etcd, and for [two false evictions](bugs/store-hides-a-rival.md). |
+
+## Findings and a run's identity
+
+| Test | Change |
+|---|---|
+| `test_a_finding_outlives_a_move_of_the_directory` | The expected failure delivered a note to an empty store, which cannot be told from an unrelated copy. It now stops a real run, and moves and copies its directory. |

@@ -8,6 +8,7 @@ import signal
 import socket
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -337,7 +338,8 @@ def shakes_hands(keys: Keys, address: str) -> bool:
 def test_hosts_that_spell_their_line_differently_share_their_keys_even_if_etcd_is_emptied(tmp_path: Path) -> None:
     with EtcdCluster(tmp_path, size=1) as cluster:
         binding, store = Binding(Etcd(cluster.endpoints, PATIENCE), "run", KEYS), Files()
-        hosts: list[Any] = [SimpleNamespace(etcd="etcd", directory=path, forget_run=None) for path in ("/a", "/b")]
+        host = partial(SimpleNamespace, etcd="etcd", forget_run=None, from_save=None)
+        hosts: list[Any] = [host(directory=path) for path in ("/a", "/b")]
         (salt,) = {bind(store, binding, settings) for settings in hosts}
         for settings in hosts:
             cluster.restart_empty()
@@ -348,7 +350,7 @@ def test_copies_have_different_keys_even_on_clusters_that_have_the_same_names(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """The copy has all that the original's store has, and its hosts even share the user's home."""
-    settings: Any = SimpleNamespace(etcd="etcd:2379", directory="/run", forget_run=None)
+    settings: Any = SimpleNamespace(etcd="etcd:2379", directory="/run", forget_run=None, from_save=None)
     with EtcdCluster(tmp_path, size=1) as cluster:
         binding = Binding(Etcd(cluster.endpoints, PATIENCE), "run", KEYS)
         original = bind(store := Files(), binding, settings)
@@ -361,7 +363,7 @@ def test_copies_have_different_keys_even_on_clusters_that_have_the_same_names(
 def test_so_they_do_if_an_attacker_copies_the_original_s_entry_in_etcd(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    settings: Any = SimpleNamespace(etcd="etcd:2379", directory="/run", forget_run=None)
+    settings: Any = SimpleNamespace(etcd="etcd:2379", directory="/run", forget_run=None, from_save=None)
     with EtcdCluster(tmp_path, size=1) as cluster:
         binding = Binding(etcd := Etcd(cluster.endpoints, PATIENCE), "run", KEYS)
         original, (entry,) = bind(Files(), binding, settings), etcd.under("")

@@ -8,7 +8,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -31,17 +31,19 @@ from unbroken.agent.supervisor import Supervisor
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.notes import HostNotes
 from unbroken.checkpoint.records import in_doubt, unmarked
+from unbroken.checkpoint.records.logs import history_log
 from unbroken.checkpoint.store import open_store
 from unbroken.checkpoint.store.timeouts import ReadThreads
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.messages import Finding
 from unbroken.comm.sample_files import new_file
 from unbroken.comm.settings import CHECK_LAG, CHECK_SECONDS, KEPT, Cadence, Credentials, Settings
-from unbroken.comm.sockets import encode
+from unbroken.comm.sockets import Keys, encode
 from unbroken.comm.spot_checks import SpotCheck, SpotCheckResult, UpdateKept, receive_with_file, send_with_file
+from unbroken.coordinator.binding import Binding, ClusterNotes
 from unbroken.device.arithmetic import Arithmetic
 from unbroken.errors import JobFailed, Refused
-from unbroken.events import Failed
+from unbroken.events import Failed, Stepped
 from unbroken.numerics.job_file import JobFile
 from unbroken.observe.export import export
 from unbroken.plan.layout import LayoutConfig
@@ -348,11 +350,48 @@ def test_a_note_that_was_left_over_does_not_condemn_the_mended_run(marked: bool)
     assert not in_doubt.marked(files) and catalog.saved_steps(files)[-1] == 400
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A host's notes go by the path.")
-def test_a_finding_outlives_a_move_of_the_directory() -> None:
-    unmarked.on_this_host("run", "/run").write("name", msgspec.json.encode(OWED))
-    unmarked.deliver(unmarked.on_this_host("run", "/moved"), files := Files())
-    assert in_doubt.marked(files)
+def test_a_finding_outlives_a_move_of_the_directory(tmp_path: Path) -> None:
+    """A copy is marked too, and does not use the note up."""
+    with train(tmp_path, "--stop-timeout", 2) as run:
+        lose_finding(tmp_path, run, signal.SIGTERM)
+    shutil.copytree(tmp_path / "run", tmp_path / "copy")
+    (tmp_path / "run").rename(tmp_path / "moved")
+    with pytest.raises(Refused, match="in doubt"):
+        export(str(tmp_path / "moved"), str(tmp_path / "out"))
+    for name in ("copy", "moved"):
+        with train(tmp_path, "--dir", tmp_path / name) as again:
+            eventually(lambda: again.process.poll() or again.all("started"), "a start or a refusal")
+            assert not again.all("started") and "Then resume with --from-save" in again.wait(2).errors
+
+
+@pytest.mark.parametrize(
+    ("run", "copied_at", "is_doubted"), [("run", 200, False), ("run", 201, True), ("b", 300, False)]
+)
+def test_a_copy_that_has_trained_by_itself_is_marked_once_if_it_began_with_steps_in_doubt(
+    run: str, copied_at: int, is_doubted: bool
+) -> None:
+    files = Files()
+    for generation, step in ((7, copied_at), (8, 900)):
+        (log := history_log(files, generation)).append(Stepped(0, step, 1.0, 1.0, 1, "hash", 1.0))
+        log.flush()
+    owed = msgspec.structs.replace(OWED, run="run", coordinators=(7, 9))
+    unmarked.on_this_host("run", "/run").write("name", msgspec.json.encode(owed))
+    unmarked.deliver(notes := unmarked.NotesOfOtherPaths(run, "/copy", files), files)
+    assert bool(in_doubt.marked(files)) == is_doubted
+    assert not notes.read() and unmarked.on_this_host("run", "/run").read()
+
+
+@pytest.mark.parametrize("from_save", [None, 300, 200])
+def test_a_finding_in_etcd_outlives_a_change_of_the_token(tmp_path: Path, from_save: int | None) -> None:
+    """The note could be a forgery, so it is marked only if the user goes back anyway."""
+    save(files := Files(), 0, 100, 200, 300)
+    settings = Mock(etcd="etcd", directory="/run", forget_run=None, from_save=from_save)
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        etcd = Etcd(cluster.endpoints, PATIENCE)
+        ClusterNotes(etcd, "run", Keys("old", "run")).write("name", msgspec.json.encode(OWED))
+        with nullcontext() if from_save == 200 else pytest.raises(Refused, match="steps from 201 on are in doubt"):
+            startup_checks.bind(files, Binding(etcd, "run", Keys("new", "run")), settings)
+        assert bool(in_doubt.marked(files)) == (from_save == 200)
 
 
 @pytest.mark.timeout(PATIENCE)

@@ -58,6 +58,7 @@ class CoordinatorClient:
     ) -> None:
         self.connections = connections
         self.seen = m.SequenceNumber(0, 0)  # This host's position in the coordinator's stream of events.
+        self.followed: list[int] = []  # The first generations of the coordinators that it has had events from.
         self.candidates: list[Child] = []
         """This host's live candidates. All but the last have been replaced, and will notice that when they wake."""
         self.may_stand = True
@@ -197,6 +198,7 @@ class CoordinatorClient:
         if message.after != self.seen and not message.catching_up:
             return ()
         same = message.after.generation == self.seen.generation
+        self.followed += [] if same else [message.after.generation]
         known = max(self.seen.number - message.after.number, 0) if same else 0
         self.seen = m.SequenceNumber(message.after.generation, message.after.number + max(len(message.events), known))
         return message.events[known:]

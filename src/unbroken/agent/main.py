@@ -34,7 +34,7 @@ from unbroken.checkpoint.notes import HostNotes, Notes
 from unbroken.checkpoint.records import in_doubt, unmarked
 from unbroken.checkpoint.records.fingerprints import read_hashing
 from unbroken.checkpoint.records.footprints import agree_on_footprint, like_footprint, read_footprints
-from unbroken.checkpoint.records.logs import highest_term
+from unbroken.checkpoint.records.logs import coordinators, highest_term
 from unbroken.checkpoint.records.run import (
     open_registered,
     read_bits,
@@ -62,6 +62,7 @@ from unbroken.preflight.fingerprint import BitsIdentity, PreflightResult
 from unbroken.preflight.profile import JobProfile
 
 _SETTLE_SECONDS = 0.5  # How long a new cluster waits for more hosts before its first layout.
+_NOTED_COORDINATORS = 1000  # A note must stay small.
 
 
 def run_agent(
@@ -176,6 +177,7 @@ def run_agent(
             feed.warn(warning)
         _warn_of_risks(settings, etcd, feed, local)
         term = retry(lambda: _highest_term(store, timeline))
+        earlier = retry(lambda: coordinators(store))
         candidacy = _candidacy(settings, credentials, preflight.profile, term, started, local)
         last = None if local else retry(status)
         candidacy = replace(candidacy, timeline=timeline, stopped=last.generation if last and not last.live else 0)
@@ -196,7 +198,9 @@ def run_agent(
         if HostNotes.have_hung():
             feed.warn(f"{unmarked.SILENT_HOME} If one turns up later, it stops the run.")
             unmarked.deliver_in_the_background(places[0], store)
-        marker = _marker(store, places, candidacy, feed.warn)
+            moved = unmarked.NotesOfOtherPaths(run.id, settings.directory, store, is_patient=True)
+            unmarked.deliver_in_the_background(moved, store)
+        marker = _marker(store, places, candidacy, lambda: [*earlier, *client.followed], feed.warn)
         stop_election = StopElection(store, client, settings, flags)
         REAL_SYSTEM.start("stop-election", stop_election.run, is_vital=True)
         parts = workers, checkers, client, feed, signals, server, finish, marker, stop_election
@@ -224,10 +228,17 @@ def _unless_etcd_is_away(attempt: Callable[[], None]) -> None:
         attempt()
 
 
-def _marker(store: Store, places: Sequence[Notes], candidacy: Candidacy, warn: Callable[[str], None]) -> Marker:
+def _marker(
+    store: Store,
+    places: Sequence[Notes],
+    candidacy: Candidacy,
+    led: Callable[[], list[int]],
+    warn: Callable[[str], None],
+) -> Marker:
     def owed(finding: Finding, reached: int) -> unmarked.Unmarked:
         steps, keep = candidacy.profile.steps, candidacy.settings.keep_saves
-        return unmarked.Unmarked(finding, reached, steps, keep, candidacy.timeline)
+        origin = candidacy.credentials.run, tuple(led()[-_NOTED_COORDINATORS:])
+        return unmarked.Unmarked(finding, reached, steps, keep, candidacy.timeline, *origin)
 
     return Marker(lambda *found: owed(*found).mark(store), warn, lambda *found: unmarked.note(places, owed(*found)))
 

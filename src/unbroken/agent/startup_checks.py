@@ -245,6 +245,7 @@ def bind(store: Store, binding: Binding, settings: Settings) -> str:
                 "UNBROKEN_TOKEN is not the token of this run, which has not been stopped: use the one that its other "
                 f"hosts have. If they are all gone, and you mean to change the token, add --forget-run {binding.run}."
             )
+        unmarked.deliver_if_agreed(binding.unverified_notes(), store, settings.from_save)
         binding.take(noted if run == binding.run else new_salt(), found[1])
     if (run, noted) != (binding.run, found[0]):
         notes.write(name, f"{binding.run} {found[0]}".encode())
@@ -260,8 +261,10 @@ def _salt_notes(settings: Settings) -> HostNotes:
 def deliver_findings(store: Store, etcd: Etcd | None, token: str, directory: str) -> None:
     """Marks the failed spot checks that were only noted, since the run was stopped while its store was away."""
     if run := stored_run(store):
+        store = for_host(open_registered(directory, run))
+        unmarked.deliver(unmarked.NotesOfOtherPaths(run, directory, store), store)
         for notes in places_for_findings(etcd, Credentials(run, token), directory):
-            unmarked.deliver(notes, for_host(open_registered(directory, run)))
+            unmarked.deliver(notes, store)
 
 
 def places_for_findings(

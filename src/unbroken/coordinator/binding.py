@@ -41,6 +41,9 @@ class Binding:
     def take(self, salt: str, revision: int) -> bool:
         return self._etcd.swap(self._key, revision, _signed(self._keys, b"salt", salt.encode()))
 
+    def unverified_notes(self) -> "UnverifiedNotes":
+        return UnverifiedNotes(self._etcd, self.run, self._keys)
+
     def renew(self, salt: str) -> None:
         with suppress(EtcdAway):
             if (found := self.look())[0] != salt:
@@ -74,6 +77,14 @@ class ClusterNotes:
     def delete(self, name: str) -> None:
         with suppress(EtcdAway):
             self._etcd.delete(self._prefix + name)
+
+
+class UnverifiedNotes(ClusterNotes):
+    """The notes that are not signed with this token: those of the run's last token, or forgeries."""
+
+    def read(self) -> dict[str, bytes]:
+        found = (entry for entry in self._etcd.under(self._prefix) if not _verified(self._keys, b"note", entry.value))
+        return {entry.key.removeprefix(self._prefix): entry.value[_SIGNATURE_BYTES:] for entry in found}
 
 
 def _signed(keys: Keys, kind: bytes, body: bytes) -> bytes:

@@ -41,6 +41,7 @@ def export(
         raise Refused(f"OUT must be a folder on this machine, not {out}.")
     refuse_if_in_doubt(store, from_save=None)
     unmarked.refuse_if_noted(unmarked.on_this_host(run.id, directory), store)
+    unmarked.refuse_if_noted(unmarked.NotesOfOtherPaths(run.id, directory, store), store)
     while manifest := newest_checkpoint(store):
         try:
             _write(store, run, manifest, Path(out), rename)

@@ -45,6 +45,12 @@ def record(store: Store, finding: Finding, reached: int, steps: int, keep: int, 
     return failure
 
 
+def first_doubted(store: Store, finding: Finding, reached: int) -> int:
+    """The first step that `record` would put in doubt."""
+    first = markers.first_step(_failure(finding, reached, reached))
+    return max(first, min(_trusted_step(store) + 1, finding.step))
+
+
 def _surviving(store: Store, keep: int, due: int) -> list[int]:
     """The checkpoints that a clean-up under way will keep."""
     horizon = min([due, *(entry.step for entry in read_open_checks(store))])

@@ -4,7 +4,7 @@ Each coordinator writes one log of events, and together these are the run's hist
 """
 
 import math
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from itertools import chain, groupby, islice
 from typing import Any
@@ -111,6 +111,18 @@ def read_first_segments(store: Store) -> Iterator[list[Event]]:
     for paths in _paths_by_term(store):
         with suppress(Damaged):
             yield _read(store, paths[0], Event)
+
+
+def coordinators(store: Store) -> list[int]:
+    """The first generations of those that have a log, oldest first."""
+    return [_generation_of_log(paths[0]) for paths in _paths_by_term(store)]
+
+
+def has_step(store: Store, generations: Collection[int], step: int) -> bool:
+    """Whether one of these coordinators has recorded `step` or a later one."""
+    logs = (paths for paths in reversed(_paths_by_term(store)) if _generation_of_log(paths[0]) in generations)
+    tails = (_read_since(store, paths, step, lambda _: None) for paths in logs)
+    return any(isinstance(event, Stepped) and event.step >= step for tail in tails for event in tail)
 
 
 def read_backwards(store: Store, skip: Skip | None = None) -> Iterator[Event]:
