@@ -25,7 +25,7 @@ from unbroken.checkpoint import catalog
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.run import read_status
 from unbroken.checkpoint.store import StoreError, open_store
-from unbroken.comm.messages import Finding, HostChecks, OpenChecks, Peer, Quiesce, RecentHistory
+from unbroken.comm.messages import Finding, HostChecks, OpenChecks, Peer, Quiesce, RecentHistory, StateHashes
 from unbroken.comm.settings import CHECK_LAG, DOUBT_STEPS, KEPT
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, MarkInDoubt
 from unbroken.coordinator.storage_thread import StorageThread
@@ -151,10 +151,10 @@ def test_so_it_is_if_all_the_other_hosts_were_killed_before_they_missed_it(tmp_p
 class Storage:
     """A real storage thread. The test is the coordinator's main thread."""
 
-    def __init__(self, files: Files) -> None:
+    def __init__(self, files: Files, keep: int = KEPT) -> None:
         self.machine = CoordinatorHarness().machine
         self._calls: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
-        self.thread = StorageThread(files, self.machine, self._calls.put, KEPT)
+        self.thread = StorageThread(files, self.machine, self._calls.put, keep)
 
     def until(self, condition: Callable[[], object]) -> None:
         deadline = time.monotonic() + PATIENCE
@@ -167,6 +167,29 @@ class Storage:
         self.thread.close(0)
         assert isinstance(self.machine.ended, Failed) and self.machine.ended.in_doubt
         return self.machine.ended
+
+
+@pytest.mark.parametrize("keep", [KEPT, KEPT + 1])
+def test_a_fourth_checkpoint_is_kept_for_the_hosts_that_were_silent_for_over_an_hour(keep: int) -> None:
+    """Steps take 10 s, and each checkpoint has a new coordinator. The first host is lost too early to have one."""
+    files, entries = Files(), ()
+    for step in range(50, 2001, 50):
+        save(files, 0, step)
+        (machine := (storage := Storage(files, keep)).machine).out.wall = 10.0 * step
+        machine.open_checks.add(entries)
+        machine.open_checks.left([f"h{step}-0-0"] * (step in (50, 600, 1200)), step)
+        machine.checkpointing.clean_up_if_due = partial(seq, 0, step + 1)
+        machine.commit.state = StateHashes(step)
+        (request,) = (effect for effect in machine.effects() if isinstance(effect, CleanUp))
+        storage.thread.clean_up(request)
+        storage.thread.close(PATIENCE)
+        entries = request.open_checks
+    kept = catalog.saved_steps(files)
+    assert len(kept) == keep and kept[-1] == 2000 and kept[-KEPT] in range(1800, 1901)
+    if keep > KEPT:
+        assert 0 < kept[0] <= 600 - DOUBT_STEPS
+        for step in (1200, 600):
+            assert in_doubt.advises(in_doubt.record(files, finding(step), 2000, 10**6, keep), kept[0])
 
 
 def test_the_mark_does_not_wait_for_a_clean_up() -> None:

@@ -27,6 +27,7 @@ from unbroken.checkpoint.manifest import (
     manifest_path,
 )
 from unbroken.checkpoint.records.logs import last_reported_save
+from unbroken.checkpoint.records.open_checks import read_reserve
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.store.base import PIECE_BYTES
 from unbroken.checkpoint.timelines import Timelines, is_abandoned, is_retracted
@@ -196,9 +197,10 @@ def clean(
     steps = [step for step in steps if step == newest or _has_shards(store, known, step, files)]
     # Checkpoints that --from-save set aside count towards `keep`. The newest stays until the run has saved as far.
     aside = _set_aside(store, files, newest)[-max(1, keep - len(steps)) :]
-    kept = to_keep(steps, max(1, keep - len(aside)), horizon)
+    reserve = read_reserve(store, keep)
+    kept = to_keep(steps, max(1, keep - len(aside)), horizon, reserve)
     if is_full:  # The one before it may be the last that was reported.
-        kept = [*to_keep(steps[:-1], max(1, keep - len(aside) - 1), horizon), newest]
+        kept = [*to_keep(steps[:-1], max(1, keep - len(aside) - 1), horizon, reserve), newest]
     for step in sorted({step for step in map(_step_of, receipts) if 0 < step < newest} - {*kept}):
         for path in (*(receipt for receipt in receipts if _step_of(receipt) == step), manifest_path(step)):
             store.delete(path)
@@ -212,7 +214,7 @@ def clean(
         if path not in wanted and (0 < _step_of(path) <= newest or attempt_of(path) in dead):
             store.delete(path)
     for claim in store.list("claims") if len(steps) >= keep else ():
-        if _step_of(claim) < kept[0]:
+        if _step_of(claim) < min({*kept} - {reserve}, default=0):
             store.delete(claim)
     if is_full:
         with suppress(Damaged):
@@ -230,17 +232,18 @@ def _can_confirm(store: Store, step: int) -> bool:
     return True
 
 
-def to_keep(steps: Sequence[int], keep: int, horizon: float = math.inf) -> list[int]:
+def to_keep(steps: Sequence[int], keep: int, horizon: float = math.inf, reserve: int = 0) -> list[int]:
     """Picks the newest `keep` checkpoints, except that some may be older ones, in case a spot check fails.
 
     `safe` is the newest from before the steps that would then be in doubt. `successor` will later take over that role.
-    If an open check was due at the earlier step `horizon`, the pair for that step comes first.
+    If an open check was due at the earlier step `horizon`, the pair for that step comes first. The checkpoint of
+    step `reserve` is kept for checks that are older still.
     """
     wanted = list(steps[-1:])
     for step_of_finding in (min([horizon, *steps[-1:]]), *steps[-1:]):
         safe = max((step for step in steps if step <= step_of_finding - DOUBT_STEPS), default=0)
         successor = min((step for step in steps if step >= safe + DOUBT_STEPS), default=0)
-        wanted += safe, successor
+        wanted += safe, reserve if reserve in steps else 0, successor
     return sorted(list(dict.fromkeys(step for step in (*wanted, *reversed(steps)) if step))[:keep])
 
 

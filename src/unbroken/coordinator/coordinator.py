@@ -139,7 +139,7 @@ class Coordinator:
     def effects(self) -> list[Effect]:
         if not (self.ended or self.commit.finding) and (seq := self.checkpointing.clean_up_if_due()):
             horizon = self.open_checks.horizon(max(self.log.progress, self.commit.state.step) + 1)
-            self.out.request(CleanUp(seq, horizon, self.open_checks.current()))
+            self.out.request(CleanUp(seq, horizon, self.open_checks.current(), frozenset(self.open_checks.given_up)))
         return self.out.collect()
 
     # Time.

@@ -66,6 +66,8 @@ class CleanUp(Struct, frozen=True):
     """The earliest step from which a failed spot check could still count its doubt back."""
     open_checks: tuple[OpenChecks, ...] = ()
     """Those that hold `horizon` back."""
+    given_up: frozenset[int] = frozenset()
+    """The steps of those that no longer do, since their hosts have been silent for too long."""
 
 
 class MarkInDoubt(Struct, frozen=True):

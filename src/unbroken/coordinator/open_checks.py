@@ -25,12 +25,17 @@ class OpenCheckTracker:
         """The hosts whose last heartbeat showed a late check. An entry moves on with the host's answers."""
         self._busy_at: dict[str, float] = {}
         """For the hosts of both kinds whose last heartbeat showed such a check, when that came."""
+        self.given_up: set[int] = set()
+        """The steps of the entries whose hosts stayed silent. A spare checkpoint is kept for those, if there is one."""
         self._unstopped: tuple[str, ...] = ()
         """The workers of the last layout in the store, unless the run was stopped."""
+        self._unstopped_at = 0.0
 
     def current(self) -> tuple[OpenChecks, ...]:
         """Workers remember these for the next coordinator."""
         long_ago = self._out.wall - _PATIENCE_SECONDS
+        entries = *self._hosts.values(), *self._late.values()
+        self.given_up.update(entry.step for entry in entries if entry.since <= long_ago)
         self._hosts = {host: entry for host, entry in self._hosts.items() if entry.since > long_ago}
         self._late = {host: entry for host, entry in self._late.items() if entry.since > long_ago}
         return (*self._hosts.values(), *self._late.values())
@@ -41,7 +46,10 @@ class OpenCheckTracker:
 
     def add(self, entries: Iterable[OpenChecks]) -> None:
         now = self._out.wall
-        for entry in (entry for entry in entries if entry.since > now - _PATIENCE_SECONDS):
+        for entry in entries:
+            if entry.since <= now - _PATIENCE_SECONDS:
+                self.given_up.add(entry.step)
+                continue
             known = self._hosts.get(entry.host, entry)
             since = min(max(entry.since, known.since), now)  # An earlier coordinator's clock may have been ahead.
             self._hosts[entry.host] = OpenChecks(entry.host, min(entry.step, known.step), since)
@@ -52,12 +60,15 @@ class OpenCheckTracker:
 
     def was_live(self, layout: LaidOut, time: float) -> None:
         """The store says that the run had this layout at that Unix time, and was not stopped afterwards."""
-        if time > self._out.wall - _PATIENCE_SECONDS:
-            self._unstopped = tuple(worker.id for worker in layout.workers)
+        self._unstopped = tuple(worker.id for worker in layout.workers)
+        self._unstopped_at = time
 
     def restarted(self, step: int) -> None:
         """No worker remembers a layout, and the run goes on from `step`. Some earlier hosts may only be frozen."""
-        self.left(self._unstopped, step)
+        if self._unstopped_at > self._out.wall - _PATIENCE_SECONDS:
+            self.left(self._unstopped, step)
+        elif self._unstopped:
+            self.given_up.add(step)
 
     def hear(self, host: str, checks: HostChecks, workers: int) -> None:
         """Takes a host's heartbeat, with the number of its worker processes."""

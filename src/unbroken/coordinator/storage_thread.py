@@ -10,13 +10,14 @@ from unbroken.checkpoint import attempts, catalog, timelines
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import history_log, read_recorded_results, retractions
-from unbroken.checkpoint.records.open_checks import read_open_checks, write_open_checks
+from unbroken.checkpoint.records.open_checks import choose_reserve, read_open_checks, write_open_checks
 from unbroken.checkpoint.records.results import unbound
 from unbroken.checkpoint.records.run import Status, read_status
 from unbroken.checkpoint.records.status_writer import StatusWriter
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.store.timeouts import RepeatingStore, StoreWatchdog, request_seconds
 from unbroken.comm.messages import OpenChecks, SequenceNumber, timeline_of
+from unbroken.comm.settings import KEPT
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, FindRival, MarkInDoubt
 from unbroken.errors import Damaged, Refused, UnbrokenError, WentBack, vital
@@ -259,6 +260,8 @@ class StorageThread:
                 # Before looking for a mark, so that whoever writes one too late for that sees these.
                 if request.open_checks != self._stored_checks and write_open_checks(store, request.open_checks):
                     self._stored_checks = request.open_checks
+                if request.given_up and self._keep > KEPT:
+                    choose_reserve(store, self._keep, catalog.saved_steps(store), request.given_up)
                 if failure := in_doubt.marked(store):
                     self._post(partial(self._coordinator.found_doubt, failure))
                 else:
