@@ -15,7 +15,7 @@ import psutil
 import pytest
 
 from tests.support.checkpoint_runs import JOB, UNHURRIED, assert_exact, last, run, start, step_on
-from tests.support.fault_trial import Trial, boss, pids, settled
+from tests.support.fault_trial import DEADLINE, Trial, boss, pids, settled
 from tests.support.harness import PATIENCE, Command, Event
 from tests.support.servers import EtcdCluster, eventually
 from unbroken.checkpoint.catalog import saved_steps
@@ -467,6 +467,17 @@ def test_a_stop_checkpoints_although_a_recovery_is_already_waiting_for_a_long_pa
         host.process.terminate()
         host.wait(TERMINATED)
     assert saved_steps(open_store(str(trial.directory))) == [last(host, "step")]
+
+
+def test_a_run_whose_updates_outlast_the_stop_timeout_does_not_wait_for_a_stop_to_save(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--save-every", "1h", "--call-timeout", "1h", "--stop-timeout", 3) as trial:
+        settled(host := trial.run(1), 1)
+        trial.arm("applying", "sleep", DEADLINE + 1).fired()
+        saved = host.wait_for("saved")["step"]
+        trial.arm("applying", "sleep", 3600).fired()
+        host.process.terminate()
+        host.wait(None)
+    assert saved_steps(open_store(str(trial.directory))) == [saved] and saved < 200
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stop-in-a-long-update-saves-nothing.md")

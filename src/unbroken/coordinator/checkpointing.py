@@ -153,6 +153,10 @@ class Checkpointing:
         every = self._config.cadence.steps
         self._due |= not every or step // every > saved // every
 
+    def updated_in(self, seconds: float) -> None:
+        """A stop can neither interrupt an update nor outwait one so long. So the steps are saved as they come."""
+        self._due |= seconds > max(self._config.stop_timeout, self._deadline)
+
     def hear(self, worker: str, writing: Writing, cannot_write: bool) -> None:
         """Takes a worker's report on its writing. `cannot_write` says that the current command has it write nothing."""
         checkpoint, now = self.checkpoint, self._membership.now

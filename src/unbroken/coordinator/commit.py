@@ -129,6 +129,7 @@ class CommitProtocol:
             if self.round.unapplied:
                 return
             if command.decision.result.step > self.state.step:
+                self.checkpointing.updated_in(self.membership.now - self.step_started_at)
                 self._check_replicas()
         self.checkpointing.commit_if_complete()
         if self.round.unanswered or self.out.ended:

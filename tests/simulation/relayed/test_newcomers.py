@@ -102,8 +102,10 @@ def test_a_newcomer_that_nobody_reaches_gives_way_each_time_it_wins(
     assert script.leader is last
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/larger-newcomer-takes-the-run.md")
-@pytest.mark.parametrize("add", [add_misfit, add_unreachable])
+_KNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/larger-newcomer-takes-the-run.md")
+
+
+@pytest.mark.parametrize("add", [add_misfit, pytest.param(add_unreachable, marks=_KNOWN)])
 def test_a_newcomer_that_is_larger_than_the_run_gives_way_too(add: Callable[..., RelayedHost]) -> None:
     script = _training((1, 1), 0)
     script.leader.kill()
@@ -115,6 +117,30 @@ def test_a_newcomer_that_is_larger_than_the_run_gives_way_too(add: Callable[...,
     for process in asleep:
         process.thaw()
     _until_the_members_lead(script, (1, 1), 4 * DEADLINE)
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+@pytest.mark.parametrize(("survivors", "overtakes"), [(3, False), (2, False), (3, True), (1, False)])
+def test_a_run_that_wakes_keeps_its_place_against_larger_misfits_if_most_of_it_is_there_and_it_is_further(
+    survivors: int, overtakes: bool, seed: int
+) -> None:
+    script = _training((1, 1, 1), seed)
+    script.declare("kill", "freeze")
+    script.until_event(events.Stepped, step=12)
+    script.leader.kill()
+    for host in (members := script.run.hosts[:])[survivors:]:
+        host.kill()
+    for process in (asleep := [process for host in members[:survivors] for process in (host, *host.workers)]):
+        process.freeze()
+    newcomer = add_misfit(script.run, 4)
+    script.until_event(events.Stepped, step=13 if overtakes else 1)
+    for process in asleep:
+        process.thaw()
+    script.finish()
+    keeps_its_place = survivors > 1 and not overtakes
+    assert [host for host in script.run.hosts if host.refusal] == (
+        [newcomer] if keeps_its_place else members[:survivors]
+    )
 
 
 def _cut_off_a_member(script: Script) -> None:
