@@ -64,6 +64,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A batch lost its `requires_grad`, so layers with reentrant checkpointing were never trained](batch-loses-requires-grad.md) | fixed |
 | [A checkpoint's own `lm_head` was replaced by the embedding if its configuration tied the two](huggingface-head-discarded.md) | fixed |
 | [A cluster that was restarted within 30 s did not check its data](quick-restart-skips-the-data-check.md) | fixed |
+| [A dashboard showed a deleted run's losses for the next run in its directory](dashboard-keeps-a-replaced-history.md) | fixed |
 | [A failed spot check that was marked after --from-save was ignored, even if the run still built on its steps](finding-after-going-back-is-ignored.md) | fixed |
 | [A failed spot check was thrown away if its worker had died](finding-dies-with-the-worker.md) | fixed |
 | [A host that slept while `steps` was raised reported the longer run as finished](old-host-reports-a-false-finish.md) | fixed |
@@ -86,6 +87,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A state that the replicas' hashes had rejected was adopted by the next coordinator](rejected-state-adopted-after-failover.md) | fixed |
 | [A stop saved and exited without waiting for the spot checks](stop-skips-spot-checks.md) | fixed |
 | [A tied weight reached `optimizer` under another name than in the plain loop](tied-weight-has-another-name.md) | fixed |
+| [After a restore under the same coordinator, recomputed steps were not compared with what it had reported](own-steps-do-not-bind.md) | fixed |
 | [An auxiliary loss that an autograd function injects was divided by the batch's count](injected-auxiliary-loss.md) | fixed |
 | [An evaluation depended on which micro-batches a worker had seen](evaluation-depends-on-the-layout.md) | fixed |
 | [Gradients of float64 parameters near 1e-316 became 0](tiny-float64-gradients-become-0.md) | fixed |
@@ -110,6 +112,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [`torch.linalg.lstsq` gave other bits from call to call](lstsq-not-repeatable.md) | fixed |
 | [`verify DIR --against DIR` called a run exact](verify-against-itself.md) | fixed |
 | [`verify` and `export` passed a checkpoint whose weights had another shape or type](verify-passes-a-changed-shape-or-type.md) | fixed |
+| [`verify` passed a directory whose fingerprints or hint kept every host from resuming](verify-skips-the-newer-records.md) | fixed |
 | [`verify` passed a run whose arithmetic.json was damaged or missing, which no host can resume](verify-passes-a-run-that-cannot-resume.md) | fixed |
 | [`verify` passed a run whose older checkpoint had been deleted with its folder](verify-misses-a-deleted-older-checkpoint.md) | fixed |
 | [verify failed a mended run for good, if a spot check had failed after the run's end](retracted-finish-fails-verify.md) | fixed |
@@ -181,6 +184,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Replicas were evicted as corrupt if the optimizer's groups were made from sets](groups-from-sets-look-corrupt.md) | fixed |
 | [Saving one large tensor got its healthy worker evicted, again and again](large-tensor-evicts-its-writer.md) | fixed |
 | [Some bad input gave a traceback and status 1, or a run that only paused](bad-input-gives-a-traceback.md) | fixed |
+| [`replay` of a run on S3 died of a segmentation fault](replay-on-s3-crashes.md) | fixed |
 
 ## Broken promise
 
@@ -198,6 +202,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [The coordinator steps down if the whole store vanishes while it writes a manifest](needless-failover-during-a-commit.md) | **open** |
 | [What a data set puts into its own objects in only some loads is taken for a cache](attribute-taken-for-a-cache.md) | **open** |
 | [With a short deadline or with relays, an eviction is late if the coordinator freezes just before it](election-outlasts-the-rest-of-a-deadline.md) | **open** |
+| [`verify` misses a changed digit in the records of the job](job-records-have-no-checksum.md) | **open** |
 | [An export lacks sparse buffers, and extra state that is not one tensor](export-needs-strict-false.md) | **cannot be fixed** |
 | [An older run that multiplied its injected mean loss by a fixed count is refused](mean-weighted-on-purpose-is-refused.md) | **cannot be fixed** |
 | [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | **cannot be fixed** |

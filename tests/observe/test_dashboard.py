@@ -204,3 +204,20 @@ def test_an_incremental_reader_of_the_history_gets_each_event_once(tmp_path: Pat
     assert news() == []
     assert news((5, "f" * 200_000), (5, "g"), (4, "h")) == list("hfg")
     assert news((1, "i"), (6, "j")) == list("ij")
+
+
+@pytest.mark.parametrize("replacement", ["another run", "a backup"])
+def test_it_forgets_a_history_that_was_replaced(reference: Path, tmp_path: Path, replacement: str) -> None:
+    def train(folder: Path, *losses: float) -> None:
+        log = history_log(open_store(str(folder), make=True), 1)
+        for step, loss in enumerate(losses, 1):
+            log.append(events.Stepped(step, step, loss, loss, 10, "hash", 1.0))
+        log.flush()
+        shutil.copy(reference / "run.json", folder)
+
+    train(run := tmp_path / "run", 5.0, 4.0, 3.0)
+    with dashboard(run) as (url, _):
+        scrape_until(url, {"grad_norm": 3.0, "tokens_total": 30})
+        shutil.rmtree(run)
+        train(run, *(losses := (9.0, 8.0, 7.0) if replacement == "another run" else (5.0, 4.0)))
+        scrape_until(url, {"grad_norm": losses[-1], "tokens_total": 10 * len(losses)})

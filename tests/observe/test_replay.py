@@ -8,7 +8,7 @@ import pytest
 
 from tests.support.checkpoint_runs import JOB, start
 from tests.support.harness import ROOT, sets, unbroken
-from tests.support.servers import eventually
+from tests.support.servers import S3Server, eventually
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.store import open_store
 from unbroken.errors import Refused
@@ -54,6 +54,14 @@ def test_steps_are_replayed_from_the_checkpoints_that_were_kept(tmp_path: Path) 
     )
     (tmp_path / "run.json").chmod(0o666)
     assert "nobody else can write" in unbroken("replay", tmp_path, "--step", checkpoints[-1], status=2).errors
+
+
+def test_a_run_on_s3_is_replayed(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    (job := tmp_path / "job.py").write_text(FLAWED)
+    with S3Server(tmp_path / "s3") as server:
+        server.use(monkeypatch)
+        unbroken("reference", job, "--dir", server.location("run"))
+        assert "as recorded" in unbroken("replay", server.location("run"), "--job", job, "--step", 3).output
 
 
 def test_a_job_path_is_not_trusted_if_others_can_rename_files_to_run_json(tmp_path: Path) -> None:

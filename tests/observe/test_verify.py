@@ -149,6 +149,11 @@ TAMPERING: list[tuple[Callable[[Path], object], Promise, str]] = [
     (lambda d: reinterpret(d, lambda t: t.view(1, -1)), CHECKPOINTS, "holds 4.bias as torch.float32[1, "),
     (lambda d: cut_short(d / "arithmetic.json"), CHECKPOINTS, "arithmetic.json"),
     (lambda d: (d / "arithmetic.json").unlink(), CHECKPOINTS, "arithmetic.json is missing"),
+    *(
+        (lambda d, name=name: (d / "fingerprints" / name).write_text("["), CHECKPOINTS, f"{name} cannot be read")
+        for name in ("rates.json", "hashing.json", "steps-000000000.json", "held-out-000000000.json")
+    ),
+    (lambda d: (d / "newest-save.json").write_text("56\n"), CHECKPOINTS, "newest-save.json names step 56"),
     (lose_newest_checkpoint, CHECKPOINTS, f"step {STEPS} was reported as saved"),
 ]
 
@@ -290,3 +295,10 @@ def test_a_state_for_which_only_a_rejected_update_vouches_fails(honest: Path, re
     check = EvidenceCheck(record, [*first, *tie, *resumed], first_reports([first, second]))
     findings = [text for _, text in check.check(read_evidence(store))]
     assert bool(findings) != restored and all("after step 8, only an update" in text for text in findings)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/job-records-have-no-checksum.md")
+def test_a_changed_digit_in_the_record_of_the_arithmetic_fails(honest: Path, tmp_path: Path) -> None:
+    record = shutil.copytree(honest / "run", tmp_path / "copy") / "arithmetic.json"
+    record.write_text(record.read_text().replace(torch.__version__[:4], "2.03"))
+    assert not verify(str(record.parent)).ok

@@ -83,6 +83,19 @@ def vanished_steps(store: Store) -> list[int]:
     return [step for step in others if not store.get(manifest_path(step)) and _receipt(store, step) is not None]
 
 
+def unfounded_hint(store: Store) -> str:
+    """Describes a hint that is ahead of all checkpoints. Nobody can resume then, as the newest one seems to be lost."""
+    hint = _hint(store, known := timelines.read(store))
+    if hint <= max([*saved_steps(store), *(start.from_step for start in known[-1:]), 0]):
+        return ""
+    if len(timelines.read(store)) != len(known):  # A live run has just gone back.
+        return ""
+    return (
+        f"{_hint_path(len(known))} names step {hint}, which has no checkpoint, so no host can resume the run. "
+        "If that step was never saved, the file is damaged: delete it"
+    )
+
+
 def read_manifest(store: Store, step: int, known: Timelines | None = None) -> Manifest:
     """Passing the run's timelines as `known` saves a request."""
     data = store.get(manifest_path(step), LARGEST_MANIFEST)

@@ -4,7 +4,7 @@ import os
 import sys
 from argparse import Namespace
 from pathlib import Path
-from typing import TypeVar, get_args
+from typing import NoReturn, TypeVar, get_args
 
 import msgspec
 
@@ -128,7 +128,12 @@ def _require_utf8(name: str, *texts: str) -> None:
 def enter_environment(arithmetic: Arithmetic) -> None:
     """Re-executes this command if it lacks environment variables that `arithmetic` needs before PyTorch loads."""
     if not (wanted := environment(arithmetic)).items() <= os.environ.items():
-        os.execve(sys.executable, [sys.executable, "-P", "-m", "unbroken", *sys.argv[1:]], os.environ | wanted)
+        execute_again(wanted)
+
+
+def execute_again(variables: dict[str, str]) -> NoReturn:
+    """Replaces this process by the same command, with these environment variables too."""
+    os.execve(sys.executable, [sys.executable, "-P", "-m", "unbroken", *sys.argv[1:]], os.environ | variables)
 
 
 def directory(args: Namespace) -> str:

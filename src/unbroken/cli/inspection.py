@@ -1,5 +1,7 @@
 """The commands that read a run's directory, such as `status`, `verify`, `export` and `dashboard`."""
 
+import json
+import os
 import sys
 from argparse import Namespace
 from collections.abc import Callable, Iterator
@@ -14,7 +16,7 @@ from unbroken.cli import flags
 from unbroken.cli.display import format_layers, format_loss
 from unbroken.cli.parser import AddCommand, Parser, at_least
 from unbroken.cli.watched import watched
-from unbroken.device.arithmetic import REVISION
+from unbroken.device.arithmetic import REVISION, environment
 from unbroken.errors import Refused
 from unbroken.numerics.job_file import JobFile
 
@@ -22,6 +24,8 @@ if TYPE_CHECKING:
     from unbroken.observe.status import StatusReport
 
 _ACTIVITY_LABELS = {"sum": "accumulate", "exchange": "all-reduce", "save": "checkpoint"}
+_REPLAYED_JOB = "_UNBROKEN_REPLAYED_JOB"
+"""The environment variable in which `replay` hands the job file to its own second start."""
 
 
 def register(add_command: AddCommand) -> None:
@@ -130,17 +134,12 @@ def _export(args: Namespace) -> int:
 
 
 def _replay(args: Namespace) -> int:
-    from unbroken.observe.history import open_run, trusted_job_file
-
     directory = flags.directory(args)
-    identity = open_run(directory)[1].job
-    arithmetic, revision = identity.arithmetic, min(identity.revision, REVISION)
-    if args.job:
-        file = JobFile(str(Path(args.job).absolute()), tuple(args.set), arithmetic, revision)
-    else:
-        recorded = trusted_job_file(directory)
-        file = JobFile(recorded.path, (*recorded.arguments, *args.set), arithmetic, revision)
-    flags.enter_environment(arithmetic)
+    if not (encoded := os.environ.pop(_REPLAYED_JOB, "")):
+        # Always in a new process: S3's client has started threads in this one, and they do not survive a fork.
+        found = _replayed_job(args, directory)
+        flags.execute_again(environment(found.arithmetic) | {_REPLAYED_JOB: json.dumps(msgspec.to_builtins(found))})
+    file = msgspec.convert(json.loads(encoded), JobFile)
 
     def compare() -> int:
         from unbroken.observe.replay import replay
@@ -148,6 +147,17 @@ def _replay(args: Namespace) -> int:
         return 0 if replay(directory, file, args.step, args.from_save, partial(print, flush=True)) else 1
 
     return watched(compare)
+
+
+def _replayed_job(args: Namespace, directory: str) -> JobFile:
+    from unbroken.observe.history import open_run, trusted_job_file
+
+    identity = open_run(directory)[1].job
+    arithmetic, revision = identity.arithmetic, min(identity.revision, REVISION)
+    if args.job:
+        return JobFile(str(Path(args.job).absolute()), tuple(args.set), arithmetic, revision)
+    recorded = trusted_job_file(directory)
+    return JobFile(recorded.path, (*recorded.arguments, *args.set), arithmetic, revision)
 
 
 def _trace(args: Namespace) -> int:

@@ -263,6 +263,7 @@ class CommitProtocol:
         """Commits the step, in memory only. The decision travels in the next command, which saves a round trip."""
         step, members = result.step, self.round.members
         self.log.earlier.check_result(result)
+        self.log.reported.check_result(result)
         self._rates.applied(RateHashes(), step, result.carried_rates)
         self.recovery.completed(step, members)
         keep = self.catch_up.updates_to_keep(self.membership.may_rejoin({*members, *self.catch_up.learners}), step)
@@ -295,6 +296,7 @@ class CommitProtocol:
         """The replicas agree on `state`. Emits the events of the steps up to it."""
         try:
             self.log.earlier.check_hash(state.step, state.digests)
+            self.log.reported.check_hash(state.step, state.digests)
         except Diverged as error:
             self.end(events.Failed(self.out.wall, str(error), error.status, rejected=state.step))
             return
@@ -331,6 +333,7 @@ class CommitProtocol:
             recorded = self.log.earlier.evaluations.get(evaluated.step)
             return replace(recorded, time=evaluated.time) if recorded else replace(evaluated, loss=None)
         self.log.earlier.check_evaluation(evaluated)
+        self.log.reported.check_evaluation(evaluated)
         return evaluated
 
     def _after_idle_round(self) -> None:

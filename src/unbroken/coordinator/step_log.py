@@ -5,6 +5,9 @@ step's examples, which would be most of the coordinator's traffic. A successor t
 and `verify` compares those with what the workers loaded.
 """
 
+from collections.abc import Iterable
+from itertools import takewhile
+
 from msgspec.structs import replace
 
 from unbroken.checkpoint.records.results import RecordedResults
@@ -22,6 +25,8 @@ class StepLog:
         """The latest decisions, by the command that was voted on. A worker that voted on one can still apply it."""
         self.earlier = RecordedResults()
         """What earlier coordinators recorded. A step that is computed again must match it."""
+        self.reported = RecordedResults()
+        """So it must match what has been reported since, by this coordinator or by one that could not record it."""
         self.last: Stepped | None = None
         self.saved = 0
         """The step of the newest checkpoint."""
@@ -58,6 +63,7 @@ class StepLog:
         """Merges in what a worker remembers from earlier coordinators."""
         self.saved = max(self.saved, inventory.history.saved)
         self._unrecorded |= {event.step: event for event in inventory.history.steps if event.step > self._agreed}
+        self._bind(inventory.history.steps)
         self.recorded(inventory.history.recorded)  # An idle worker remembers steps that have long been in the store.
         if decision := inventory.decision:
             self.decisions[decision.voted_seq] = decision
@@ -76,9 +82,20 @@ class StepLog:
         due = [events[step] for step in sorted(events)]
         self._unrecorded |= {event.step: event for event in due if event.step > self._recorded}
         self._unsent += due
+        self._bind(due)
         if due:
             self.last, self._agreed = due[-1], max(self._agreed, due[-1].step)
         return [replace(e, examples=self._examples.get(e.step) or self._order.examples(e.step)) for e in due]
+
+    def _bind(self, events: Iterable[Stepped]) -> None:
+        steps, evaluations = self.reported.steps, self.reported.evaluations
+        for event in events:
+            steps.setdefault(event.step, event)
+            if event.evaluated:
+                evaluations.setdefault(event.evaluated.step, event.evaluated)
+        for results in (steps, evaluations):  # No step before the newest checkpoint is computed again.
+            for step in list(takewhile(lambda step: step < self.saved, results)):
+                del results[step]
 
     def recorded(self, step: int) -> None:
         self._recorded = max(self._recorded, step)

@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping
 
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.manifest import Manifest, manifest_path
-from unbroken.checkpoint.records import in_doubt
+from unbroken.checkpoint.records import fingerprints, in_doubt
 from unbroken.checkpoint.records.logs import read_evidence, read_steps, read_terms
 from unbroken.checkpoint.records.run import RunRecord, read_bits
 from unbroken.checkpoint.store import Store
@@ -59,6 +59,12 @@ def _verify(directory: str, against: str | None) -> Verification:
         found.append((Promise.CHECKPOINTS, f"step {step} has a receipt, but {manifest_path(step)} is missing"))
     if read_bits(store) is None and checkpoints:
         found.append((Promise.CHECKPOINTS, "arithmetic.json is missing, so no host can resume the run"))
+    if problem := catalog.unfounded_hint(store):
+        found.append((Promise.CHECKPOINTS, problem))
+    try:
+        fingerprints.check_readable(store)
+    except Damaged as error:
+        found.append((Promise.CHECKPOINTS, f"{error} No host can resume until it is put back or deleted"))
     for step in checkpoints:
         found += _check_checkpoint(store, run, step, evidence.after[step])
     checked = {

@@ -47,6 +47,14 @@ def write_rates(store: Store, rates: RateHashes) -> None:
     store.put(_RATES, msgspec.json.encode(rates))
 
 
+def check_readable(store: Store) -> None:
+    """Raises `Damaged` if a starting host would."""
+    read_hashing(store)
+    read_rates(store)
+    for name in ("steps", "held-out"):
+        HashList(store, name).read()
+
+
 class HashList:
     """A list of hashes that grows when `steps` is raised. Each piece is written once, so the first host's wins."""
 

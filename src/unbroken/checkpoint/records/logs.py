@@ -215,6 +215,19 @@ def read_new_events(
         yield _standing(known, path, new), len(due) - done
 
 
+def last_segment_read(store: Store, bookmarks: Bookmarks) -> tuple[str, bytes] | None:
+    """The path and the contents of the newest segment that a reader has reached."""
+    if not bookmarks:
+        return None
+    path = f"{max(bookmarks)}-{bookmarks[max(bookmarks)][0]:06}.jsonl"
+    return path, store.get(path, _LARGEST_SEGMENT) or b"gone"  # No segment starts with that.
+
+
+def still_has(store: Store, segment: tuple[str, bytes] | None) -> bool:
+    """A segment only grows. So this is False if another run or a backup has taken the history's place."""
+    return segment is None or (store.get(segment[0], _LARGEST_SEGMENT) or b"").startswith(segment[1])
+
+
 def retractions(store: Store) -> list[int]:
     """For each timeline, the first step that it retracts, or 0."""
     return [start.retracts_from for start in markers.timelines_with_late_findings(store)]

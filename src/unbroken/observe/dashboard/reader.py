@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 
 from unbroken.checkpoint.records.in_doubt import retracted_by_older_versions
-from unbroken.checkpoint.records.logs import Bookmarks, read_new_events, retractions
+from unbroken.checkpoint.records.logs import Bookmarks, last_segment_read, read_new_events, retractions, still_has
 from unbroken.checkpoint.records.run import Status, read_status
 from unbroken.checkpoint.store import open_store
 from unbroken.errors import UnbrokenError
@@ -67,9 +67,12 @@ class StoreReader:
         bookmarks: Bookmarks = {}
         known: list[int] | None = None
         earlier: dict[str, int] = {}
+        last: tuple[str, bytes] | None = None
         while self._wanted.wait():
             self._wanted.clear()
             try:
+                if not still_has(self._store, last):
+                    known = last = None
                 if (current := retractions(self._store)) != known:  # Some of the summary may be taken back.
                     earlier = retracted_by_older_versions(self._store) if known is None else earlier
                     with self._summary_lock:
@@ -80,6 +83,8 @@ class StoreReader:
                         self._unread = remaining if self._unread or remaining > 10 else 0
                         for event in new_events:
                             self._summary.add(event)
+                reached = last_segment_read(self._store, bookmarks)
+                last = reached if still_has(self._store, last) else last  # It may have been replaced meanwhile.
                 self._unread, self._history_error = 0, ""
             except UnbrokenError as error:
                 self._history_error = str(error)
