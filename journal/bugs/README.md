@@ -37,6 +37,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [After going back, a woken process could replace a manifest with the abandoned one](stale-manifest-replaces-a-later-timelines.md) | fixed |
 | [No checkpoint could be resumed if the optimizer's state held a named tuple](named-tuple-cannot-be-resumed.md) | fixed |
 | [One host that is alone in its stage and loses the store stops all checkpoints, or a restore](stage-without-the-store.md) | fixed |
+| [One miscalculated step in the history kept a run from ever resuming](wrong-history-blocks-every-resume.md) | fixed |
 | [SIGHUP ended a host with no checkpoint](hang-up-saves-nothing.md) | fixed |
 | [The other side of a split trained on after a failed spot check, and deleted the checkpoint to go back to](split-deletes-the-safe-checkpoint.md) | fixed |
 | [With a clock that was a minute ahead, `run` trained in a live cluster's directory](clock-ahead-starts-a-second-run.md) | fixed |
@@ -254,4 +255,5 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [With no fault, a worker used more memory than `plan` said, and than `--memory` allowed](worker-exceeds-the-plan.md) | fixed |
 | [`chaos` passed a late eviction, and looked for no false one](chaos-passes-a-late-eviction.md) | fixed |
 | [`status` said `dead` of a run that trained while no host reached the store](status-calls-a-training-run-dead.md) | fixed |
+| [`verify` failed a sound run that had restored one of its retracted steps](retracted-restore-fails-verify.md) | fixed |
 | [After --from-save, a JSON reader that has only doubles rounds a layout's generation](generation-beyond-a-double.md) | **not a bug** |

@@ -178,6 +178,23 @@ def test_a_finding_after_the_end_retracts_the_end_too() -> None:
     assert [event.hash for event in logs.read_backwards(files) if isinstance(event, events.Finished)] == ["1"]
 
 
+def test_a_restore_of_a_retracted_step_is_retracted_too() -> None:
+    record_steps(files := Files(), range(1, 6), events.Restored(0, 5))
+    assert obeys(files, advice(files, 1, 5))
+    record_steps(files, range(1, 3))
+    terms = in_doubt.without_retracted(logs.read_terms(files))
+    assert not list(check_steps(terms, first_reports(terms)))
+
+
+def test_retract_is_obeyed_once_even_after_a_plain_going_back_and_vouches_for_no_step() -> None:
+    save(files := Files(), 0, 10, 20, 30)
+    assert obeys(files, 20) and going_back.is_due(files, 20, None, retract=True)
+    start = going_back.go_back(files, events.Started(0, "", 20, None, 99, retract=True), None)
+    assert start and start.retracts_from == 21 and not going_back.is_due(files, 20, None, retract=True)
+    catalog.reinstate(files)
+    assert catalog.saved_steps(files) == [10, 20] and advice(files, 5, 25) == 0
+
+
 def test_the_marker_alone_retracts_the_steps_in_doubt() -> None:
     """The coordinator died before its `failed` event reached the history."""
     log = logs.history_log(files := Files(), 1)

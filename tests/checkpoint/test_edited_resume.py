@@ -87,6 +87,18 @@ def test_the_run_can_return_to_a_checkpoint_that_was_set_aside(run: Path) -> Non
     assert list(train(run, "--from-save", STEPS).bits()) == [STEPS + 1, STEPS + 2]
 
 
+def test_a_run_whose_history_has_a_miscalculated_step_goes_on_after_retracting_it(
+    original: Path, tmp_path: Path
+) -> None:
+    words = ("run", JOBS / "edited.py", "--dir", run := tmp_path / "run", "--json", "--save-every", 8)
+    unbroken(*words, *sets(steps=STEPS), env={"EDIT": "layer 10"})
+    assert "--retract" in unbroken(*words, *sets(steps=STEPS + 2), "--from-save", 8, status=2).errors
+    assert list(train(run, "--from-save", 8, "--retract").bits()) == list(range(9, STEPS + 3))
+    assert not train(run, "--from-save", 8, "--retract").bits()
+    result = verify(str(run), str(original / "reference"))
+    assert result.ok and result.compared == STEPS + 2, str(result)
+
+
 def test_a_checkpoint_in_doubt_is_never_reinstated(original: Path, tmp_path: Path) -> None:
     store = open_store(str(shutil.copytree(original / "run", tmp_path / "run")))
     go_back(store, events.Started(0, "", 8, None, STEPS, True, timeline=1))

@@ -20,16 +20,16 @@ _TRIES = 10
 """Each try begins a timeline, so a scheduler that repeated a refused resume for ever would use them all up."""
 
 
-def is_due(store: Store, step: int | None, timeline: int | None) -> bool:
-    """Whether `--from-save step`, with `--timeline timeline` if that was given, has yet to be obeyed."""
-    return step is not None and _is_due(store, timelines.read(store), step, timeline)
+def is_due(store: Store, step: int | None, timeline: int | None, retract: bool = False) -> bool:
+    """Whether `--from-save step`, with `--timeline` and `--retract` if they were given, has yet to be obeyed."""
+    return step is not None and _is_due(store, timelines.read(store), step, timeline, retract)
 
 
 def go_back(store: Store, start: Started, timeline: int | None) -> Started | None:
     """Begins a timeline at `start.from_step`, and returns its event. None if another host has just obeyed the flag."""
     step = start.from_step
     timelines.require_records(store, highest_term(store))  # Or the new timeline would inherit another's checkpoints.
-    while _is_due(store, known := timelines.read(store), step, timeline):
+    while _is_due(store, known := timelines.read(store), step, timeline, start.retract):
         if len(known) == LAST_TIMELINE:
             raise Refused(f"--from-save {step}: a run can go back only {LAST_TIMELINE} times. Use a new --dir.")
         in_doubt.refuse_if_in_doubt(store, step)
@@ -37,6 +37,7 @@ def go_back(store: Store, start: Started, timeline: int | None) -> Started | Non
             raise Refused(f"--from-save {step}: a spot check has put that checkpoint in doubt. Use an older one.")
         failure = in_doubt.marked(store)
         retracts_from = failure.in_doubt[0] if failure and failure.in_doubt else 0
+        retracts_from = step + 1 if start.retract else retracts_from
         start = replace(start, from_save=True, timeline=len(known) + 1, retracts_from=retracts_from)
         newest = max(catalog.saved_steps(store), default=0)
         start = replace(start, checked_up_to=max(min(step, newest - DOUBT_STEPS), 0))
@@ -66,18 +67,23 @@ def refuse_if_spent_and_advised(store: Store, step: int) -> None:
 def refuse_to_follow_after_a_finding(store: Store, timeline: int) -> None:
     """For a host that was left behind on `timeline`. It may be the faulty one, so it ends as the other hosts did."""
     if found := [start for start in markers.timelines_with_late_findings(store)[timeline:] if start.retracts_from]:
+        cause = "some steps were retracted as wrong" if found[-1].retract else "a spot check failed"
         raise JobFailed(
-            f"While this host was away, a spot check failed, and the run went back to step {found[-1].from_step}. "
+            f"While this host was away, {cause}, and the run went back to step {found[-1].from_step}. "
             "If this host and its copy of the job are sound, start it again."
         )
 
 
-def _is_due(store: Store, known: timelines.Timelines, step: int, timeline: int | None) -> bool:
+def _is_due(store: Store, known: timelines.Timelines, step: int, timeline: int | None, retract: bool) -> bool:
     if timeline is not None and timeline > len(known) + 1:
         raise Refused(f"--timeline {timeline}: the run is on timeline {len(known)}, so the next is {len(known) + 1}.")
     if timeline is not None and timeline <= len(known) and (used := known[timeline - 1].from_step) != step:
         raise Refused(f"--timeline {timeline} began at step {used}, not {step}. Use --timeline {len(known) + 1}.")
-    if timeline is None:
+    if retract and timeline is not None and timeline <= len(known) and not known[timeline - 1].retract:
+        raise Refused(f"--timeline {timeline} began without --retract. Use --timeline {len(known) + 1}.")
+    if timeline is None and retract:
+        spent = any(s.from_step == step and s.retract for s in known)
+    elif timeline is None:
         spent = any(s.from_step == step for s in known) or step in _obeyed_by_older_versions(store)
     else:
         spent = timeline <= len(known)

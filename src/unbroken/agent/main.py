@@ -119,7 +119,7 @@ def run_agent(
         deliver_findings = partial(checks.deliver_findings, store, lasting_etcd, token, settings.directory)
         retry(lambda: _unless_etcd_is_away(deliver_findings))  # The run may have finished, and its etcd with it.
         flag = settings.from_save
-        if flag is not None and not retry(lambda: going_back.is_due(store, flag, settings.timeline)):
+        if flag is not None and not retry(lambda: going_back.is_due(store, flag, settings.timeline, settings.retract)):
             retry(lambda: going_back.refuse_if_spent_and_advised(store, flag))
             settings = replace(settings, from_save=None)
         retry(lambda: in_doubt.refuse_if_in_doubt(store, settings.from_save))
@@ -163,7 +163,7 @@ def run_agent(
         network.listen(zmq.PULL)[0].close()  # Refuses a bad --bind once, rather than in each worker.
         may_stand = local or retry(lambda: checks.can_coordinate(network, election, unchecked.append))
         # Only a host that has passed every check may take the run back.
-        go_back = partial(going_back.go_back, store, started, settings.timeline)
+        go_back = partial(going_back.go_back, store, replace(started, retract=settings.retract), settings.timeline)
         start = None if settings.from_save is None else retry(go_back)
         settings = replace(settings, from_save=None)
         timeline = start.timeline if start else retry(lambda: timelines.current(store))

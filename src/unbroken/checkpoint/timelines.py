@@ -19,7 +19,7 @@ from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.base import Data
 from unbroken.comm.messages import first_generation, first_term
 from unbroken.errors import Damaged, WentBack
-from unbroken.events import Evaluated, Event, Finished, Saved, Started, Stepped
+from unbroken.events import Evaluated, Event, Finished, Restored, Saved, Started, Stepped
 
 Timelines = Sequence[Started]
 """The events that began timelines 1, 2 and so on. So its length is the number of the current timeline."""
@@ -93,7 +93,7 @@ def is_retracted(timelines: Timelines, timeline: int, step: int) -> bool:
 
 def stands(timelines: Timelines, timeline: int, event: Event) -> bool:
     """False for a retracted result of `timeline`, and for the report of a checkpoint that has been abandoned."""
-    if isinstance(event, Stepped | Evaluated | Finished):
+    if isinstance(event, Stepped | Evaluated | Restored | Finished):
         return not is_retracted(timelines, timeline, event.step)
     return not (isinstance(event, Saved) and is_abandoned(timelines, timeline, event.step))
 

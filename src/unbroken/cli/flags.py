@@ -77,6 +77,10 @@ def add_host_flags(parser: Parser) -> None:
     option("--from-save STEP", at_least(0), "go back to an older checkpoint, once", unset="the newest")
     again = "with --from-save: go back to the same step again, as the run's Nth going back"
     option("--timeline N", at_least(1), again, unset="each step only once")
+    # --retract lets a run go on whose history has a miscalculated step. It is off because it deletes the later
+    # checkpoints, and lets an edit of the job's code go unnoticed. Turn it on once `replay` has shown that the history
+    # is wrong. There is no gain to measure (journal/bugs/wrong-history-blocks-every-resume.md).
+    parser.switch("--retract", "with --from-save: discard all later steps and checkpoints, as they were miscalculated")
     option("--keep-saves N", at_least(KEPT), "number of checkpoints to keep", KEPT)
     option("--max-restarts N", at_least(0), "how many times a dead worker is restarted", unset="no limit")
     # `torch` sends all tensors through torch.distributed. It gained no speed: 50.2% of the ideal on 64 hosts, against
@@ -143,8 +147,9 @@ def directory(args: Namespace) -> str:
 
 def host_settings(args: Namespace, memory: int) -> Settings:
     """The settings of `run`, `join` and `chaos`. `memory` is the default of --memory, in bytes."""
-    if args.timeline is not None and args.from_save is None:
-        raise Refused("--timeline needs --from-save STEP, the checkpoint to go back to.")
+    if (args.timeline is not None or args.retract) and args.from_save is None:
+        flag = "--retract" if args.retract else "--timeline"
+        raise Refused(f"{flag} needs --from-save STEP, the checkpoint to go back to.")
     _require_utf8("--dir", directory(args))
     for name in ("etcd", "advertise", "bind", "forget_run"):
         _require_utf8(f"--{name.replace('_', '-')}", getattr(args, name, None) or "")

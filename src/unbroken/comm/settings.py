@@ -57,6 +57,8 @@ class Settings(msgspec.Struct, frozen=True):
     fan_in: int = FAN_IN
     call_timeout: float | None = None
     """Seconds. None for the deadline, or more where the measured times need it."""
+    retract: bool = False
+    """Whether `from_save` also discards the results of all later steps, which then need not be reproduced."""
     forget_run: str | None = None
     """The id of a run that was deleted from the directory on purpose. It names one run, so it is safe to leave on."""
 

@@ -19,7 +19,18 @@ from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.messages import Finding, first_generation, first_term
 from unbroken.comm.settings import DOUBT_STEPS
 from unbroken.errors import JobFailed, Refused, UnbrokenError
-from unbroken.events import Evaluated, Event, Failed, Finished, LaidOut, Saved, Started, Stepped, describe_doubt
+from unbroken.events import (
+    Evaluated,
+    Event,
+    Failed,
+    Finished,
+    LaidOut,
+    Restored,
+    Saved,
+    Started,
+    Stepped,
+    describe_doubt,
+)
 
 _ADVICE = " Then resume with --"
 _TRUSTED = "sound-up-to.json"  # Where versions without timelines kept `_trusted_step`.
@@ -131,7 +142,8 @@ def _trusted_step(store: Store) -> int:
     data = store.get(_TRUSTED, 1 << 10)
     step = int(data) if data and data.isdigit() else 0
     for start in timelines.read(store):
-        step = start.from_step if start.retracts_from else max(min(step, start.from_step), start.checked_up_to)
+        has_survived = start.retracts_from and not start.retract  # The user may choose a step that is not checked yet.
+        step = start.from_step if has_survived else max(min(step, start.from_step), start.checked_up_to)
     return step
 
 
@@ -187,7 +199,7 @@ def valid_evidence(evidence: Iterable[Evidence], events: Sequence[Event]) -> Ite
 
 
 def _is_from(step: int, event: Event) -> bool:
-    return isinstance(event, Stepped | Evaluated | Saved | Finished) and event.step >= step
+    return isinstance(event, Stepped | Evaluated | Saved | Restored | Finished) and event.step >= step
 
 
 def _scan(events: Sequence[Event]) -> tuple[list[Retraction], Failed | None]:
