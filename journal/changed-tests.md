@@ -1003,3 +1003,13 @@ By a reader who wrote none of them.
 | Test | Change |
 |---|---|
 | `test_a_finding_outlives_a_move_of_the_directory` | The expected failure delivered a note to an empty store, which cannot be told from an unrelated copy. It now stops a real run, and moves and copies its directory. |
+
+## The storm of kills, and other crashes and hangs
+
+By the author of the fixes. Someone else has yet to check these.
+
+| Test | Change |
+|---|---|
+| `test_kills_from_outside_do_not_fail_the_job_even_if_all_strike_one_call` | It killed a worker only once that had entered the call, so the call caused each kill, as in the test before it, which demands exit 1. Now it also kills a worker that stays out of the call for 2 s. It makes 14 kills of one worker, not 40 of two, and also demands the reference's bits. |
+| The verdicts in `test_loops.py` | They get one kill at a time, and play the wait. The counts and messages are the same. |
+| `test_a_layer_in_which_every_worker_is_killed_fails_the_job` | Workers restart without their back-off, which saves a minute. The test of an example that ends every worker keeps it. |

@@ -3,8 +3,9 @@
 import math
 import os
 import signal
+import time
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -12,9 +13,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.checkpoint_runs import JOB, UNHURRIED, step_on
-from tests.support.fault_trial import Trial, settled
+from tests.support.fault_trial import Trial, pids, settled
 from tests.support.harness import Command, sets, unbroken
-from tests.support.servers import EtcdCluster, eventually
+from tests.support.servers import EtcdCluster
 from unbroken.agent.setbacks import OutOfMemoryKills, Setbacks
 from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.cli import flags
@@ -28,17 +29,30 @@ from unbroken.numerics.step_result import evaluation_loss, totals
 from unbroken.observe.status import status
 
 
-def verdict(setbacks: Iterable[Setback], needed: bool = False) -> str | None:
-    """What a new coordinator makes of the hosts' heartbeats. `needed` says whether the run needs each host."""
+def verdict(setbacks: Iterable[Setback], needed: bool = False, storm: float = math.inf) -> str | None:
+    """What a coordinator makes of the hosts' heartbeats. `needed` says whether the run needs each host.
+
+    A worker that waits is killed after `storm` seconds.
+    """
     counter = FailureCounter(5.0, Blame(5.0, lambda: 0.0), lambda scope: scope[0] >= HOST and not needed)
-    detector, hosts = LoopDetector(counter.blames_job), {}
+    detector, hosts = LoopDetector(counter.blames_job, 5.0), dict[str, tuple[Setback, ...]]()
+
+    def hear(setback: Setback) -> str | None:
+        hosts[host] = *hosts.get(host := setback.process.removesuffix("-0"), ()), setback
+        return detector.hear(host, hosts[host][-24:])
+
     for setback in setbacks:
-        hosts.setdefault(setback.process.removesuffix("-0"), []).append(setback)
-    return next(filter(None, [detector.hear(host, tuple(own)) for host, own in hosts.items()]), None)
+        if message := hear(setback):
+            return message
+        now = 0.0
+        while detector.waits(setback.attempt + 1, now):
+            if (now := now + 1) > storm:
+                assert not hear(replace(setback, what="", attempt=setback.attempt + 1))
+    return None
 
 
 def kills(count: int, hosts: int, calls: int = 1, steps: int = 1, kind: str = "killed") -> list[Setback]:
-    return [Setback(kind, f"m-h{n % hosts}-0", f"layer {n % calls}", 7 + n % steps, n + 1) for n in range(count)]
+    return [Setback(kind, f"m-h{n % hosts}-0", f"layer {n % calls}", 7 + n % steps, 2 * n + 1) for n in range(count)]
 
 
 def test_kills_in_one_call_at_one_step_fail_the_job() -> None:
@@ -56,10 +70,31 @@ def test_kills_by_the_kernel_fail_the_job_wherever_they_strike() -> None:
     ids=["in two calls", "at many steps", "on one host", "one host lacks memory"],
 )
 def test_a_storm_of_kills_or_one_bad_host_does_not_fail_the_job(setbacks: list[Setback]) -> None:
-    detector = LoopDetector(FailureCounter(5.0, Blame(5.0, lambda: 0.0), lambda s: s[0] >= HOST).blames_job)
-    for count, latest in enumerate(setbacks, 1):
-        own = tuple(setback for setback in setbacks[:count] if setback.process == latest.process)
-        assert detector.hear(latest.process, own) is None
+    assert verdict(setbacks) is None
+
+
+@pytest.mark.parametrize("hosts", [1, 9])
+@pytest.mark.parametrize(("seconds", "storm"), [(0.1, 5), (100, 400)], ids=["short attempts", "long attempts"])
+def test_kills_in_one_call_do_not_fail_the_job_if_waiting_workers_die_too(
+    hosts: int, seconds: float, storm: float
+) -> None:
+    setbacks = [replace(kill, seconds=seconds) for kill in kills(100, hosts)]
+    assert verdict(setbacks, needed=True, storm=storm) is None
+    assert verdict(setbacks, needed=True)
+
+
+def test_a_storm_that_ends_during_the_wait_does_not_fail_the_job() -> None:
+    detector = LoopDetector(lambda faults, limit: len(faults) >= limit, 5.0)
+    assert detector.hear("host", tuple(kills(20, 1))) is None
+    assert [detector.waits(40, now) for now in (0, 10, 11)] == [True, True, False]
+    assert detector.hear("host", tuple(kills(21, 1))) is None
+    assert detector.hear("host", tuple(kills(22, 1)))
+
+
+def test_a_new_coordinator_lets_the_workers_try_before_they_wait() -> None:
+    detector = LoopDetector(lambda faults, limit: len(faults) >= limit, 5.0, first_generation=40)
+    assert not detector.hear("host", tuple(kills(20, 1))) and not detector.waits(40, 0)
+    assert not detector.hear("host", tuple(kills(21, 1))) and detector.waits(42, 0)
 
 
 def test_only_a_step_beyond_a_kill_clears_it() -> None:
@@ -119,7 +154,7 @@ def test_a_worker_s_death_is_put_down_to_memory_only_if_the_kernel_s_count_has_r
     slot.watchdog.write(3, "a layer")
     child.status = child.poll.return_value = -signal.SIGKILL
     workers.tend(1.0)
-    assert workers.setbacks.current == (Setback(kind, slot.name, "a layer", 7, 3),)
+    assert workers.setbacks.current == (Setback(kind, slot.name, "a layer", 7, 3, seconds=1.0),)
 
 
 def test_a_worker_that_has_loaded_the_job_has_started_although_no_coordinator_has_a_task_for_it(
@@ -159,11 +194,16 @@ class Data:
 def loss(output, huge):
     return output.square().sum() + huge.max().double() * 1.5e308, len(huge)
 
+def layer(habit):
+    if habit == "exit in building" and Path("/proc/self/comm").read_text().strip() == "ub-worker":
+        os._exit(0)
+    return torch.nn.Linear(2, 2).double()
+
 def job(habit):
     if habit == "does not load" and Path("/proc/self/comm").read_text().strip() == "ub-worker":
         os.mkdir(Path(__file__).with_name("out"))
     return Job(
-        layers=[lambda: torch.nn.Linear(2, 2).double()] * 2, dataset=Data(habit), loss=loss, shuffle=False, steps=30,
+        layers=[lambda: layer(habit)] * 2, dataset=Data(habit), loss=loss, shuffle=False, steps=30,
         optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=1e-3), global_batch=8, micro_batch=4,
     )
 """
@@ -187,6 +227,18 @@ def test_an_example_that_ends_every_worker_fails_the_job_although_the_steps_befo
     assert "at step 21: one worker after another got SIGKILL, or exited, in the data" in odd_run(tmp_path, "exit", 1)
 
 
+@pytest.fixture
+def quick_restarts(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    (folder := tmp_path / "quick").mkdir()
+    (folder / "sitecustomize.py").write_text("import unbroken.agent.worker_processes as w; w._MAX_BACKOFF = 0.2")
+    monkeypatch.setenv("PYTHONPATH", str(folder))
+
+
+@pytest.mark.usefixtures("quick_restarts")
+def test_a_layer_whose_building_ends_every_worker_fails_the_job(tmp_path: Path) -> None:
+    assert "got SIGKILL, or exited, in the builder" in odd_run(tmp_path, "exit in building", 1, "--deadline", 2)
+
+
 @pytest.mark.parametrize("loads", [0, 1], ids=["in any worker", "in the second worker"])
 def test_a_job_that_passes_the_preflight_and_then_fails_to_load_ends_the_run(loads: int, tmp_path: Path) -> None:
     if not loads:
@@ -195,6 +247,7 @@ def test_a_job_that_passes_the_preflight_and_then_fails_to_load_ends_the_run(loa
     assert "keeps failing to start" in message and "FileExistsError" in message
 
 
+@pytest.mark.usefixtures("quick_restarts")
 def test_a_layer_in_which_every_worker_is_killed_fails_the_job(tmp_path: Path) -> None:
     with Trial(tmp_path, "--max-stages", 1, "--save-every", 5) as trial:
         settled(host := trial.run(2), 2)
@@ -203,18 +256,21 @@ def test_a_layer_in_which_every_worker_is_killed_fails_the_job(tmp_path: Path) -
     assert status(str(trial.directory)).state == "failed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/storm-in-one-call-fails-the-job.md")
+@pytest.mark.usefixtures("quick_restarts")
 def test_kills_from_outside_do_not_fail_the_job_even_if_all_strike_one_call(tmp_path: Path) -> None:
+    """The storm kills the workers of each layout, whatever they do, and no step gets through."""
     with Trial(tmp_path, "--max-stages", 1, "--call-timeout", "1h") as trial:
-        settled(host := trial.run(2), 2)
-        trap, killed = trial.arm("forward", "sleep", 3600, again=True), set[int]()
-        while len(killed) < 40:
-            eventually(lambda: host.all("failed") or len(trap.firings()) > len(killed), "a worker to enter the call")
-            assert host.all("failed") == []
-            for pid in {firing.pid for firing in trap.firings()} - killed:
-                with suppress(ProcessLookupError):
-                    os.kill(pid, signal.SIGKILL)
-                killed.add(pid)
+        layout = settled(host := trial.run(1), 1)
+        trap = trial.arm("forward", "sleep", 3600, again=True)
+        for kills_left in reversed(range(14)):
+            (pid,), since, end = pids(layout), host.events.index(layout) + 1, time.monotonic() + 2
+            while time.monotonic() < end and pid not in {firing.pid for firing in trap.firings()}:
+                time.sleep(0.05)
+            if not kills_left:
+                trial.disarm("forward")
+            os.kill(pid, signal.SIGKILL)
+            layout = host.wait_for("layout", lambda event, pid=pid: pid not in pids(event), since)
+        trial.finish(host)
 
 
 BUG_IN_THE_COORDINATOR = """

@@ -5,6 +5,7 @@ setbacks, so every coordinator can tell whether they add up to a loop (coordinat
 """
 
 import signal
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -47,6 +48,8 @@ class Setbacks:
         self.current: tuple[Setback, ...] = ()
         self.memory_kills = OutOfMemoryKills()
         self._deadline, self._step = deadline, 0
+        self.attempt_began, self._furthest = 0.0, 0
+        """The time of the latest layout, or of the latest step that the run had not reached before."""
         self._failed_starts: dict[str, tuple[int, float, UnbrokenError]] = {}
         """By slot: how many in a row, the time of the first, and the error of the last."""
 
@@ -56,6 +59,8 @@ class Setbacks:
 
     def stepped(self, step: int) -> None:
         """A step that is only computed again after a restore clears nothing that happened after it."""
+        if step > self._furthest:
+            self.attempt_began, self._furthest = time.monotonic(), step
         self._step, self.current = step, tuple(setback for setback in self.current if setback.step >= step)
 
     def note(self, setback: Setback) -> None:

@@ -296,6 +296,7 @@ class Supervisor:
             self.workers.setbacks.stepped(event.step)
         if isinstance(event, events.LaidOut):
             self.client.mark_run_started()
+            self.workers.setbacks.attempt_began = time.monotonic()
         if isinstance(event, events.Finished | events.Failed):
             self._ended, self._heartbeat_at, self.client.may_stand = event, 0.0, False
 

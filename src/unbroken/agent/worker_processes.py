@@ -123,7 +123,8 @@ class WorkerProcesses:
         lacked_memory = child.status == -signal.SIGKILL and self.setbacks.memory_kills.has_risen()
         if call.generation and child.status in _EXTERNAL_EXITS:
             kind: Literal["memory", "killed"] = "memory" if lacked_memory else "killed"
-            self.setbacks.note(Setback(kind, slot.name, call.name, step, call.generation))
+            seconds = max(now - max(slot.started, self.setbacks.attempt_began), 0.0)
+            self.setbacks.note(Setback(kind, slot.name, call.name, step, call.generation, seconds=seconds))
         elif not call.generation and (cause := self.setbacks.cause_of_death(child)):
             error = child.error or JobFailed(f"While it was loading the job, {cause}.")
             self.setbacks.failed_to_start(slot.name, error, now, is_final=not self._may_restart(slot))

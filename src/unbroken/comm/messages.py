@@ -600,6 +600,8 @@ class Setback(msgspec.Struct, frozen=True, array_like=True):
     """The worker's generation, or the number of the crash on its host."""
     final: bool = False
     """The run cannot do without this host, so its crashes suffice."""
+    seconds: float = 0.0
+    """For how long the worker had been at that attempt."""
 
     def describe_crashes(self, count: int) -> str:
         return (

@@ -113,6 +113,8 @@ class CommitProtocol:
     _rates: CarriedRates = field(default_factory=CarriedRates)
     _disputes: Disputes = field(default_factory=Disputes)
     _stop_asked_at: float = math.inf
+    _is_waiting: bool = False
+    """Whether `_must_wait` has held in this generation, which then computes nothing."""
 
     def advance(self) -> None:
         """Starts the next round, if every member has answered this one."""
@@ -304,6 +306,7 @@ class CommitProtocol:
             self.fail(JobFailed(message))
             return
         self.state = state
+        self.recovery.loops.agreed(state.step)
         self.checkpointing.agreed(state)
         for event in self.log.publish(state, self.out.wall):
             if event.evaluated:
@@ -337,8 +340,11 @@ class CommitProtocol:
         return evaluated
 
     def _after_idle_round(self) -> None:
-        """No step is computed: learners are about to join, or the run is ending and waits for its checkpoint."""
-        if self.admission.learners_joining:
+        """No step is computed: learners are about to join, or the run waits: for kills, or for its last checkpoint."""
+        if self._is_waiting:
+            if not self._must_wait():
+                self.quiesce()
+        elif self.admission.learners_joining:
             if not self.catch_up.any_behind(self.state.step):
                 self.quiesce()
         elif self.checkpointing.checkpoint:
@@ -391,6 +397,7 @@ class CommitProtocol:
     def quiesce(self, writers: dict[str, tuple[str, ...]] | None = None) -> None:
         """Starts the next generation. `Quiesce` describes `writers`."""
         self.round.members |= self.admission.admit(self.round.members, self.state.step)
+        self._is_waiting = False
         seq, decisions = self.round.next_generation(), tuple(self.log.decisions.values())
         discard, departed = sorted(self.recovery.corrupt), sorted(self.membership.departed | self.membership.leaving)
         command = m.Quiesce(seq, self.log.history(full=True), decisions, tuple(discard), tuple(departed))
@@ -438,6 +445,10 @@ class CommitProtocol:
             return self._stop_beside_a_pass(state)
         if holders := self.recovery.out_of_reach(self.round.state_hashes()):
             return self._hand_over_through_the_store(holders, state)
+        if self.recovery.loops.suspects_loading and self.balancer.usable(self.round.members) and self._must_wait():
+            return None
+        if self._is_waiting:
+            return self.quiesce()
         return self._assign(state) if membership.now >= self.recovery.not_before else None
 
     def _call_in_outsiders(self, state_is_held: bool) -> bool:
@@ -526,6 +537,7 @@ class CommitProtocol:
         self.round.members = {*layout.workers, *(transfer.sender for transfer in transfers)}
         left_out = set(previous.workers if previous else ()) - set(layout.workers)
         self.rendezvous.assigned()
+        self.recovery.loops.began_loading(self.round.command.seq.generation)
         self.open_checks.left(left_out, state.step)
         if previous is None:
             self.open_checks.restarted(state.step)
@@ -571,7 +583,17 @@ class CommitProtocol:
         self.laid_out = events.LaidOut(out.wall, generation, self.config.process, places, layout.schedule, repaired)
         out.emit(self.laid_out)
         self.paused, self.step_started_at = None, self.membership.now
+        if self._must_wait():
+            return self.round.start(m.Work(self.round.next_seq(), self.log.history()))
         return self._work(None)
+
+    def _must_wait(self) -> bool:
+        """Whether the workers must stay idle, to show whether the job is what gets them killed."""
+        generation, now = self.round.command.seq.generation, self.membership.now
+        if self._stop_is_asked() or not self.recovery.loops.waits(generation, now):
+            return False
+        self._is_waiting, self.recovery.may_repair = True, False
+        return True
 
     # Faults.
 

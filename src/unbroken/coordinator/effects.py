@@ -24,6 +24,7 @@ Topic = Literal[
     "step",
     "range",
     "finding",
+    "kills",
 ]
 """What a warning is about. Each topic has its own rate limit, so that one cause does not hide another."""
 _WARNING_INTERVAL = 6
