@@ -1013,3 +1013,5 @@ By the author of the fixes. Someone else has yet to check these.
 | `test_kills_from_outside_do_not_fail_the_job_even_if_all_strike_one_call` | It killed a worker only once that had entered the call, so the call caused each kill, as in the test before it, which demands exit 1. Now it also kills a worker that stays out of the call for 2 s. It makes 14 kills of one worker, not 40 of two, and also demands the reference's bits. |
 | The verdicts in `test_loops.py` | They get one kill at a time, and play the wait. The counts and messages are the same. |
 | `test_a_layer_in_which_every_worker_is_killed_fails_the_job` | Workers restart without their back-off, which saves a minute. The test of an example that ends every worker keeps it. |
+| `test_a_spilled_shard_that_cannot_be_read_kills_no_process` | Replaced by a test with the same fault under the real writer and both stores, which also demands that the next attempt is saved. |
+| Two tests in `test_connections.py`, and the transport's fuzzer | They expect a header and its frame as two messages. The fuzzer ends its nonsense with an empty message, for a header that has announced a frame. |

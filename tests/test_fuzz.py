@@ -173,6 +173,7 @@ def test_transport_works_after_any_nonsense_from_a_member() -> None:
             transport.begin(1)
             for head, data in nonsense:
                 peer.send_multipart([head, *data])
+            peer.send(b"")  # In case a header has announced a frame.
             peer.send(encode(_Ping("last", "a", 0, 0, "")))
             transport.probe({"last": "127.0.0.1:1"})
             while not transport.reached():

@@ -1,12 +1,17 @@
-# A read error under a large spilled shard kills the worker
+# A read error under a large spilled shard killed the worker
 
-Severity: crash or hang. Status: open.
+Severity: crash or hang. Status: fixed.
 
-**How it showed.** By reading, and then with a spilled file that was cut short, which is the same to a mapping as a page that the disk cannot read. The process dies of SIGBUS.
-A shard is listed only after it has been read to its end, so no checkpoint is damaged. The run treats it as any other death of a worker.
+**How it showed.** With a spilled file that was cut short, which is the same to a mapping as a page that the disk cannot read. The process died of SIGBUS. No checkpoint was damaged.
+A small shard that could not be read was retried for ever, so a lone worker never saved again.
 
-**Cause.** A spilled shard of over 16 MiB is mapped, so that it need not be in memory at once. A mapping cannot raise an error.
+**Found by.** Reading the code. The small shard: its author, while fixing the large one.
 
-**Fix.** None yet. Both stores and the hashes would have to read from a file instead of a buffer. Put `TMPDIR` on a sound disk, or raise `--memory` so that nothing is spilled.
+**Cause.** A spilled shard of over 16 MiB is mapped, so that it need not be in memory at once. Touching a mapping cannot raise an error.
 
-**Test.** `tests/checkpoint/test_large_shards.py::test_a_spilled_shard_that_cannot_be_read_kills_no_process`, an expected failure.
+**Fix.** The kernel is asked to read each piece just before it is used (`MADV_POPULATE_READ`), which does return an error. The writer then gives up its share, the checkpoint starts over, and that attempt stays in memory.
+
+**Test.** `tests/checkpoint/test_large_shards.py::test_a_spilled_shard_that_cannot_be_read_costs_only_its_attempt`
+
+**Cost.** The attempt after a read error may exceed `--memory`, as one does on a full disk. This needs Linux 5.14. If the kernel drops a page that it has just read, and then cannot read it again, the worker still dies,
+as any process does whose libraries are on a failing disk.

@@ -4,7 +4,7 @@ Severity: crash or hang. Status: fixed.
 
 **How it showed.** One example got its worker SIGKILL, as from a kernel that is out of memory. The run restored and died at the same step without end.
 
-**Found by.** Independent testers, before this round.
+**Found by.** Independent tests of the first version.
 
 **Cause.** SIGKILL and exit status 0 never counted, since they usually come from outside.
 

@@ -4,7 +4,7 @@ Severity: broken promise. Status: fixed.
 
 **How it showed.** A step took 3.6 s on one worker, nearly all in the data set. One of three workers got SIGKILL every 1.4 s or so. After 29 kills the run exited 1, and blamed the data set. With one worker it took ten.
 
-**Found by.** An independent test of [the fix for a call that is killed every time](killed-call-is-retried-for-ever.md).
+**Found by.** A check of [the fix for a call that is killed every time](killed-call-is-retried-for-ever.md).
 
 **Cause.** A host cannot see who sent a SIGKILL, so eight attempts in one call at one step looked the same either way.
 

@@ -1,18 +1,19 @@
-# ZeroMQ can abort a worker that has closed a connection in mid-message
+# ZeroMQ could abort a worker that had closed a connection in mid-message
 
-Severity: crash or hang. Status: open.
+Severity: crash or hang. Status: fixed.
 
-**How it showed.** Only in a test, which forces it with long headers: `Resource temporarily unavailable (src/session_base.cpp:233)`, in ZeroMQ 4.3.5. The worker is evicted and restarted like any that crashes.
+**How it showed.** Only in a test, which forces it with long headers: `Resource temporarily unavailable (src/session_base.cpp:233)`, in ZeroMQ 4.3.5. The worker was evicted and restarted like any that crashes.
 
-**Cause.** A message is a header and a frame. If the linger of a closed connection ends when ZeroMQ has taken only the header, and the connection breaks before our next call on that socket, ZeroMQ
-asserts that it can take the frame too. So the connection must still be sending two deadlines after it was closed, be stuck within a header of about 100 bytes, and break before the next ping.
+**Found by.** A known issue from before this round.
 
-**Fix.** None. Joining header and frame would copy all that is queued, which `--memory` has no room for. With an endless linger, ZeroMQ would dial a dead peer for ever. What is left is to send
-them as two messages, and pair them by connection on a ROUTER socket. That changes how every tensor is received, and a mistake there could change the bits.
+**Cause.** A message was a header and a frame. If the linger of a closed connection ends when ZeroMQ has taken only the header, and the connection breaks before our next call on that socket, ZeroMQ
+asserts that it can take the frame too.
 
-An independent audit weighed three more ways, without building them. `ZMQ_IMMEDIATE` ends an endless linger when the connection breaks, but refuses messages until the handshake is over. Closing only a connection
-whose queue is empty could no longer cut a slow transfer. Pairing by file descriptor is unsafe, since a reconnection reuses it.
+**Fix.** Between hosts they are two messages, so ZeroMQ is never within one. The receiver has a ROUTER socket, which gives each connection a new id, and pairs them by that. If a connection breaks between the two,
+the frame is dropped as junk, and the pieces' numbers show the loss.
 
-**Test.** `tests/comm/test_connections.py::test_a_peer_may_die_just_after_a_header_outlasted_the_linger` is expected to fail.
+Joining header and frame would copy all that is queued. With an endless linger, ZeroMQ would dial a dead peer for ever. Pairing by file descriptor is unsafe, since a reconnection reuses it.
 
-**Cost.** One restart of a worker.
+**Test.** `tests/comm/test_connections.py::test_a_peer_may_die_just_after_a_header_outlasted_the_linger` and `tests/comm/test_connections.py::test_a_frame_belongs_only_to_the_header_before_it_on_its_own_connection`.
+
+**Cost.** The protocol's number is 3. Each piece between hosts takes a few more calls to ZeroMQ.

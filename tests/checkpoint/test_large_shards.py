@@ -1,11 +1,11 @@
 """A tensor that is larger than a shard is saved and loaded in pieces, in the same format as ever."""
 
+import errno
 import gc
 import mmap
+import os
 import queue
 import re
-import subprocess
-import sys
 import tempfile
 import threading
 import time
@@ -14,6 +14,7 @@ from collections.abc import Callable
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 import safetensors.torch
@@ -25,6 +26,7 @@ from tests.checkpoint.test_store import store as store
 from tests.support.harness import PATIENCE
 from tests.support.servers import eventually
 from tests.worker.test_memory import write_all
+from unbroken.checkpoint import spill
 from unbroken.checkpoint.catalog import check_shard
 from unbroken.checkpoint.shards import SHARD_BYTES, read_tensors, serialise, write_shard
 from unbroken.checkpoint.store import Store, open_store
@@ -139,23 +141,27 @@ def test_permits_arrive_while_shards_are_moved_to_a_slow_disk(tmp_path: Path, mo
     assert in_time == [True] and read_tensors(store, shard)[NAME].equal(table())
 
 
-_READ_FROM_A_FAILING_DISK = """
-import contextlib, zlib
-from unbroken.checkpoint import spill
-from unbroken.checkpoint.store.base import PIECE_BYTES, in_pieces
-data = spill.read(file := spill.Spiller(600).spill([bytes(3 * PIECE_BYTES)]))
-file.truncate(0)
-with contextlib.suppress(OSError):
-    for piece in in_pieces(data):
-        zlib.crc32(piece)
-"""
+@pytest.mark.parametrize("large", [True, False])
+def test_a_spilled_shard_that_cannot_be_read_costs_only_its_attempt(
+    store: Store, large: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """To a mapping, a page beyond the file's end is the same as one that the disk cannot read. It means SIGBUS."""
 
+    def read_from_a_failing_disk(file: Any) -> Any:
+        data = spill.read(file)
+        file.truncate(0)
+        return data
 
-@pytest.mark.xfail(raises=AssertionError, reason="See journal/bugs/disk-error-under-a-large-spill.md.", strict=True)
-def test_a_spilled_shard_that_cannot_be_read_kills_no_process() -> None:
-    """To a mapping, a page beyond the file's end is the same as one that the disk cannot read."""
-    command = ["prlimit", "--core=0", sys.executable, "-c", _READ_FROM_A_FAILING_DISK]
-    assert subprocess.run(command, timeout=PATIENCE, check=False).returncode == 0
+    monkeypatch.setattr("unbroken.checkpoint.writer.read", read_from_a_failing_disk)
+    monkeypatch.setattr(os, "pread", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
+    tensor, told = table() if large else torch.ones(MIB), queue.SimpleQueue[Writing]()
+    writer = Writer(store, "worker", told.put, PATIENCE)
+    writer.save(SequenceNumber(1, 1), 1, {"0": {NAME: tensor}}, room=0)
+    assert not write_all(writer, told)
+    writer.save(SequenceNumber(1, 2), 1, {"0": {NAME: tensor}}, room=0)
+    (shard,) = write_all(writer, told)
+    writer.close(PATIENCE)
+    assert read_tensors(store, shard)[NAME].equal(tensor)
 
 
 def test_an_answer_of_the_store_is_freed_without_the_garbage_collector(tmp_path: Path) -> None:

@@ -15,6 +15,7 @@ import zmq
 
 from tests.support.loopback import KEYS, network_of
 from tests.support.servers import eventually
+from unbroken.comm import frames
 from unbroken.comm.connections import PeerConnections
 from unbroken.comm.messages import Ping
 from unbroken.comm.names import Names
@@ -53,7 +54,7 @@ def test_a_peer_that_takes_nothing_holds_up_no_other(network: Network) -> None:
         for _ in range(5000):
             connections.send("frozen", [bytes(4096)])
         connections.send("well", [b"head", b"data"])
-        assert eventually(lambda: drain(inbox), "the message") == [[b"head", b"data"]]
+        assert [inbox.poll(60_000) and inbox.recv_multipart() for _ in range(2)] == [[b"head"], [b"data"]]
 
 
 def test_hanging_up_on_a_dead_peer_spares_the_one_that_has_its_port(network: Network) -> None:
@@ -118,7 +119,7 @@ def test_a_peer_may_die_just_after_a_message_of_many_tensors_outlasted_the_linge
     with frozen_peer(network) as (frozen, address, catch_up):
         transport.introduce("peer", address)
         transport.send(0, "peer", ("state",), (torch.zeros(1 << 15),) * 512)
-        assert frozen.poll(60_000) and len(frozen.recv_multipart()) == 2
+        assert frozen.poll(60_000) and len(frozen.recv_multipart()) == 1
         catch_up()
         transport._disconnect("peer")
 
@@ -136,10 +137,26 @@ def _hang_up_within_a_header() -> None:
             transport._disconnect("peer")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/zeromq-aborts-after-a-hang-up.md")
 def test_a_peer_may_die_just_after_a_header_outlasted_the_linger() -> None:
     play = f"import {__name__} as tests; tests._hang_up_within_a_header()"
     assert subprocess.run([sys.executable, "-c", play], cwd=Path(__file__).parents[2]).returncode == 0
+
+
+def test_a_frame_belongs_only_to_the_header_before_it_on_its_own_connection(network: Network) -> None:
+    transport = Transport(network, "me", 2.0)
+    tensors = {sender: torch.full((4,), float(ord(sender))) for sender in "ab"}
+    packed = {sender: frames.pack((tensor,)) for sender, tensor in tensors.items()}
+    a, b, broken, reconnected = (network.dial(zmq.DEALER, transport.address) for _ in range(4))
+    for sender, connection in (("a", a), ("b", b), ("c", broken)):
+        connection.send(encode(_Piece(sender, "me", 0, 1, (sender,), packed["a"][0], b"", has_frame=True)))
+    eventually(lambda: transport.receive(0) or len(transport._headers) == 3, "the headers")
+    for sender, connection in (("b", b), ("a", a)):
+        connection.send(packed[sender][1][0])
+        assert transport.take(0, (sender,), torch.device("cpu")).tensors[0].equal(tensors[sender])
+    reconnected.send(packed["a"][1][0])
+    reconnected.send(encode(_Ping("c", "me", 0, 1, "")))
+    assert eventually(lambda: transport.receive(0) or transport.lost_from, "the loss") == "c"
+    assert ("c",) not in transport
 
 
 def test_a_ping_that_a_message_has_overtaken_is_no_sign_of_a_loss(network: Network) -> None:

@@ -12,7 +12,7 @@ from unbroken.checkpoint import large_shards
 from unbroken.checkpoint.catalog import read_shard
 from unbroken.checkpoint.manifest import Manifest, damaged
 from unbroken.checkpoint.store import Store
-from unbroken.checkpoint.store.base import Data, in_pieces
+from unbroken.checkpoint.store.base import Data, in_pieces, read_in
 from unbroken.comm.messages import Shard
 from unbroken.device.host import overwrite, tensor_digest
 from unbroken.device.interface import get_device
@@ -85,8 +85,8 @@ def write_shard(store: Store, path: str, data: Data, contents: Contents) -> Shar
     """Uploads a shard. The result has hashes of the uploaded bytes, which the coordinator checks before it commits."""
     store.put(path, data)
     # A safetensors file is the header's length in 8 bytes, the header, and then the tensors.
-    body = 8 + int.from_bytes(data[:8], "little")
-    header, view = json.loads(bytes(data[8:body])), memoryview(data)[body:]
+    body = 8 + int.from_bytes(read_in(memoryview(data)[:8]), "little")
+    header, view = json.loads(bytes(read_in(memoryview(data)[8:body]))), memoryview(data)[body:]
     tensors: dict[str, dict[str, str]] = {}
     for name, owner in contents.items():
         tensors.setdefault(owner, {})[name] = _digest(view[slice(*header[name]["data_offsets"])])

@@ -1,5 +1,6 @@
 """Holds a checkpoint's unwritten shards in temporary files when memory is short."""
 
+import errno
 import mmap
 import os
 import queue
@@ -10,7 +11,7 @@ from contextlib import suppress
 from typing import IO, Any
 
 from unbroken.checkpoint.shards import join
-from unbroken.checkpoint.store.base import PIECE_BYTES, Data, in_pieces
+from unbroken.checkpoint.store.base import PIECE_BYTES, Data, Unreadable, in_pieces
 
 Payload = Data | IO[bytes]
 
@@ -41,13 +42,17 @@ class Spiller:
 
 
 def read(data: IO[bytes]) -> Data:
-    """A large file is mapped, so that it need not be in memory all at once."""
-    if (size := os.fstat(data.fileno()).st_size) > 2 * PIECE_BYTES:
-        return memoryview(mmap.mmap(data.fileno(), 0, access=mmap.ACCESS_READ))
-    # Without the file's position, which an earlier read that hung may still move.
-    if len(whole := os.pread(data.fileno(), size, 0)) != size:
-        raise OSError("A temporary file could not be read to its end.")
-    return whole
+    """A large file is mapped, so that it need not be in memory all at once. Raises `Unreadable`."""
+    try:
+        if (size := os.fstat(data.fileno()).st_size) > 2 * PIECE_BYTES:
+            return memoryview(mmap.mmap(data.fileno(), 0, access=mmap.ACCESS_READ))
+        # Without the file's position, which an earlier read that hung may still move.
+        if len(whole := os.pread(data.fileno(), size, 0)) == size:
+            return whole
+    except OSError as error:
+        if error.errno == errno.ENOMEM:
+            raise
+    raise Unreadable
 
 
 def free(data: Payload) -> None:

@@ -15,7 +15,7 @@ from unbroken.checkpoint.records.traces import StepTrace, write_trace
 from unbroken.checkpoint.shards import Contents, encode, join, write_shard
 from unbroken.checkpoint.spill import Payload, Spiller, free, read
 from unbroken.checkpoint.store import Store, StoreError
-from unbroken.checkpoint.store.base import Data
+from unbroken.checkpoint.store.base import Data, Unreadable
 from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, StoreWatchdog, request_seconds
 from unbroken.comm.messages import Permit, SequenceNumber, Shard, Writing
 from unbroken.comm.system import REAL_SYSTEM, System
@@ -40,6 +40,7 @@ class _Share:
     asked: int = 0  # The number of the last permit that was requested.
     granted: int = 0  # The number of the last permit that arrived.
     aborted: bool = False
+    unreadable: bool = False  # Whether a spilled shard was lost to a read error.
     trouble: str = ""
     """The last store error. Only writing a shard clears it, since small writes may succeed where large ones fail."""
 
@@ -82,10 +83,11 @@ class Writer:
         """Copies the tensors, then uploads them in the background. What exceeds `room` bytes is spilled to disk."""
         if self._latest:  # Abort the previous attempt first, to free its memory for the new copy.
             self.permit(Permit(self._latest.seq, 0, granted=False))
+        avoids_disk = self._latest and self._latest.unreadable  # Or a bad disk would spoil every attempt.
         share = _Share(seq, step)
         for parts, contents in encode(states):
             room -= 2 * sum(map(len, parts))  # Doubled, to allow for the heap fragmentation that waiting shards cause.
-            share.unwritten.append((join(parts) if room >= 0 else self._spiller.spill(parts), contents))
+            share.unwritten.append((join(parts) if room >= 0 or avoids_disk else self._spiller.spill(parts), contents))
             del parts  # Free them before the next shard is built.
         with self._changed:
             self._next = self._latest = share
@@ -152,6 +154,12 @@ class Writer:
                 if not share.unwritten:
                     self._report(Writing(share.seq, tuple(share.written)))
                     return
+            except Unreadable:
+                share.unreadable = True
+                self._report(Writing(share.seq, trouble="A shard that waited in its host's TMPDIR could not be read."))
+                self._system.sleep(_RETRY_SECONDS)
+                self._report(Writing(share.seq, ()))  # The attempt lacks shards, so the coordinator begins another.
+                return
             except (UnbrokenError, OSError) as error:
                 share.trouble = str(error)
                 self._report(Writing(share.seq, trouble=share.trouble))

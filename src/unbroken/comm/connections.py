@@ -20,9 +20,8 @@ _SHARED_BYTES = 24 << 20
 _LINGER = 2
 """Deadlines for which a closed connection may go on sending. TCP gives up on a stuck connection after one deadline.
 
-ZeroMQ aborts the process if a connection that was closed in mid-message then breaks before `tend` is called. On a slow
-link, lingering only postpones that. So each message is a short header and one frame, which ZeroMQ nearly always takes
-from the queue together.
+ZeroMQ aborts the process if a connection that was closed between two parts of a message then breaks before `tend` is
+called. Lingering only postpones that. So a header and its frame go to another host as two messages of one part each.
 """
 _LAST, _MORE = int(zmq.NOBLOCK), int(zmq.NOBLOCK | zmq.SNDMORE)
 
@@ -98,7 +97,8 @@ class PeerConnections:
         remote = self._remote.get(peer)
         try:
             if remote:
-                _send_frames(self._router, [remote.route, *message])
+                for part in message:
+                    _send_frames(self._router, [remote.route, part])
             elif peer in self._local:
                 _send_frames(self._local[peer], message)
             elif peer in self._waiting:

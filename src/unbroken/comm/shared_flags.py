@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from unbroken.comm.settings import Settings
 
-PROTOCOL = 2
+PROTOCOL = 3
 """Raise this when hosts of the previous version could no longer train with these. Version 1 had no number."""
 
 

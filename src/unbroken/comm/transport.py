@@ -79,6 +79,7 @@ class _Piece(msgspec.Struct, tag=True, array_like=True):
     forms: frames.Forms | None
     """The tensors' shapes and types. Only a message's last piece has these, and the note."""
     note: bytes
+    has_frame: bool = False
 
 
 @dataclass(frozen=True)
@@ -91,7 +92,7 @@ class Message:
 class Transport:
     def __init__(self, network: Network, me: str, deadline: float) -> None:
         self.me = me
-        self.inbox, self.address = network.listen(zmq.DEALER)
+        self.inbox, self.address = network.listen(zmq.ROUTER)
         inboxes = filter(None, [self.inbox, network.listen_nearby(zmq.PULL, me)])
         self._inboxes = {inbox.fileno(): inbox for inbox in inboxes}
         self._shared: Receiver | None = None
@@ -99,6 +100,8 @@ class Transport:
             self._shared = Receiver(network.folder, me) if network.folder else None
         self._early: dict[tuple[str, int], tuple[_Piece, list[Any]]] = {}
         """By sender and number: pieces from shared memory that have overtaken earlier ones sent through ZeroMQ."""
+        self._headers: dict[bytes, _Piece] = {}
+        """By connection from another host: the header whose frame comes next. ZeroMQ gives each a new id."""
         self.generation = 0
         self.checks = 0
         """Counts the calls of `check`. Every wait of the training thread makes them."""
@@ -199,7 +202,7 @@ class Transport:
             for piece in pieces:
                 self._sent[peer] += 1
                 ending = (forms, note) if piece is pieces[-1] else (None, b"")
-                head = _Piece(self.me, peer, generation, self._sent[peer], key, *ending)
+                head = _Piece(self.me, peer, generation, self._sent[peer], key, *ending, bool(piece))
                 self._send_frames(peer, self.addresses[peer], [encode(head), *piece], shared=True)
         return None
 
@@ -240,6 +243,7 @@ class Transport:
                 self.generation, self.lost_from = generation, ""
                 for records in (self._messages, self._pieces, self._early, self._sent, self._received):
                     records.clear()
+                self._headers = {route: head for route, head in self._headers.items() if head.generation >= generation}
                 self._wake()
 
     def receive(self, now: float) -> None:
@@ -302,7 +306,11 @@ class Transport:
         messages = []
         for inbox in [self._inboxes[source] for source, _ in ready if source in self._inboxes]:
             while has_message(inbox):
-                messages.append([frame.buffer for frame in inbox.recv_multipart(copy=False)])
+                parts: list[Any] = [frame.buffer for frame in inbox.recv_multipart(copy=False)]
+                if inbox is self.inbox:
+                    messages.append(self._pair(bytes(parts[0]), parts[1:]))
+                else:
+                    messages.append((self._decode(parts[0]), parts[1:]))
         # Shared memory is read second, so that it has everything that was sent before those messages.
         for header, data in self._shared.receive() if self._shared else ():
             if isinstance(head := self._decode(header), _Piece):
@@ -310,10 +318,19 @@ class Transport:
                 if head.generation == self.generation:
                     self._early[head.sender, head.sent] = head, data
                     self._handle_early(head.sender)
-        for first, *data in messages:
-            if head := self._decode(first):
+        for head, data in messages:
+            if head:
                 self._handle(head, data)
                 self._handle_early(head.sender)
+
+    def _pair(self, route: bytes, parts: list[Any]) -> tuple[_Ping | _Piece | None, list[Any]]:
+        """Joins a header and its frame. If their connection breaks between them, the piece is lost like any other."""
+        if waiting := self._headers.pop(route, None):
+            return waiting, parts
+        if isinstance(head := self._decode(parts[0]), _Piece) and head.has_frame:
+            self._headers[route] = head
+            return None, []
+        return head, parts[1:]
 
     def _decode(self, header: Any) -> _Ping | _Piece | None:
         """None for junk, and for another worker's message. Its receiver then reports the sender as unreachable."""

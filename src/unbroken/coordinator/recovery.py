@@ -123,7 +123,8 @@ class Recovery:
         self.restore = Restore(log, out)
         self.blame = Blame(config.deadline, lambda: membership.now)
         self.failures = FailureCounter(config.deadline, self.blame, self._is_replaceable)
-        self.loops = LoopDetector(self.failures.blames_job, config.deadline, config.generation, partial(out.warn, "kills"))
+        warn = partial(out.warn, "kills")
+        self.loops = LoopDetector(self.failures.blames_job, config.deadline, config.generation, warn)
         self.not_before = 0.0
         """The earliest time for the next attempt."""
         self.corrupt: set[str] = set()

@@ -1,5 +1,7 @@
 """The interface that every store implements, and the validation of paths that the backends share."""
 
+import ctypes
+import errno
 import mmap
 from collections.abc import Iterator
 from typing import NamedTuple, Protocol
@@ -12,6 +14,8 @@ PIECE_BYTES = 8 << 20
 
 Data = bytes | memoryview
 
+_LIBC, _MADV_POPULATE_READ = ctypes.CDLL(None, use_errno=True), 22
+
 
 class StoreError(UnbrokenError):
     """The store is slow, full, unreachable or denies access. A write that raised this may still have happened."""
@@ -19,6 +23,10 @@ class StoreError(UnbrokenError):
 
 class NoRoom(StoreError):
     """The store is full, or acts as if it were. Deleting something may help."""
+
+
+class Unreadable(Exception):
+    """The data that was to be written is in a local file that cannot be read. That is no fault of the store."""
 
 
 class Owner(NamedTuple):
@@ -89,9 +97,22 @@ def check_exact_size(path: str, location: str, size: int, expected: int) -> None
 
 
 def in_pieces(data: Data) -> Iterator[memoryview]:
-    """If the data is a mapped file, the pages of each piece leave this process's memory again."""
+    """If the data is a mapped file, the pages of each piece leave this process's memory again. Raises `Unreadable`."""
     view = memoryview(data)
     for start in range(0, len(view), PIECE_BYTES):
-        yield view[start : start + PIECE_BYTES]
+        yield read_in(view[start : start + PIECE_BYTES])
         if isinstance(view.obj, mmap.mmap):
             view.obj.madvise(mmap.MADV_DONTNEED)
+
+
+def read_in(data: Data) -> memoryview:
+    """Call it before a mapped file is touched, which would turn a read error into SIGBUS. Raises `Unreadable`."""
+    if isinstance((view := memoryview(data)).obj, mmap.mmap):
+        import numpy  # Only a worker gets here, and a host's main process does without it.
+
+        address = numpy.frombuffer(view, numpy.uint8).ctypes.data
+        start, size = address - address % mmap.PAGESIZE, len(view) + address % mmap.PAGESIZE
+        failed = _LIBC.madvise(ctypes.c_void_p(start), ctypes.c_size_t(size), _MADV_POPULATE_READ)
+        if failed and ctypes.get_errno() == errno.EFAULT:  # Linux before 5.14 says EINVAL.
+            raise Unreadable
+    return view

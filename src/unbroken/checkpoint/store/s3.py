@@ -21,6 +21,7 @@ from unbroken.checkpoint.store.base import (
     check_size,
     folder_parts,
     path_parts,
+    read_in,
 )
 from unbroken.errors import Refused
 
@@ -82,6 +83,7 @@ class S3Store:
 
     def put(self, path: str, data: Data) -> bool:
         with self._request("write", path):
+            read_in(data)
             multipart, began = len(data) > _MULTIPART_ABOVE, time.monotonic()
             if not multipart:
                 try:  # The client would not say that it has repeated a request.
