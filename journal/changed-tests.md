@@ -1015,3 +1015,6 @@ By the author of the fixes. Someone else has yet to check these.
 | `test_a_layer_in_which_every_worker_is_killed_fails_the_job` | Workers restart without their back-off, which saves a minute. The test of an example that ends every worker keeps it. |
 | `test_a_spilled_shard_that_cannot_be_read_kills_no_process` | Replaced by a test with the same fault under the real writer and both stores, which also demands that the next attempt is saved. |
 | Two tests in `test_connections.py`, and the transport's fuzzer | They expect a header and its frame as two messages. The fuzzer ends its nonsense with an empty message, for a header that has announced a frame. |
+| `test_a_coordinator_that_cannot_commit_steps_down_if_any_other_host_may_write` | The workers without trouble now answer `TryStore`. It had demanded a failover without any sign that another host can write, which was the bug. |
+| `test_nobody_steps_down_if_the_whole_store_vanishes_during_a_commit` | Renamed. It has all jitters, and also the opposite case, with a time limit. |
+| The simulated storage thread | It uses a lender's access to the store when the real one would. |

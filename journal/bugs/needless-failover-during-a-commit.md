@@ -1,13 +1,15 @@
-# The coordinator steps down if the whole store vanishes while it writes a manifest
+# The coordinator stepped down if the whole store vanished while it wrote a manifest
 
-Severity: broken promise. Status: open.
+Severity: broken promise. Status: fixed.
 
 **How it showed.** In the simulation, a store that went silent for all hosts during a commit caused a failover, which could not help.
 
-**Cause.** No worker has a shard to write then, so none reports trouble, and the coordinator takes the outage for its own.
+**Found by.** The simulation.
 
-**Fix.** None. Workers would have to keep writing until the commit ends, and they are not told of that. Waiting for their next evidence would delay the failover that a cut-off coordinator needs by 5 s.
+**Cause.** No worker has a shard to write then, so none reported trouble, and the coordinator took the outage for its own.
 
-**Test.** `tests/simulation/test_store_warnings.py::test_nobody_steps_down_if_the_whole_store_vanishes_during_a_commit` is expected to fail.
+**Fix.** While a commit is late, the coordinator asks three workers of other hosts for a small write, every 0.15 deadlines (`TryStore`). It steps down only if such writes have succeeded for 0.6 deadlines, and began a deadline ago.
 
-**Cost.** One failover. No work is lost.
+**Test.** `tests/simulation/test_store_warnings.py::test_only_a_coordinator_that_alone_loses_the_store_during_a_commit_steps_down`
+
+**Cost.** A coordinator that alone loses the store in a commit steps down about 0.2 deadlines later. A slow commit causes a few small writes.

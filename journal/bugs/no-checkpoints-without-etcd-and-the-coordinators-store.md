@@ -1,13 +1,17 @@
-# Checkpoints stop while etcd is away and the coordinator's host lacks the store
+# Checkpoints stopped while etcd was away and the coordinator's host lacked the store
 
-Severity: crash or hang. Status: open.
+Severity: crash or hang. Status: fixed.
 
-**How it showed.** The other hosts reach the store and train on, with warnings, and nothing is saved.
+**How it showed.** The other hosts reached the store and trained on, with warnings, and nothing was saved.
+
+**Found by.** A known issue from before this round.
 
 **Cause.** Only the coordinator commits a checkpoint, and without etcd it cannot be replaced.
 
-**Fix.** In part. In a stop, the coordinator steps down if the other hosts hold every layer and one of them is stopping. That host is then elected through the store, and saves. This does not serve a run that trains on, or layers that only the coordinator's host holds: without the store, that host cannot find the successor. A worker could write the manifest, which was not attempted.
+**Fix.** A coordinator that should step down for lack of the store, and cannot, sends its requests through a worker of another host (`checkpoint/store/borrowed.py`). The commit protocol is unchanged: to the store, that worker
+is a gateway. If it fails, the next is tried. Once etcd is back, the coordinator steps down as usual.
 
-**Test.** `tests/simulation/test_known_issues.py::test_checkpoints_go_on_while_etcd_is_away_and_only_the_coordinator_s_host_lacks_the_store` is expected to fail. The stop has `tests/agent/test_stopping.py::test_a_stop_checkpoints_although_etcd_is_gone_and_the_coordinator_lacks_the_store`.
+**Test.** `tests/agent/test_stopping.py::test_checkpoints_go_on_although_etcd_is_gone_and_the_coordinator_lacks_the_store` has real processes.
+`tests/simulation/test_store_warnings.py::test_checkpoints_go_on_while_etcd_is_away_and_only_the_coordinator_s_host_lacks_the_store` has the coordinator's decision, but not the messages.
 
-**Cost.** Steps stay unsaved until etcd or that host's store is back.
+**Cost.** Two new messages, `StoreRequest` and `StoreReply`. An object of over 32 MiB does not pass this way, and shards never do. So layers that only a host without the store holds are saved only after they have moved, with or without etcd.

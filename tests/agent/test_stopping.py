@@ -401,6 +401,34 @@ def test_a_stop_checkpoints_although_etcd_is_gone_and_the_coordinator_lacks_the_
     assert_exact(root, tmp_path, first, second)
 
 
+def test_checkpoints_go_on_although_etcd_is_gone_and_the_coordinator_lacks_the_store(tmp_path: Path) -> None:
+    """The worker through which it first uses the store dies too."""
+    root, switch = tmp_path / "run", tmp_path / "lost"
+    (tmp_path / "sitecustomize.py").write_text(LOSES_THE_STORE.format(root=str(root), switch=str(switch)))
+    env = UNHURRIED | {"UNBROKEN_TOKEN": "the secret of a test", "PYTHONPATH": str(tmp_path)}
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as stack:
+        flags = ("--etcd", etcd.endpoints, "--save-every", 5, "--stages", 1, "--deadline", 4, "--workers", 1)
+        first = stack.enter_context(Command("join", JOB, "--dir", root, "--json", *flags, env=env))
+        laid_out(first, 1)
+        second = stack.enter_context(start(root, *flags, command="join"))
+        layout = laid_out(second, 2)
+        etcd.kill(0)
+        switch.touch()
+        for kills in (False, True):
+            for worker in layout["workers"]:
+                if kills and worker["host"] != "without-store":
+                    os.kill(worker["pid"], signal.SIGKILL)
+            reached = second.wait_for("step", since=len(second.events))["step"]
+            second.wait_for("saved", lambda event, reached=reached: event["step"] > reached)
+        assert boss(second.all("layout")[-1]) == boss(layout)
+        for host in (first, second):
+            host.process.terminate()
+        for host in (first, second):
+            host.wait(TERMINATED)
+    assert saved_steps(open_store(str(root)))[-1] == last(second, "saved")
+    assert_exact(root, tmp_path, first, second)
+
+
 def sleep_in(folder: Path, phase: str, seconds: float, again: bool) -> None:
     trap = {"only": None, "spare": [], "name": "fired", "again": again, "action": "sleep", "argument": seconds}
     (folder / "unarmed").write_text(json.dumps(trap))

@@ -17,6 +17,7 @@ from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.dispatcher import CHECK_SECONDS
 from unbroken.coordinator.effects import (
+    BorrowStore,
     CleanUp,
     CommitCheckpoint,
     Effect,
@@ -226,6 +227,8 @@ class Leader(Process):
                 self.storage_thread.find_rival(effect)
             case CleanUp():
                 self.storage_thread.clean_up(effect)
+            case BorrowStore():
+                self.storage_thread.borrow(run.workers[effect.worker])
             case Resign(unfit=True) if not self.lease.replaceable:
                 self.world.note(self.name, "stayed because etcd is away")
             case Resign(unfit=True):

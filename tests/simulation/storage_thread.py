@@ -3,12 +3,12 @@
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 from tests.simulation.scenario import HUNG_REQUESTS
 from tests.simulation.store import Client
 from tests.simulation.system import SimulatedSystem
-from tests.simulation.world import DEADLINE, Thread
+from tests.simulation.world import DEADLINE, Process, Thread
 from unbroken.checkpoint import attempts, catalog, timelines
 from unbroken.checkpoint.manifest import Manifest, claim_path
 from unbroken.checkpoint.records import in_doubt
@@ -29,6 +29,14 @@ _FLUSH_SECONDS = 1.0
 _RETRY_SECONDS = 0.5
 
 
+class _Borrowing:
+    def __init__(self, thread: "StorageThread") -> None:
+        self._thread = thread
+
+    def __getattr__(self, method: str) -> Callable[..., Any]:
+        return getattr(Client(self._thread._storage, self._thread.client()), method)
+
+
 class StorageThread:
     """Makes one coordinator's requests to the store. A second thread deletes old checkpoints."""
 
@@ -37,7 +45,8 @@ class StorageThread:
         self._leader, self._machine, self._storage = leader, leader.machine, leader.run.storage
         self._timeline = timeline_of(leader.machine.config.generation)
         self._threads = ReadThreads(SimulatedSystem(leader))
-        self._log = history_log(self._fence(Client(self._storage, leader)), leader.machine.config.generation)
+        self._lender: Process | None = None
+        self._log = history_log(self._fence(_Borrowing(self)), leader.machine.config.generation)
         self._events: list[Event] = []
         self._requests: list[FindCheckpoint | CommitCheckpoint] = []
         self._logged = 0
@@ -60,6 +69,18 @@ class StorageThread:
     def clean_up(self, request: CleanUp) -> None:
         self._current, self._horizon, self._needs_clean_up = request.seq, request.horizon, True
         self._cleaner.wake()
+
+    def borrow(self, worker: Process) -> None:
+        self._lender = self._lender or worker
+
+    def client(self) -> Process:
+        """Whose access to the store is used. The messages to a lender are not simulated, only whether they arrive."""
+        leader, lender, connects = self._leader, self._lender, self._leader.run.network.connects
+        is_needed = not leader.lease.replaceable or self._machine.commit.closing
+        works = lender and lender.alive and connects(leader, lender) and connects(lender, self._storage)
+        if not (is_needed and works and lender.host not in self._storage.silent_to):
+            self._lender = None
+        return self._lender or leader
 
     @property
     def reaches_the_store(self) -> bool:
@@ -120,7 +141,8 @@ class StorageThread:
 
     def _work(self, requests: list[FindCheckpoint | CommitCheckpoint]) -> None:
         leader, machine, storage = self._leader, self._machine, self._storage
-        if requests and leader.run.spot_checks.enabled and storage.run(leader, partial(self._ends_in_doubt, requests)):
+        is_marked = partial(self._ends_in_doubt, requests)
+        if requests and leader.run.spot_checks.enabled and storage.run(self.client(), is_marked):
             requests = []
         for request in (request for request in requests if isinstance(request, FindCheckpoint)):
             checkpoint = self._ask(self._find)
@@ -131,7 +153,7 @@ class StorageThread:
             self._log.append(event)
             self._logged = max(self._logged, event.step if isinstance(event, Stepped) else 0)
         storage.wait()
-        storage.hang(leader, partial(leader.post, machine.store_silent))
+        storage.hang(self.client(), partial(leader.post, machine.store_silent))
         self._log.flush()
         leader.post(machine.recorded, self._logged)
         for commit in (request for request in requests if isinstance(request, CommitCheckpoint)):
@@ -147,7 +169,7 @@ class StorageThread:
             leader.post(machine.checkpoint_committed, commit.manifest, newest)
 
     def _ask(self, work: Callable[[timelines.Fenced], T]) -> T:
-        return self._storage.run(self._leader, lambda store: work(self._fence(store)))
+        return self._storage.run(self.client(), lambda store: work(self._fence(store)))
 
     def _ends_in_doubt(self, requests: list[object], store: Store) -> bool:
         failure, steps = None, self._machine.config.profile.steps

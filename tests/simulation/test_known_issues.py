@@ -271,16 +271,6 @@ def test_a_wrong_update_that_one_replica_has_disputed_is_not_kept(seed: int, mon
 # Checkpoints.
 
 
-def test_checkpoints_go_on_while_etcd_is_away_and_only_the_coordinator_s_host_lacks_the_store(seed: int) -> None:
-    script = training(seed, (1, 1, 1))
-    script.declare("etcd_away", "store_away")
-    cut_off_etcd(script)
-    script.cut(["h0"], ["store"])
-    script.wait(DEADLINE)
-    saved = script.run.checks.saved
-    expect(happens(script, lambda: script.run.checks.saved > saved, 10 * DEADLINE), "no save in ten deadlines")
-
-
 def checkpoints_in_the_store(script: Script) -> int:
     return len({path.split("/")[1] for path in script.run.storage.files.list("saves")})
 

@@ -70,7 +70,10 @@ def test_a_coordinator_that_cannot_commit_steps_down_if_any_other_host_may_write
     machine.checkpointing.checkpoint = Checkpoint(
         machine.command.seq, 2, 0, set(), set(), heard_at=0, progress_at=0, opened_at=0, committing=True
     )
-    machine.membership.now += 6
+    for tries in range(1, 8):
+        machine.membership.now += 1
+        for worker in set("bcd") - set(troubled):
+            machine.checkpointing.hear(worker, m.Writing(machine.command.seq, (), tries=tries), cannot_write=False)
     machine.store_failed(FULL)
     assert any(isinstance(effect, Resign) for effect in machine.effects()) == steps_down
 
@@ -113,17 +116,34 @@ def test_only_a_coordinator_that_alone_loses_the_store_as_a_checkpoint_begins_st
     script.finish()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/needless-failover-during-a-commit.md")
-def test_nobody_steps_down_if_the_whole_store_vanishes_during_a_commit() -> None:
-    script = Script(scenario((1, 1, 1), Shape(3, False, 3, 0), LayoutConfig(1, 1, "auto")), JITTERS[0])
+@pytest.mark.parametrize("everyone", [True, False])
+@pytest.mark.parametrize("seed", JITTERS)
+def test_only_a_coordinator_that_alone_loses_the_store_during_a_commit_steps_down(everyone: bool, seed: int) -> None:
+    script = Script(scenario((1, 1, 1), Shape(3, False, 3, 0), LayoutConfig(1, 1, "auto")), seed)
     script.declare("hang_store")
     script.until_event(events.Saved)
-    leader, hosts = script.leader, [host.name for host in script.run.hosts]
+    leader = script.leader
     script.until(lambda: (attempt := leader.machine.checkpointing.checkpoint) and attempt.committing)
+    hosts = [host.name for host in script.run.hosts] if everyone else [leader.host]
     heal = script.cut(hosts, ["store"])
     script.run.storage.silent_to.update(hosts)
-    script.wait(3 * DEADLINE)
-    script.run.storage.silent_to.clear()
-    heal()
+    if everyone:
+        script.wait(3 * DEADLINE)
+        script.run.storage.silent_to.clear()
+        heal()
+    else:
+        script.until(lambda: not leader.alive, within=1.3 * DEADLINE)
     script.until_event(events.Saved)
-    assert script.leader is leader
+    assert (script.leader is leader) == everyone
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_checkpoints_go_on_while_etcd_is_away_and_only_the_coordinator_s_host_lacks_the_store(seed: int) -> None:
+    script = Script(scenario((1, 1, 1), Shape(4, False, 6), LayoutConfig(1, 1), 1.0, steps=200), seed)
+    script.until_event(events.Saved)
+    script.declare("etcd_away", "store_away")
+    script.cut(["etcd"], [host.name for host in script.run.hosts])
+    script.cut(["h0"], ["store"])
+    script.wait(DEADLINE)
+    saved = script.run.checks.saved
+    script.until(lambda: script.run.checks.saved > saved, within=10 * DEADLINE)

@@ -91,6 +91,8 @@ class Worker(Process):
                 self.report()
         elif sender is self.line and isinstance(message, m.Resend):
             self.report()
+        elif isinstance(message, m.TryStore):
+            self.trainer.writer.try_store(message.seq)
         elif isinstance(message, m.Permit):
             self.trainer.writer.permit(message)
         elif sender is self.line and isinstance(message, m.Probe):

@@ -65,7 +65,8 @@ class Writer:
         self._traces: deque[StepTrace] = deque()
         self._next: _Share | None = None  # The latest share, until the thread picks it up.
         self._latest: _Share | None = None
-        self._closing = False
+        self._to_try: SequenceNumber | None = None
+        self._closing, self._tries = False, 0
         self._spiller, self._spill_readers = Spiller(deadline / 2), ReadThreads()
         self._deadline = deadline
         self._watchdog = StoreWatchdog(store, deadline, self._report_silence, ReadThreads(system))
@@ -101,6 +102,12 @@ class Writer:
                 share.aborted |= not permit.granted
                 self._changed.notify()
 
+    def try_store(self, seq: SequenceNumber) -> None:
+        """Makes a small write, and reports if that succeeds."""
+        with self._changed:
+            self._to_try = seq
+            self._changed.notify()
+
     def make_room(self) -> None:
         """Spills the unwritten shards to disk, because their memory is needed for something else."""
         if share := self._latest:
@@ -134,15 +141,20 @@ class Writer:
         closing = False
         while not closing:
             with self._changed:
-                self._changed.wait_for(lambda: self._next or self._closing, _EVIDENCE_SECONDS * self.timeout_scale)
+                seconds = _EVIDENCE_SECONDS * self.timeout_scale
+                self._changed.wait_for(lambda: self._next or self._to_try or self._closing, seconds)
                 share, self._next, closing = self._next, None, self._closing
+                to_try, self._to_try = self._to_try, None
             self._watchdog.timeout = self._deadline * self.timeout_scale
             if share is not None:
                 self._write(share)
                 while share.unwritten:
                     self._drop_first(share)
             with suppress(UnbrokenError):
-                self._flush_evidence()
+                self._flush_evidence(always=to_try is not None)
+                if to_try is not None:
+                    self._tries += 1
+                    self._report(Writing(to_try, (), tries=self._tries))
 
     def _write(self, share: _Share) -> None:
         """Retries until the share is written or aborted. Errors are reported, so that peer replicas can take over."""

@@ -364,6 +364,31 @@ class Permit(_Message, frozen=True):
     """False if that checkpoint attempt was abandoned."""
 
 
+class TryStore(_Message, frozen=True):
+    """Asks for a small write, while the commit of the attempt `seq` is late. `Writing.tries` answers it."""
+
+    seq: SequenceNumber
+
+
+StoreMethod = Literal["get", "get_part", "put", "create", "delete", "list"]
+
+
+class StoreRequest(_Message, frozen=True):
+    """A request that the worker makes for the coordinator: see checkpoint/store/borrowed.py."""
+
+    number: int
+    method: StoreMethod
+    path: str
+    arguments: tuple[bytes | int | None, ...]
+
+
+class StoreReply(_Message, frozen=True):
+    number: int
+    result: bytes | bool | list[str] | None
+    error: Literal["", "no room", "damaged", "failed"] = ""
+    message: str = ""
+
+
 class Ping(_Message, frozen=True):
     """The coordinator's heartbeat to a worker. It needs no answer."""
 
@@ -510,6 +535,8 @@ class Writing(msgspec.Struct, frozen=True):
     """Whether the error in `trouble` is that the store has not answered for a deadline."""
     asks: int = 0
     """The number of the `Permit` that it waits for. Asking implies that it has no upload running, and can write."""
+    tries: int = 0
+    """How many writes for a `TryStore` have succeeded."""
 
 
 class Report(_Message, frozen=True):
@@ -693,6 +720,7 @@ class Refusal(_Message, frozen=True):
     message: str
 
 
-ToCoordinator = Report | Heartbeat | Disconnect | HostHeartbeat
-ToWorker = Quiesce | Assign | Work | Learn | Agreed | Probe | Permit | Ping | Resend | Shutdown
+ToCoordinator = Report | Heartbeat | Disconnect | HostHeartbeat | StoreReply
+_AboutTheStore = Permit | TryStore | StoreRequest
+ToWorker = Quiesce | Assign | Work | Learn | Agreed | Probe | _AboutTheStore | Ping | Resend | Shutdown
 ToHost = EventBatch | Refusal | Resend

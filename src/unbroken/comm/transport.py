@@ -201,8 +201,8 @@ class Transport:
             self.check(generation)
             for piece in pieces:
                 self._sent[peer] += 1
-                ending = (forms, note) if piece is pieces[-1] else (None, b"")
-                head = _Piece(self.me, peer, generation, self._sent[peer], key, *ending, bool(piece))
+                own_forms, own_note = (forms, note) if piece is pieces[-1] else (None, b"")
+                head = _Piece(self.me, peer, generation, self._sent[peer], key, own_forms, own_note, bool(piece))
                 self._send_frames(peer, self.addresses[peer], [encode(head), *piece], shared=True)
         return None
 

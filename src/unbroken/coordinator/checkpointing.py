@@ -33,6 +33,8 @@ _OUTAGE_START, _OUTAGE_END = 0.1, 0.4
 """A write this close to the start or the end of a silence proves nothing, since the whole store may have been down."""
 _KEPT_WRITING = 0.6
 """A writer that keeps writing for this long, while the coordinator cannot, shows that the store itself is up."""
+_TRY_EVERY = 0.15
+"""While a commit takes longer than this, other hosts are asked for writes. They have no shards left to show it by."""
 
 
 class Streak(NamedTuple):
@@ -71,6 +73,11 @@ class Checkpoint:
     digests: dict[str, Digests] | None = None
     """Set once the replicas agree on the step."""
     committing: bool = False
+    try_at: float = math.inf
+    """When the next `TryStore` is due."""
+    tries: dict[str, int] = field(default_factory=dict)
+    tried: Streak | None = None
+    """When the first and the last write for a `TryStore` were reported."""
     holders: tuple[tuple[str, ...], ...] = ()
     """For an attempt without a layout, the holders of each layer state. They can write each other's shards."""
 
@@ -80,6 +87,11 @@ class Checkpoint:
             self.streaks[worker] = Streak(streak.first_at if streak else now, now, writing.asks)
         elif writing.trouble and not writing.asks:
             self.streaks.pop(worker, None)
+
+    def note_tries(self, worker: str, writing: Writing, now: float) -> None:
+        if writing.seq == self.seq and writing.tries > self.tries.get(worker, 0):
+            self.tries[worker] = writing.tries
+            self.tried = Streak(self.tried.first_at if self.tried else now, now, writing.tries)
 
     def longest_streak(self, workers: Collection[str]) -> float:
         """In seconds, since all writers were ready. One write proves nothing: the store may have gone just after it."""
@@ -93,13 +105,7 @@ def _unable(reports: Mapping[str, Report]) -> set[str]:
 
 
 def _may_fare_better(others: Mapping[str, Report], attempt: Checkpoint) -> bool:
-    """Whether other hosts' workers have had no part in this attempt, and no trouble.
-
-    An attempt that is being committed needs no more shards, so then one worker without trouble is enough.
-    """
-    if attempt.committing:
-        writings = [report.writing for report in others.values() if report.writing]
-        return any(w.seq == attempt.seq and w.shards for w in writings) or bool(others.keys() - _unable(others))
+    """Whether other hosts' workers have had no part in this attempt, and no trouble."""
     return bool(others) and attempt.writers.isdisjoint(others) and not _unable(others)
 
 
@@ -160,6 +166,8 @@ class Checkpointing:
     def hear(self, worker: str, writing: Writing, cannot_write: bool) -> None:
         """Takes a worker's report on its writing. `cannot_write` says that the current command has it write nothing."""
         checkpoint, now = self.checkpoint, self._membership.now
+        if checkpoint:
+            checkpoint.note_tries(worker, writing, now)
         if checkpoint and writing.seq == checkpoint.seq and worker in checkpoint.writers:
             checkpoint.note_streak(worker, writing, now)
             if writing.asks:
@@ -231,6 +239,7 @@ class Checkpointing:
             return
         if is_complete(attempt.digests, attempt.shards):
             attempt.committing, shards = True, tuple(sorted(attempt.shards, key=lambda shard: shard.path))
+            attempt.try_at = self._membership.now + _TRY_EVERY * self._deadline
             aliases = self._config.profile.aliases
             manifest = Manifest(attempt.step, attempt.digests, shards, aliases, run=self._config.run)
             self._out.request(CommitCheckpoint(manifest, attempt.seq))
@@ -238,6 +247,14 @@ class Checkpointing:
             message = f"The shards of step {attempt.step} do not hold the agreed state, and were dropped."
             self._out.warn("shards", message)
             self.abandon()
+
+    def try_if_due(self) -> SequenceNumber | None:
+        """The attempt for which other hosts should now try the store, if any."""
+        attempt, now = self.checkpoint, self._membership.now
+        if attempt is None or now < attempt.try_at:
+            return None
+        attempt.try_at = now + _TRY_EVERY * self._deadline
+        return attempt.seq
 
     def committed(self) -> None:
         self.checkpoint, self._wrote_at, self._replacements = None, {}, 0
@@ -321,9 +338,12 @@ class Checkpointing:
         if not (attempt := self.checkpoint):
             return False
         # When an outage ends, some writer is the first to notice. Requests that were sent during it may still fail.
-        if self._membership.now - max([attempt.progress_at, *attempt.asked_at.values()]) <= self._deadline:
+        tried, now = attempt.tried or Streak(0.0, 0.0, 0), self._membership.now
+        if now - max([attempt.progress_at, tried.first_at, *attempt.asked_at.values()]) <= self._deadline:
             return False
-        waits_for_coordinator = attempt.committing or (attempt.opened_at is None and not attempt.unready)
+        if attempt.committing:
+            return tried.last_at - tried.first_at > _KEPT_WRITING * self._deadline
+        waits_for_coordinator = attempt.opened_at is None and not attempt.unready
         others_write = attempt.longest_streak(others) > _KEPT_WRITING * self._deadline
         return waits_for_coordinator and (others_write or _may_fare_better(others, attempt))
 

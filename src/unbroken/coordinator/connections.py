@@ -11,7 +11,7 @@ from unbroken.comm.batching import Packer, UpstreamBatch
 from unbroken.comm.listener import Listener, RoutingId
 from unbroken.comm.sockets import Codec, encode, pack
 
-Incoming = m.Report | m.Disconnect | m.HostHeartbeat
+Incoming = m.Report | m.Disconnect | m.HostHeartbeat | m.StoreReply
 
 _LONG_BYTES = 1000
 _DELAYED = 0.1
@@ -107,4 +107,4 @@ class Connections:
             self.send(route, m.Resend())
         if isinstance(message, m.Report):
             self._reports[route] = message
-        return message if isinstance(message, m.Report | m.Disconnect | m.HostHeartbeat) else None
+        return message if isinstance(message, Incoming) else None

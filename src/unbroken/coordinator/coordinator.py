@@ -20,7 +20,7 @@ from unbroken.coordinator.catch_up import CatchUpTracker, up_to_date
 from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.commit import CommitProtocol
 from unbroken.coordinator.config import CoordinatorConfig
-from unbroken.coordinator.effects import CleanUp, Effect, EffectQueue, FindRival, Resign, Topic
+from unbroken.coordinator.effects import BorrowStore, CleanUp, Effect, EffectQueue, FindRival, Resign, Topic
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.open_checks import OpenCheckTracker
@@ -47,6 +47,8 @@ _HURRY = 0.4
 _PAUSED_POLL_INTERVAL = 4
 """How often a paused coordinator asks the store whether a rival has finished the run and exited."""
 
+_TRIERS = 3
+"""Workers that are asked at a time whether they can write."""
 _TIMEOUT_GROWTH = 1.5
 """The factor by which a call timeout must grow to be worth another warning."""
 
@@ -72,7 +74,7 @@ class Coordinator:
         parts = self.membership, self.rendezvous, self.admission, self.catch_up, self.balancer, self.recovery
         self.commit = CommitProtocol(config, out, self.round, self.log, *parts, self.checkpointing, self.open_checks)
         self._roster, self._roster_is_current = m.Roster(config.generation), False
-        self._hurry_until = 0.0
+        self._hurry_until, self._turns = 0.0, 0
         self._marked: events.Failed | None = None
         """A failed spot check that a host has marked in the store."""
         self._clock, self._reading = Stopwatch(config.deadline), math.inf
@@ -174,6 +176,8 @@ class Coordinator:
         if self.commit.paused:
             self.recovery.restore.poll(now, _PAUSED_POLL_INTERVAL * deadline)
         self._find_writers()
+        if seq := self.checkpointing.try_if_due():
+            self.out.send({worker for _ in range(_TRIERS) if (worker := self._next_on_another_host())}, m.TryStore(seq))
         self.commit.advance()
 
     def _find_writers(self) -> None:
@@ -449,6 +453,15 @@ class Coordinator:
     def _resign_as_unfit(self) -> None:
         if not self.commit.closing or self.another_host_would_save():
             self.out.request(Resign(m.term_of(self.config.generation), unfit=True))
+        if lender := self._next_on_another_host():
+            self.out.request(BorrowStore(lender))
+
+    def _next_on_another_host(self) -> str | None:
+        """The workers of other hosts that report no trouble with the store take turns."""
+        live, own, unable = self.membership.live, self.config.process.host, self.checkpointing.unable
+        workers = sorted(w for w in live.keys() - unable - self.membership.suspected if live[w].peer.host != own)
+        self._turns += 1
+        return workers[self._turns % len(workers)] if workers else None
 
 
 def _describe_slow_call(worker: str, slow: m.SlowCall) -> str:

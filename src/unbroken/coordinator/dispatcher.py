@@ -1,5 +1,7 @@
 """Maps workers and hosts to connections, and passes their messages to and from `Coordinator`."""
 
+from collections.abc import Callable
+
 from msgspec.structs import replace
 
 from unbroken.comm import messages as m
@@ -37,6 +39,7 @@ class Dispatcher:
         self._last_sent: dict[RoutingId, tuple[m.ToWorker, float]] = {}
         self._heard_at: dict[RoutingId, float] = {}
         self._predecessor = 0
+        self.take_reply: Callable[[m.StoreReply], None] = lambda _: None
 
     def take_messages(self, now: float, most: int) -> int:
         """Handles up to `most` waiting messages, and returns their number."""
@@ -47,6 +50,8 @@ class Dispatcher:
                     self._take_report(route, message, now, ping)
                 case m.HostHeartbeat():
                     self._take_heartbeat(route, message)
+                case m.StoreReply():
+                    self.take_reply(message)
                 case m.Disconnect():
                     if self._routes.get(message.worker) == route:
                         self._forget_route(message.worker)

@@ -87,7 +87,14 @@ class Resign(Struct, frozen=True):
     """Why this host must leave the run. The run itself may be sound, so its history gets no `failed` event."""
 
 
-Effect = Send | Emit | FindCheckpoint | FindRival | CommitCheckpoint | CleanUp | MarkInDoubt | Resign
+class BorrowStore(Struct, frozen=True):
+    """Use the store through this worker, if no other coordinator can be elected."""
+
+    worker: str
+
+
+_Request = FindCheckpoint | FindRival | CommitCheckpoint | CleanUp | MarkInDoubt | BorrowStore | Resign
+Effect = Send | Emit | _Request
 
 
 class EffectQueue:
@@ -106,7 +113,7 @@ class EffectQueue:
         effects, self._effects = self._effects, []
         return effects
 
-    def request(self, effect: FindCheckpoint | FindRival | CommitCheckpoint | CleanUp | MarkInDoubt | Resign) -> None:
+    def request(self, effect: _Request) -> None:
         self._effects.append(effect)
 
     def send(self, workers: Iterable[str], message: ToWorker) -> None:

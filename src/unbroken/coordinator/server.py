@@ -19,7 +19,8 @@ from unbroken.checkpoint.catalog import has_reached
 from unbroken.checkpoint.records.logs import highest_term
 from unbroken.checkpoint.records.run import Status, open_registered, read_status, stored_run
 from unbroken.checkpoint.store import Store
-from unbroken.checkpoint.store.timeouts import for_host
+from unbroken.checkpoint.store.borrowed import BorrowedStore
+from unbroken.checkpoint.store.timeouts import for_host, request_seconds
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.etcd import Etcd
@@ -31,6 +32,7 @@ from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.dispatcher import CHECK_SECONDS, Dispatcher
 from unbroken.coordinator.effects import (
+    BorrowStore,
     CleanUp,
     CommitCheckpoint,
     Emit,
@@ -157,9 +159,10 @@ class _Server:
         self._coordinator = Coordinator(_config(candidacy, claim.generation, store))
         self._coordinator.commit.closing = bool(candidacy.stops_after)
         self._inbox, self._listener = Inbox(), Listener(router)
-        self._storage = StorageThread(store, self._coordinator, self._inbox.post, candidacy.settings.keep_saves)
+        self._store = BorrowedStore(store, self._send_request, request_seconds(candidacy.settings.deadline))
+        self._storage = StorageThread(self._store, self._coordinator, self._inbox.post, candidacy.settings.keep_saves)
         self._dispatcher = Dispatcher(candidacy, self._coordinator, lease, self._listener, claim.address)
-        self._subscribers = self._dispatcher.subscribers
+        self._subscribers, self._dispatcher.take_reply = self._dispatcher.subscribers, self._store.take
         self._leave_at: float | None = None
         self._resigned = False
         self._resumed_at = time.monotonic()
@@ -255,12 +258,20 @@ class _Server:
                     self._storage.find_rival(effect)
                 case CleanUp():
                     self._storage.clean_up(effect)
+                case BorrowStore():
+                    self._store.lender = self._store.lender or effect.worker
                 case Resign() if (
                     self._lease.replaceable or not effect.unfit or self._coordinator.another_host_would_save()
                 ):
                     self._resign(effect.term, effect.unfit, effect.refusal)
                     break
         self._dispatcher.flush(now, at_once=self._resigned or self._leave_at is not None)
+        if self._lease.replaceable and not self._coordinator.commit.closing:
+            self._store.lender = ""  # A host that has the store is the better coordinator.
+
+    def _send_request(self, worker: str, request: m.StoreRequest) -> None:
+        """Any thread may call this."""
+        self._inbox.post(lambda: self._dispatcher.command(worker, request, time.monotonic()))
 
     def _resign(self, term: int, unfit: bool = False, refusal: str = "") -> None:
         self._resigned = True

@@ -20,13 +20,15 @@ import msgspec
 import zmq
 
 from unbroken.checkpoint.records.run import open_registered
+from unbroken.checkpoint.store import Store, borrowed
+from unbroken.checkpoint.store.timeouts import ReadThreads
 from unbroken.checkpoint.writer import Writer
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.backend import ZeroMQBackend
 from unbroken.comm.distributed.backend import TorchBackend
 from unbroken.comm.settings import Credentials, Settings
-from unbroken.comm.sockets import Keys, Network
+from unbroken.comm.sockets import Connection, Keys, Network
 from unbroken.comm.spot_checks import SpotCheckResult
 from unbroken.comm.system import REAL_SYSTEM, Inbox, do_nothing, hurry_sockets
 from unbroken.comm.timings import Stopwatch
@@ -95,7 +97,7 @@ def work(
     reader = CheckpointReader(store, deadline)
     trainer = Trainer(settings, Replica(model, profile, Numerics()), transport, backend, reader, writer, spot_checks)
 
-    thread = _NetworkThread(trainer, protocol, inbox, training, network, agent, CallWatchdog(watchdog), timer)
+    thread = _NetworkThread(trainer, protocol, inbox, training, network, agent, CallWatchdog(watchdog), timer, store)
     signal.signal(signal.SIGTERM, do_nothing)  # The job may have set another handler.
     signal.signal(_GIVE_UP_LOAD, training.give_up_load)
     signal.set_wakeup_fd(thread.signal_pipe)  # Python's handlers run on the training thread, which may be busy.
@@ -171,7 +173,9 @@ class _NetworkThread:
         agent: socket.socket,
         watchdog: CallWatchdog,
         timer: CallTimer,
+        store: Store,
     ) -> None:
+        self._store, self._requests = store, ReadThreads()
         self._transport, self._backend = trainer.transport, trainer.backend
         self._writer, self._spot_checks = trainer.writer, trainer.spot_checks
         self._protocol, self._inbox, self._training = protocol, inbox, training
@@ -237,6 +241,10 @@ class _NetworkThread:
                     self._transport.probe(message.peers)
                 case m.Agreed():
                     self._protocol.agreed(message)
+                case m.TryStore():
+                    self._writer.try_store(message.seq)
+                case m.StoreRequest() if connection := self._coordinator.connection:
+                    self._requests.start(partial(self._serve, message, connection))
                 case m.Permit():
                     self._writer.permit(message)
                 case m.Quiesce() | m.Assign() | m.Work() | m.Learn():
@@ -248,6 +256,11 @@ class _NetworkThread:
                         self._training.stand_in.offer(tasks)
                     answered |= not tasks and message.seq == self._protocol.seq
         return answered
+
+    def _serve(self, request: m.StoreRequest, connection: Connection[m.ToWorker]) -> None:
+        """Runs on a thread of its own. Another coordinator would mistake the reply for one to a request of its own."""
+        reply = borrowed.serve(self._store, request)
+        self._inbox.post(lambda: connection.send(reply) if connection is self._coordinator.connection else None)
 
     def _hung_call(self, now: float) -> str:
         """What the training thread is stuck in, if it has exceeded a timeout. The agent is told too."""

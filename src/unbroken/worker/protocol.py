@@ -179,7 +179,8 @@ class WorkerProtocol:
     def wrote(self, writing: m.Writing) -> None:
         """Records the checkpoint writer's progress."""
         known = self._writing
-        if known is None or writing.seq > known.seq or (writing.seq == known.seq and known.shards is None):
+        is_open = known is not None and (known.shards is None or writing.tries > known.tries)
+        if known is None or writing.seq > known.seq or (writing.seq == known.seq and is_open):
             self._writing = writing
 
     @property
