@@ -963,7 +963,7 @@ Three wait up to `PATIENCE` for a run that hangs for ever without the fix, where
 `test_a_restore_bypasses_a_coordinator_whose_requests_hang` could then wait for a checkpoint that its own gate kept from starting. Both now use `between_checkpoints`, with the same faults and assertions.
 
 A second audit found both as strict as before: only the way to the precondition changed. The case that the first avoids, a store that vanishes during a commit, is a real fault, which it avoided before too.
-That is [an open bug](bugs/needless-failover-during-a-commit.md) with its own expected failure. The advice with `--timeline` in `test_going_back.py` and `test_checkers.py`, and the new spelling in `test_newcomers.py`, weaken nothing.
+That was [an open bug](bugs/needless-failover-during-a-commit.md) with its own expected failure. The advice with `--timeline` in `test_going_back.py` and `test_checkers.py`, and the new spelling in `test_newcomers.py`, weaken nothing.
 `test_a_home_that_hangs_delays_a_host_only_once` now takes its set-up from a fixture, with the same assertions.
 
 ## An independent check of the loops, the stops and the newcomers
