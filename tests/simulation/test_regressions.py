@@ -18,7 +18,7 @@ from unbroken import events
 from unbroken.checkpoint.manifest import folder
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
-from unbroken.coordinator import blame, checkpointing, repair
+from unbroken.coordinator import blame, repair
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import CommitCheckpoint, Send
 from unbroken.coordinator.failure_counter import FailureCounter
@@ -199,8 +199,9 @@ def _always_replaceable(real: Any, lease: Lease) -> int:
     return rival
 
 
-def _wait_for_another_host_s_write(real: Any, others: dict[str, m.Report], checkpoint: Any) -> bool:
-    return any(report.writing and report.writing.seq == checkpoint.seq for report in others.values())
+def _wait_for_another_host_s_write(real: Any, machine: Coordinator) -> str | None:
+    worker = real(machine)
+    return worker if worker and machine.checkpointing.is_current(machine.membership.live[worker].writing) else None
 
 
 def _repair_with_too_few(real: Any, recovery: Recovery, *arguments: Any) -> Any:
@@ -218,7 +219,7 @@ _WITHOUT_THE_FIX = {
     transient_error_between_two_of_a_bad_host: Bug(FailureCounter, "exhausted", _blame_the_job_sooner, "failed: "),
     coordinator_loses_the_store_while_etcd_is_away: Bug(Lease, "rival", _always_replaceable, "stepped down"),
     only_the_coordinator_s_host_wrote_and_it_loses_the_store: Bug(
-        checkpointing, "_may_fare_better", _wait_for_another_host_s_write, "waited 300 s in vain"
+        Coordinator, "_next_on_another_host", _wait_for_another_host_s_write, "waited 300 s in vain"
     ),
     last_report_of_a_frozen_worker_comes_late: Bug(Membership, "_age", lambda *_: 0.0, "waited 5 s in vain"),
     repair_would_leave_a_two_way_pipeline_too_few_workers: Bug(Recovery, "_repair", _repair_with_too_few, "too few"),

@@ -145,7 +145,8 @@ def _probe_similar(model: Model, probes: list[LayerProbe], before: _Probed | Non
     device = model.device.torch_device
     first, second = [frames.unpack(*sample, device) for sample in before.samples] if before else ((), ())
     for index in range(begin, len(builders)):
-        if builder_signature(builders[index]) != builder_signature(builders[begin]) or _private_bytes(process) > most:
+        has_grown = index > begin and _private_bytes(process) > most  # The first layer's inputs alone may be larger.
+        if has_grown or builder_signature(builders[index]) != builder_signature(builders[begin]):
             return
         model.keep(())
         gc.collect()
