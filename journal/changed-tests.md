@@ -1018,3 +1018,5 @@ By the author of the fixes. Someone else has yet to check these.
 | `test_a_coordinator_that_cannot_commit_steps_down_if_any_other_host_may_write` | The workers without trouble now answer `TryStore`. It had demanded a failover without any sign that another host can write, which was the bug. |
 | `test_nobody_steps_down_if_the_whole_store_vanishes_during_a_commit` | Renamed. It has all jitters, and also the opposite case, with a time limit. |
 | The simulated storage thread | It uses a lender's access to the store when the real one would. |
+| The bug that is planted for `only_the_coordinator_s_host_wrote_and_it_loses_the_store` | The same mistake, in the function that now decides: only hosts that wrote for this checkpoint count. The script is unchanged. |
+| `test_large_tensors_between_stages_are_planned_near_their_peak` | Stricter: it trains with the same `--memory`, on two and three workers, and measures the peak. |

@@ -180,6 +180,22 @@ def test_a_plan_covers_the_model_and_fits_as_workers_come_and_go(seed: int, sche
         timeline(layout, lambda *_: 1.0)
 
 
+@settings(deadline=None, max_examples=100)
+@given(SEEDS, st.sampled_from(["auto", *get_args(Schedule)]))
+def test_a_job_that_fits_only_in_lockstep_is_planned_for_any_number_of_workers(seed: int, schedule: Schedule) -> None:
+    draw = random.Random(seed)
+    profile = any_profile(draw, draw.randint(2, 6), draw.randint(1, 12))
+    outputs = [*(draw.choice([20, 32, 64]) * MIB for _ in profile.layers[1:]), 0]
+    layers = (msgspec.structs.replace(layer, output=size) for layer, size in zip(profile.layers, outputs, strict=True))
+    profile = msgspec.structs.replace(profile, layers=tuple(layers))
+    planner, layout = Planner(profile, LayoutConfig(2, None, schedule)), None
+    memory = next(size for size in range(100 * MIB, 1 << 40, 20 * MIB) if planner.least_stages(size))
+    for count in draw.sample(range(6, 14), 3):
+        workers = [WorkerSpec(f"w{i}", memory, speed=draw.choice([1, 1, 0.5])) for i in range(count)]
+        layout = planner.plan(workers, layout, keep_shape=draw.random() < 0.5).layout
+        assert all(Costs(profile).stage_memory(layout, stage) <= memory for stage in range(layout.stages))
+
+
 def test_a_slow_worker_gets_less_and_a_very_slow_one_nothing() -> None:
     profile = any_profile(random.Random(0), 1, 24)
     profile = msgspec.structs.replace(profile, layers=profile.layers * 4)

@@ -86,10 +86,17 @@ def test_training_keeps_to_the_plan(directory: Path, kind: str, size: int, layou
         assert max(map(peak, run.all("layout")[-1]["workers"])) <= memory
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="See journal/bugs/plan-far-above-the-peak.md.", strict=True)
-def test_large_tensors_between_stages_are_planned_near_their_peak() -> None:
+@pytest.mark.parametrize("workers", [2, 3])
+def test_large_tensors_between_stages_are_planned_near_their_peak(directory: Path, workers: int) -> None:
     """With one micro-batch in flight, the fuller worker takes about 505 MiB."""
-    unbroken("plan", *full("activations", 2), "--workers", 2, "--stages", 2, "--schedule", "1f1b", "--memory", "600MiB")
+    layout = ("--workers", workers, "--stages", 2, "--schedule", "1f1b")
+    with start(directory, *full("activations", 2), *layout, "--memory", "600MiB") as run:
+        run.wait_for("step", lambda event: event["step"] == 3)
+        assert max(map(peak, run.all("layout")[-1]["workers"])) <= 600 * MIB
+
+
+def test_the_preflight_ends_although_a_layer_s_inputs_take_much_of_the_memory() -> None:
+    assert "--memory" in unbroken("plan", *full("activations", 2), "--memory", "400MiB", status=2).errors
 
 
 def test_a_tensor_that_fills_its_workers_is_saved_restored_and_passed_on(directory: Path) -> None:

@@ -10,7 +10,7 @@ from itertools import pairwise
 
 from unbroken.plan import butterfly
 from unbroken.plan.candidate import CandidateGroup, CandidateLayout
-from unbroken.plan.costs import Costs
+from unbroken.plan.costs import Costs, is_lockstep
 from unbroken.plan.layout import Chunk, Layout, LayoutConfig, can_run_both_ways
 from unbroken.plan.schedule import TRAITS, schedule_of
 from unbroken.preflight.profile import JobProfile
@@ -184,7 +184,9 @@ class CostModel:
         chunks: list[list[tuple[int, int, int]]] = [[] for _ in candidate.dp_groups]
         for (stage, ends), limit in zip(candidate.chunks(), limits, strict=True):
             chunks[stage].append((*ends, copies * min(limit, max(candidate.dp_groups[stage].quotas))))
-        return all(self._costs.worker_memory(chunks[s]) <= g.memory for s, g in enumerate(candidate.dp_groups))
+        groups = candidate.dp_groups
+        lockstep = is_lockstep([copies * limit for limit in limits], [group.size for group in groups])
+        return all(self._costs.worker_memory(chunks[s], lockstep) <= g.memory for s, g in enumerate(groups))
 
 
 def traffic(profile: JobProfile, layout: Layout, stage: int) -> tuple[float, float]:

@@ -1,7 +1,7 @@
 """The time and the memory that any range of consecutive layers costs one worker. Sizes are in bytes."""
 
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy
@@ -20,6 +20,8 @@ _BUFFER_BYTES = 80 << 20
 """Upper bound on the memory of messages in flight, a checkpoint shard being written, and holes in the heap."""
 _COPIES_AT_A_CUT = 10
 """Of a tensor between two chunks, as measured: the frames that arrive, the copies to send, and gradients under way."""
+_COPIES_IN_LOCKSTEP, _COPIES_IN_LOCKSTEP_IN_THE_HEAP = 5, 7
+"""The same if no messages can pile up: see `is_lockstep`. Three and five were measured, and one more may be waiting."""
 _COPIES_IN_THE_HEAP, _LARGEST_IN_THE_HEAP = 5, 32 << 20
 """Any other activation has two gradients at once. If malloc does not map it, it also leaves holes, as measured."""
 _MIN_LOCAL_DEFERRABLE_SHARE = 0.2
@@ -31,6 +33,11 @@ _SMALL_ACCUMULATOR_BYTES = 2 << 20
 def quiesce_seconds(workers: int) -> float:
     """How long training pauses for a new layout. Measured: about 0.5 s on 64 hosts, 1.6 s on 512 and 1.9 s on 1,000."""
     return 0.5 * math.sqrt(max(workers / 64, 1))
+
+
+def is_lockstep(limits: Sequence[int], group_sizes: Sequence[int]) -> bool:
+    """Whether each worker has one micro-batch in flight, and two senders at most. `limits` has one for each chunk."""
+    return len(limits) == len(group_sizes) and max(limits) == 1 and max(group_sizes) <= 2 * min(group_sizes)
 
 
 class MemoryBudget(NamedTuple):
@@ -79,36 +86,41 @@ class Costs:
         """A spot check's copies of each layer's input and of its output's gradient."""
         largest = _range_maxima([max(*cuts[i : i + 2], layer.largest) for i, layer in enumerate(layers)])
         within = numpy.maximum(2 * largest, _COPIES_IN_THE_HEAP * numpy.minimum(largest, _LARGEST_IN_THE_HEAP))
-        self._copies = numpy.maximum(within, _COPIES_AT_A_CUT * numpy.maximum(cuts[:, None], cuts[None, :]))
-        """What the pass that is running adds."""
+        fewer = cuts * numpy.where(cuts < _LARGEST_IN_THE_HEAP, _COPIES_IN_LOCKSTEP_IN_THE_HEAP, _COPIES_IN_LOCKSTEP)
+        self._copies = [numpy.maximum(within, numpy.maximum.outer(at, at)) for at in (_COPIES_AT_A_CUT * cuts, fewer)]
+        """What the pass that is running adds: in general, and in lockstep."""
         tables = [self.state + self.sums, self.activations, self._scratch, self.sums]
-        self._rows = numpy.stack([*tables, self._with_messages, self._recorded, self._copies], axis=-1).tolist()
+        self._rows = numpy.stack([*tables, self._with_messages, self._recorded, *self._copies], axis=-1).tolist()
 
-    def worker_memory(self, chunks: Iterable[tuple[int, int, int]]) -> float:
+    def worker_memory(self, chunks: Iterable[tuple[int, int, int]], lockstep: bool = False) -> float:
         """The least memory that a worker needs for these chunks, each given as (start, stop, in-flight limit).
 
         The margins usually cover the copies of single activations. If those are large, they count `itemised`.
         """
         total = usual = itemised = scratch = sums = copies = 0.0
         for start, stop, limit in chunks:
-            persistent, activations, own_scratch, own_sums, with_messages, recorded, in_pass = self._rows[start][stop]
+            persistent, activations, own_scratch, own_sums, with_messages, recorded, *in_pass = self._rows[start][stop]
             total, sums = total + persistent, sums + own_sums
             usual, itemised = usual + limit * activations, itemised + limit * with_messages + recorded
-            scratch, copies = max(scratch, own_scratch), max(copies, in_pass)
+            scratch, copies = max(scratch, own_scratch), max(copies, in_pass[lockstep])
         usual += scratch + min(2 * sums, _BUFFER_BYTES)
         return self._footprint + total + max(usual, itemised + copies)
 
-    def memory(self, in_flight_limit: int) -> Table:
+    def memory(self, in_flight_limit: int, lockstep: bool = False) -> Table:
         """`worker_memory` for every possible single chunk."""
         usual = in_flight_limit * self.activations + (self._scratch + numpy.minimum(2 * self.sums, _BUFFER_BYTES))
-        itemised = in_flight_limit * self._with_messages + self._recorded + self._copies
+        itemised = in_flight_limit * self._with_messages + self._recorded + self._copies[lockstep]
         total: Table = self._footprint + (self.state + self.sums) + numpy.maximum(usual, itemised)
         return total
 
     def stage_memory(self, layout: Layout, stage: int) -> int:
         """The least memory for a worker of this stage. With more, it also keeps copies for checkpoints and repairs."""
-        quota = max(layout.quotas[stage])
-        return int(self.worker_memory((c.start, c.stop, min(c.max_in_memory, quota)) for c in layout.chunks_of(stage)))
+        lockstep = is_lockstep([chunk.max_in_memory for chunk in layout.chunks], [*map(len, layout.dp_groups)])
+        return self._stage_memory(layout, stage, lockstep)
+
+    def _stage_memory(self, layout: Layout, stage: int, lockstep: bool) -> int:
+        quota, chunks = max(layout.quotas[stage]), layout.chunks_of(stage)
+        return int(self.worker_memory(((c.start, c.stop, min(c.max_in_memory, quota)) for c in chunks), lockstep))
 
     def stage_activations(self, layout: Layout, stage: int) -> int:
         """The activations of a stage that has reached its in-flight limits, without the safety margin."""
@@ -149,7 +161,8 @@ class Costs:
 
     def memory_budget(self, layout: Layout, stage: int, memory: int, repairs: bool) -> MemoryBudget:
         """Spends a worker's spare `memory` first on `repairs`, if they are wanted, and then on offloading."""
-        free, chunks = memory - self.stage_memory(layout, stage), layout.chunks_of(stage)
+        free = memory - self._stage_memory(layout, stage, lockstep=False)  # Both would break the lockstep.
+        free, chunks = max(free, min(memory - self.stage_memory(layout, stage), 0)), layout.chunks_of(stage)
         repairs = repairs and free >= self.repair_memory(layout, stage)
         free -= repairs * self.repair_memory(layout, stage)
         # One offloaded micro-batch runs at a time. The others hold their messages: before running, or for a repair.

@@ -19,7 +19,8 @@ def balanced_cuts(
     This is a binary search on the busiest worker's seconds. Each trial finds the cuts that need the fewest workers.
     """
     seconds = numpy.maximum(costs.seconds, 1e-12)
-    fitting = [numpy.triu(costs.memory(limit) <= memory, k=1) for limit in in_flight_limits]
+    lockstep = max(in_flight_limits) == 1
+    fitting = [numpy.triu(costs.memory(limit, lockstep) <= memory, k=1) for limit in in_flight_limits]
     smallest = smallest_dp_group(workers, len(in_flight_limits))
     tie_break = (seconds / seconds.max()) ** 2 / 2  # Prefers even cuts among those that need equally many workers.
     low, high, best = 0.0, 2 * seconds.max() * micro_batches, None

@@ -55,7 +55,8 @@ class Planner:
             raise Refused(f"--stages {stages} is more than --max-stages {self._max_stages}.")
         if self.least_stages(memory) is not None:
             return  # Two layers may need less than either alone, if a large tensor passes between them.
-        alone = numpy.diagonal(self._costs.memory(self._traits.in_flight_limit(self._micro_batches, 1)), offset=1)
+        limit = self._traits.in_flight_limit(self._micro_batches, 1)
+        alone = numpy.diagonal(self._costs.memory(limit, lockstep=limit == 1), offset=1)
         if alone.max() > memory:
             name = layer_name(int(alone.argmax()), layers[alone.argmax()].kind)
             raise Refused(
@@ -155,7 +156,9 @@ class Planner:
             proportional = [self._place(*option, workers, previous) for option in dict.fromkeys(options)]
             yield from proportional
             if 1 in chunk_counts or all(self._cost_model(workers).step_seconds(c) == math.inf for c in proportional):
-                yield self._place(cuts, balanced, workers, previous)
+                yield (candidate := self._place(cuts, balanced, workers, previous))
+                if self._cost_model(workers).step_seconds(candidate) == math.inf:  # The cuts may fit only in lockstep.
+                    yield self._place(cuts, equal, workers, previous)
 
     def _two_way_guesses(self, workers: Sequence[WorkerSpec], previous: Layout | None) -> Iterator[CandidateLayout]:
         """Bidirectional candidates. `auto` tries them only between hosts, where they need fewer messages than a V."""
