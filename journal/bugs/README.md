@@ -137,12 +137,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A bad host still ends the run if nothing shows which host it is](bad-host-that-cannot-be-singled-out.md) | **open** |
 | [A host from before the salted keys is not told why it cannot join](older-host-is-not-told.md) | **open** |
 | [A host waits for ever if its first load of the job hangs](first-load-of-the-job-hangs.md) | **open** |
-| [A read error under a large spilled shard kills the worker](disk-error-under-a-large-spill.md) | **open** |
 | [A tie ends the run although a host that was mended could help to break it](mended-host-does-not-break-a-tie.md) | **open** |
 | [After a tie, its faulty side can compute the steps since the checkpoint alone](side-of-a-tie-alone-before-the-tie.md) | **open** |
-| [Checkpoints stop while etcd is away and the coordinator's host lacks the store](no-checkpoints-without-etcd-and-the-coordinators-store.md) | **open** |
 | [Two transient wrong sums in one step can fail a sound job](two-wrong-sums-fail-the-job.md) | **open** |
-| [ZeroMQ can abort a worker that has closed a connection in mid-message](zeromq-aborts-after-a-hang-up.md) | **open** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
 | [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
 | [A bug that hits hundreds of workers is retried for ever](faults-of-a-large-run-crowd-each-other-out.md) | fixed |
@@ -162,6 +159,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A new host that nobody could reach won an election and kept the leadership](unreachable-newcomer-keeps-the-leadership.md) | fixed |
 | [A new host with other flags won an election, and all other hosts exited without a checkpoint](newcomer-with-other-flags-ends-the-run.md) | fixed |
 | [A parameter with a `grad_dtype` of its own crashed the preflight](grad-dtype-crashes.md) | fixed |
+| [A read error under a large spilled shard killed the worker](disk-error-under-a-large-spill.md) | fixed |
 | [A restarted host could not rejoin once the checkpoint of its --from-save had been pruned](from-save-locks-a-restarted-host-out.md) | fixed |
 | [A run never ends if only workers that were left out as slow can write its last checkpoint](slow-worker-is-not-called-in-to-write.md) | fixed |
 | [A stop took twice --stop-timeout, or never ended if nobody read the output](stop-overruns-its-timeout.md) | fixed |
@@ -171,6 +169,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A worker that hung while it loaded the job was never replaced](worker-hangs-as-it-starts.md) | fixed |
 | [An input's gradient that was sparse, or zeros without memory, crashed the preflight](sparse-or-zero-input-gradient.md) | fixed |
 | [An optimizer that copied a tied weight saw another initial value on a later stage](tied-weight-wrong-start.md) | fixed |
+| [Checkpoints stopped while etcd was away and the coordinator's host lacked the store](no-checkpoints-without-etcd-and-the-coordinators-store.md) | fixed |
 | [Doubts about three of six hosts pause the run for ever](doubts-pause-the-run-for-ever.md) | fixed |
 | [If a spot check's `failed` event was lost, the mended run had to repeat the wrong results](steps-in-doubt-bind-the-mended-run.md) | fixed |
 | [If only a host's main process froze, the whole run waited for 20 s](frozen-agent-stalls-everyone.md) | fixed |
@@ -185,6 +184,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Replicas were evicted as corrupt if the optimizer's groups were made from sets](groups-from-sets-look-corrupt.md) | fixed |
 | [Saving one large tensor got its healthy worker evicted, again and again](large-tensor-evicts-its-writer.md) | fixed |
 | [Some bad input gave a traceback and status 1, or a run that only paused](bad-input-gives-a-traceback.md) | fixed |
+| [The preflight never ended if a layer's inputs took a sixteenth of `--memory`](preflight-loops-on-large-inputs.md) | fixed |
+| [ZeroMQ could abort a worker that had closed a connection in mid-message](zeromq-aborts-after-a-hang-up.md) | fixed |
 | [`replay` of a run on S3 died of a segmentation fault](replay-on-s3-crashes.md) | fixed |
 
 ## Broken promise
@@ -193,14 +194,11 @@ The README lists [all open bugs](../../README.md#known-issues).
 |---|---|
 | [A coordinator that has just been cut off reports an eviction, and its successor repeats it](cut-off-coordinator-s-eviction-is-repeated.md) | **open** |
 | [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | **open** |
-| [A job that sends large tensors between stages can be refused with a `--memory` that it would keep to](plan-far-above-the-peak.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [An eviction for a cut between two workers, or for a hung call, is late if the coordinator changes meanwhile](late-complaint-in-a-failover.md) | **open** |
 | [An eviction that hosts have shown is missing from the history if the coordinator dies next](shown-eviction-is-not-in-the-history.md) | **open** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |
 | [In a large run, a failover can evict healthy workers whose first packets are slow](failover-in-a-large-run.md) | **open** |
-| [Kills from outside fail a sound job if they keep striking one call and no step gets through](storm-in-one-call-fails-the-job.md) | **open** |
-| [The coordinator steps down if the whole store vanishes while it writes a manifest](needless-failover-during-a-commit.md) | **open** |
 | [What a data set puts into its own objects in only some loads is taken for a cache](attribute-taken-for-a-cache.md) | **open** |
 | [With a short deadline or with relays, an eviction is late if the coordinator freezes just before it](election-outlasts-the-rest-of-a-deadline.md) | **open** |
 | [`verify` misses a changed digit in the records of the job](job-records-have-no-checksum.md) | **open** |
@@ -218,6 +216,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A finding that is marked after the new timeline's coordinator has read the history can stop the run once](late-finding-stops-the-recomputation-once.md) | fixed |
 | [A hang for which a worker was evicted raised the timeout of its next one](stall-raises-its-own-timeout.md) | fixed |
 | [A host that joined a live run with --from-save reported a going back that never happened](joining-host-reports-a-false-going-back.md) | fixed |
+| [A job that sends large tensors between stages was refused with a `--memory` that it would keep to](plan-far-above-the-peak.md) | fixed |
 | [A layer whose spot checks always raised got no warning if another stage on its host passed](layer-that-always-raises-in-checks.md) | fixed |
 | [A new coordinator evicts an awaited worker at once in a large run, or before a restore](awaited-worker-evicted-at-once.md) | fixed |
 | [A pause of the coordinator that was too short for a failover delayed an eviction](pause-of-the-coordinator-delays-an-eviction.md) | fixed |
@@ -242,11 +241,13 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [If only slow workers held a layer whose time was too long, the layout could change for ever](slow-workers-hide-a-wrong-layer-time.md) | fixed |
 | [In a partition, `restored` named a step older than one that the other side had reported as saved](restore-older-than-a-reported-save.md) | fixed |
 | [In a two-way pipeline, a micro-batch could pass through fewer workers than `--stages`](two-way-skips-stages.md) | fixed |
+| [Kills from outside failed a sound job if they kept striking one call and no step got through](storm-in-one-call-fails-the-job.md) | fixed |
 | [Most of a gradient was lost in the integer sum, and the run gave no warning](dropped-gradients-without-warning.md) | fixed |
 | [One worker's hiccups make the run wait for any frozen worker until its eviction](hiccups-switch-off-suspicion.md) | fixed |
 | [Processes that a job started outlived the run](job-processes-outlive-the-run.md) | fixed |
 | [The coordinator sometimes stepped down just as the store came back for everyone](needless-failover-when-an-outage-ends.md) | fixed |
 | [The coordinator stepped down if the whole store vanished just as a checkpoint began](needless-failover-when-an-outage-begins.md) | fixed |
+| [The coordinator stepped down if the whole store vanished while it wrote a manifest](needless-failover-during-a-commit.md) | fixed |
 | [The documented alert never fired for a run that had never saved](no-alert-before-the-first-save.md) | fixed |
 | [The export of a model with `checkpoint_wrapper` did not load into that model](export-of-wrapped-layers.md) | fixed |
 | [What a layer cached in a data set's objects was taken for other data](cache-in-a-data-set-s-object.md) | fixed |
