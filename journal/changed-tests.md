@@ -1020,3 +1020,11 @@ By the author of the fixes. Someone else has yet to check these.
 | The simulated storage thread | It uses a lender's access to the store when the real one would. |
 | The bug that is planted for `only_the_coordinator_s_host_wrote_and_it_loses_the_store` | The same mistake, in the function that now decides: only hosts that wrote for this checkpoint count. The script is unchanged. |
 | `test_large_tensors_between_stages_are_planned_near_their_peak` | Stricter: it trains with the same `--memory`, on two and three workers, and measures the peak. |
+
+## The checks of data and rates
+
+| Test | Change |
+|---|---|
+| `test_rates_that_no_table_would_have_get_no_hash_that_a_resume_would_refuse` | It required no hash, and the expected failure beside it required one. Both became `test_rates_that_are_not_the_trial_s_have_the_hash_of_a_longer_table`, which requires exactly the hash that a resume computes. |
+| `test_another_constant_that_only_later_batches_use_is_refused` | It expected a refusal at the start, which would also refuse a rank. It now expects one at the first micro-batch that uses the constant, and at no earlier one. |
+| `test_a_hosts_first_load_of_the_job_has_a_time_limit` | It expected a limit, which would refuse sound jobs. Its replacement requires repeated explanations, and that a signal ends the wait. |

@@ -1,13 +1,16 @@
-# A host waits for ever if its first load of the job hangs
+# A host waited in silence if its first load of the job hung
 
-Severity: crash or hang. Status: open.
+Severity: crash or hang. Status: fixed.
 
-**How it showed.** If the job file, an import or `job()` never returns as a host starts, that host prints nothing and never joins. The other hosts are not held up.
+**How it showed.** If the job file, an import or `job()` never returned as a host started, that host printed nothing and never joined. The other hosts were not held up.
 
-**Cause.** Later loads are limited by what the first one took. The first has nothing to go by.
+**Found by.** Its author, as what an earlier fix left open.
 
-**Fix.** None. A sound `job()` may download or tokenise for hours, or wait that long for another host that does, so any limit would refuse jobs that train today.
+**Cause.** Later loads are limited by what the first one took. The first has nothing to go by. A sound `job()` may download or tokenise for hours, or wait that long for another host that does, so any limit would refuse jobs that train today.
 
-**Test.** `tests/worker/test_stall_timer.py::test_a_hosts_first_load_of_the_job_has_a_time_limit` is expected to fail.
+**Fix.** The wait has no limit, but the host explains it on standard error: after 30 s, and then at least every 5 minutes. It names the process, and the lines of code that it was last seen in.
+The agent prints that, so a load that holds the GIL is reported too, with the lines from before. The comparison of the data, which loads the job again, is explained likewise. Ctrl-C or SIGTERM ends the host and that process at once.
 
-**Cost.** Restart a host that prints no `started` event in the time that your job needs.
+**Test.** `tests/worker/test_stall_timer.py::test_a_host_says_where_its_first_load_of_the_job_hangs_until_a_signal_ends_it`
+
+**Cost.** A second thread while the job loads. Somebody must still stop a host that hangs.

@@ -6,13 +6,14 @@ import socket
 import threading
 import time
 import uuid
+from collections import UserDict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from datetime import datetime
 from functools import cached_property, partial
 from itertools import chain, count
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy
 import pytest
@@ -34,8 +35,10 @@ from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.batch_hashes import BatchHasher
 from unbroken.numerics.constants import Constants
 from unbroken.numerics.data_order import Hashed
-from unbroken.numerics.model import empty_model
-from unbroken.numerics.rate_hashes import RateHashes
+from unbroken.numerics.evaluation import Evaluation
+from unbroken.numerics.miniatures import trial_settings
+from unbroken.numerics.model import Model, empty_model
+from unbroken.numerics.rate_hashes import WIDTH, RateHashes, RateShare, carried_hash
 from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import combine_step_stats
 from unbroken.preflight.checks import all_rates
@@ -309,6 +312,48 @@ def test_an_edit_of_data_that_is_too_slow_to_hash_is_refused(store: Store, monke
         start(store, replace(JOB, dataset=edited(1234)))
 
 
+def resume_with_an_early_edit(store: Store, seconds: float, trained: int, steps: int = 300) -> list[str]:
+    """Each example takes `seconds` to load. An epoch has 100 steps."""
+
+    def slow(index: int, x: Tensor) -> Tensor:
+        waits[0] += seconds
+        return x + (index == odd)
+
+    waits, odd, job = [0.0], -1, replace(JOB, dataset=Hooked(slow), steps=steps)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(BatchReader, "now", lambda _: waits[0])
+        for name, limit in (("_RESUME_SECONDS", 1), ("_AHEAD_SECONDS", 5), ("_TRIAL_SECONDS", 0.5)):
+            patch.setattr(data_check, name, limit)
+        start(store, job)
+        train(store, job, trained)
+        patch.setattr(data_check, "saved_steps", lambda _: [trained])
+        waits[0], odd = 0.0, trained * 20 % len(X) * (trained > 100) + 7
+        InputCheck(store, None, (warnings := list[str]()).append).check_data(BatchReader(job, 0), is_new=False)
+    assert waits[0] < 30
+    return warnings
+
+
+TOO_SLOW = pytest.mark.xfail(strict=True, reason="journal/bugs/large-data-set-on-a-host-alone.md")
+
+
+@pytest.mark.parametrize(("seconds", "trained"), [(0.1, 90), (0.08, 150), pytest.param(1, 90, marks=TOO_SLOW)])
+def test_an_edit_of_an_example_that_a_later_epoch_reads_again_is_refused(
+    store: Store, seconds: float, trained: int
+) -> None:
+    with pytest.raises(Refused, match=f"the batch of step {1 if trained < 100 else 51} is not the one that the run"):
+        resume_with_an_early_edit(store, seconds, trained)
+
+
+@pytest.mark.parametrize("case", ["one epoch", "far too slow", "others are training"])
+def test_a_start_does_not_wait_for_a_second_reading_in_vain(
+    store: Store, monkeypatch: pytest.MonkeyPatch, case: str
+) -> None:
+    if case == "others are training":
+        monkeypatch.setattr(data_check, "read_status", lambda _: object())
+    seconds, steps = 0.5 if case == "far too slow" else 0.1, 100 if case == "one epoch" else 300
+    assert "is the first that was left out" in resume_with_an_early_edit(store, seconds, 90, steps)[0]
+
+
 def rates_at_resume(job: Job, saved_step: int) -> RateHashes:
     model = empty_model(job)
     model.saved_step = saved_step
@@ -427,15 +472,34 @@ UNLIKE_THE_TRIAL = {
 
 
 @pytest.mark.parametrize("cause", UNLIKE_THE_TRIAL)
-def test_rates_that_no_table_would_have_get_no_hash_that_a_resume_would_refuse(cause: str) -> None:
+def test_rates_that_are_not_the_trial_s_have_the_hash_of_a_longer_table(cause: str) -> None:
     job = UNLIKE_THE_TRIAL[cause]
-    assert voted_rates(job, rates_of(job), range(1, 16), held=True)[12:] == [0, 0, 0]
+    expected = [*map(rates_of(replace(job, steps=20)).after, range(1, 16))]
+    assert all(expected) and voted_rates(job, rates_of(job), range(1, 16), held=True) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rates-beyond-the-table.md")
-def test_rates_that_go_by_a_parameter_s_size_have_a_hash_beyond_the_table() -> None:
-    job = UNLIKE_THE_TRIAL["scheduler"]
-    assert voted_rates(job, rates_of(job), range(1, 16), held=True)[-1]
+def test_a_worker_that_starts_beyond_the_table_catches_up_with_the_schedule() -> None:
+    def optimizer(named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
+        return torch.optim.SGD([p for _, p in named], lr=named[0][1].std().item())
+
+    job = replace(decays(12, scheduler=True, steps=20), optimizer=optimizer)
+    whole, model = rates_of(job), empty_model(job)
+    model.rates = runner._hash_rates(model, inprocess.probe(replace(job, steps=10)), 1)
+    model.build(0, at_start=False)
+    model.layers[0].weight.data.zero_()  # As a checkpoint replaces them.
+    for step in (15, 16, 12):
+        share = RateShare(whole.after(step - 1), (trial_settings(model, "0", step),))
+        assert carried_hash(step, [share], 0) == whole.after(step)
+
+
+def test_slow_rates_are_no_hang(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Each takes 0.1 s, and no block may take `SECONDS`."""
+    calls = list[int]()
+    monkeypatch.setattr(time, "monotonic", lambda: len(calls) / 10)
+    model = empty_model(replace(JOB, steps=600, learning_rate=lambda step: calls.append(step) or 0.01))
+    model.saved_step = 600
+    sizes = [len(block) // WIDTH for block in all_rates.learning_rate_hashes(model)]
+    assert sum(sizes) == 600 and max(sizes) / 10 < all_rates.SECONDS
 
 
 @pytest.mark.parametrize("scheduler", [False, True])
@@ -593,18 +657,118 @@ def test_a_constant_number_that_changes_while_a_process_lives_is_other_data(wrap
     assert len({reader.step(1) for mask[0] in (1, 0)}) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/other-constant-taken-for-a-mark.md")
-def test_another_constant_that_only_later_batches_use_is_refused(store: Store) -> None:
+class Weighted(NamedTuple):
+    weight: int
+
+
+HOLDERS: dict[str, tuple[Callable[[int], object], Callable[[Any], int]]] = {
+    "number": (int, int),
+    "text": (str, int),
+    "tensor": (partial(torch.full, (3,)), lambda held: held[0]),
+    "named tuple": (Weighted, lambda held: held.weight),
+    "mapping": (lambda n: UserDict(weight=n), lambda held: held.data["weight"]),
+    "object": (lambda n: Graph({"weights": (0.5, n)}), lambda held: held.features["weights"][1]),
+    "cyclic object": (lambda n: Graph(cyclic(torch.tensor(n))), lambda held: held.features.features),
+    "path in an object": (lambda n: Graph(Path(f"/scratch/{n}")), lambda held: int(held.features.name)),
+    "set in an object": (lambda n: Graph({n}), lambda held: max(held.features)),
+    "id": (lambda n: uuid.UUID(int=n), lambda held: held.int),
+}
+
+
+class Weighting(nn.Module):
+    """Only rare rows have a weight, and the first batch has none."""
+
+    def __init__(self, read: Callable[[Any], int]) -> None:
+        super().__init__()
+        self.read = read
+
+    def forward(self, x: Tensor, held: object) -> Tensor:
+        return x * torch.where(x == X[30], self.read(held), 1)
+
+
+def weighted(held: object, read: Callable[[Any], int], user: str = "layer") -> Job:
+    def loss(output: Tensor, target: tuple[Tensor, object]) -> tuple[Tensor, int]:
+        return (output - Weighting(read if user == "loss" else lambda _: 1)(*target)).square().sum(), len(output)
+
+    def collate(rows: list[Tensor]) -> tuple[object, object]:
+        return (torch.stack(rows), held), (torch.stack(rows), held)
+
+    layers = [partial(Weighting, read if user == "layer" else lambda _: 1), *JOB.layers]
+    return replace(JOB, layers=layers, dataset=X, eval_dataset=X[:40], eval_every=5, collate=collate, loss=loss)
+
+
+def in_run_of(first: Job, job: Job, hashed: Hashed = Hashed.BATCH) -> Model:
+    """A worker's model of `job`, in a run that began with `first`."""
+    model = empty_model(job)
+    model.hasher.hashed, model.hasher.constants = hashed, Constants(BatchReader(first, 0).find_notes_and_constants()[1])
+    for index in range(len(job.layers)):
+        model.build(index, at_start=True)
+    return model
+
+
+def losses(model: Model, micro_batch: int) -> object:
+    (step := Step(model, [], micro_batch // 2 + 1)).forward(range(len(model.layers)), micro_batch % 2)
+    return step.losses
+
+
+@pytest.mark.usefixtures("store")
+@pytest.mark.parametrize("user", ["layer", "loss"])
+@pytest.mark.parametrize("kind", HOLDERS)
+def test_another_constant_that_only_later_batches_use_is_refused(kind: str, user: str) -> None:
+    first, other = (weighted(HOLDERS[kind][0](weight), HOLDERS[kind][1], user) for weight in (2, 3))
+    model = in_run_of(first, other)
+    assert losses(model, 2) == losses(in_run_of(first, first), 2)
+    with pytest.raises(Refused, match=r"has another value on host .* at step 2, on micro-batch 1"):
+        losses(model, 3)
+    Evaluation(model, 0).forward(range(2), 2)
+    with pytest.raises(Refused, match="in the evaluation of step 0, on micro-batch 3"):
+        Evaluation(model, 0).forward(range(2), 3)
+
+
+@pytest.mark.usefixtures("store")
+def test_another_constant_is_refused_if_only_the_examples_are_hashed() -> None:
+    def collate(rows: list[tuple[Graph, Tensor]]) -> tuple[object, object]:
+        return (both := (torch.stack([x for _, x in rows]), rows[0][0].source / 4)), both
+
     def job(weight: int) -> Job:
+        dataset = Hooked(lambda _, x: Graph(x, weight))
+        return replace(weighted(0, float), dataset=dataset, eval_dataset=dataset, collate=collate)
+
+    losses(model := in_run_of(job(2), job(3), Hashed.EXAMPLES), 2)
+    with pytest.raises(Refused, match=r"Graph\.source"):
+        losses(model, 3)
+
+
+@pytest.mark.usefixtures("store")
+def test_a_mark_may_name_what_only_its_own_process_has() -> None:
+    first, other = (weighted(folder, {folder: 2}.__getitem__) for folder in ("/scratch0", "/scratch1"))
+    assert losses(in_run_of(first, other), 3) == losses(in_run_of(first, first), 3)
+
+
+@pytest.mark.usefixtures("store")
+def test_the_loss_may_change_an_object_beside_a_mark() -> None:
+    def loss(output: Tensor, target: tuple[Graph, int]) -> tuple[Tensor, int]:
+        return (output - target[0].features.mul_(2)).sum(), 1
+
+    def job(rank: int) -> Job:
+        return replace(JOB, dataset=X, loss=loss, collate=lambda rows: (x := torch.stack(rows), (Graph(x), rank)))
+
+    assert losses(in_run_of(job(0), job(1)), 0) == losses(in_run_of(job(0), job(0)), 0)
+
+
+@pytest.mark.usefixtures("store")
+def test_the_backward_pass_has_the_run_s_constant() -> None:
+    def gradient(weight: int) -> Tensor:
         def loss(output: Tensor, target: tuple[Tensor, int]) -> tuple[Tensor, int]:
-            return ((output - target[0]).square() * torch.where(target[0] > 3, target[1], 1)).sum(), len(output)
+            output.register_hook(lambda gradient: gradient * target[1])
+            return output.sum(), 1
 
-        return replace(JOB, dataset=X, collate=lambda rows: (x := torch.stack(rows), (x, weight)), loss=loss)
+        model = in_run_of(weighted(2, int), replace(weighted(weight, int, "nobody"), loss=loss))
+        (step := Step(model, [], 1)).forward(range(2), 0)
+        step.backward(range(2), 0)
+        return model.layers[1].bias.grad
 
-    start(store, job(2))
-    if inprocess.probe(job(2))[0].hashes == inprocess.probe(job(3))[0].hashes:
-        with pytest.raises(Refused):
-            start(store, job(3))
+    assert gradient(2).equal(gradient(3))
 
 
 @pytest.mark.parametrize("kind", ["process", "time", "time in an object", "count in an object"])
@@ -660,7 +824,7 @@ class SometimesNoisy(list[Graph]):
         return graph, graph.features
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="See journal/bugs/attribute-taken-for-a-cache.md.", strict=True)
+@pytest.mark.usefixtures("store")
 def test_what_the_data_set_puts_into_its_own_objects_is_no_cache() -> None:
     def reader() -> BatchReader:
         rows = SometimesNoisy(map(Graph, X[:20]))
@@ -668,3 +832,36 @@ def test_what_the_data_set_puts_into_its_own_objects_is_no_cache() -> None:
 
     (earlier := reader()).step(1)
     assert earlier.step(2) == reader().step(2)
+
+
+@pytest.mark.usefixtures("store")
+def test_an_edit_that_looks_like_a_cache_is_refused_and_the_real_cache_is_kept() -> None:
+    def hook(index: int, _: Tensor) -> Caching:
+        vars(rows[index])["_label"] = labels.get(index)
+        return rows[index]
+
+    def collate(examples: list[tuple[Caching, Tensor]]) -> tuple[Tensor, object]:
+        return torch.stack([x for _, x in examples]), [row for row, _ in examples]
+
+    def loss(output: Tensor, target: list[Caching]) -> tuple[Tensor, int]:
+        return output.sum() + sum(row.unit.sum() + (vars(row)["_label"] or 0) for row in target), 1
+
+    rows, labels = [Caching(x) for x in X], dict[int, int]()
+    model = in_run_of(JOB, replace(JOB, dataset=Hooked(hook), collate=collate, loss=loss))
+    first, unit = losses(model, 0), rows[3].unit
+    assert losses(model, 0) == first and rows[3].unit is unit
+    labels[3] = 1
+    with pytest.raises(Refused, match=r"Caching\._label has another value"):
+        losses(model, 0)
+
+
+@pytest.mark.usefixtures("store")
+def test_a_data_set_may_mark_the_objects_that_it_has_read_before() -> None:
+    def hook(kept: dict[int, Graph], index: int, x: Tensor) -> Graph:
+        if graph := kept.get(index):
+            vars(graph)["hits"] = vars(graph).get("hits", 0) + 1
+        return kept.setdefault(index, Graph(x))
+
+    job = replace(JOB, dataset=Hooked(partial(hook, {})), collate=lambda b: (*zip(*b, strict=True),))
+    reader = BatchReader(job, 0)
+    assert len({reader.step(1) for _ in range(3)}) == 1

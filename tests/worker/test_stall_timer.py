@@ -19,7 +19,6 @@ from tests.support.fault_trial import DEADLINE, JOB, Trial, boss, evicted_in_tim
 from tests.support.harness import PATIENCE
 from tests.support.servers import eventually
 from unbroken.comm.timings import FIRST_CALL
-from unbroken.device.arithmetic import Arithmetic, environment
 from unbroken.numerics.names import BETWEEN_CALLS
 from unbroken.worker.stall_timer import StallTimer
 
@@ -124,17 +123,21 @@ def test_a_worker_that_hangs_as_it_loads_the_job_is_replaced(tmp_path: Path) -> 
         assert not armed.exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/first-load-of-the-job-hangs.md")
-def test_a_hosts_first_load_of_the_job_has_a_time_limit(tmp_path: Path) -> None:
-    (job := tmp_path / "job.py").write_text("import time\ntime.sleep(3)\nprint('300 timeouts have passed')")
-    play = (
-        "from unbroken.agent.preflight_runner.runner import JobFile, preflight\n"
-        "from unbroken.device.arithmetic import Arithmetic\n"
-        f"preflight(JobFile({str(job)!r}, (), Arithmetic()), 0.01, 1 << 30)"
-    )
-    environ = os.environ | environment(Arithmetic())
-    result = subprocess.run([sys.executable, "-c", play], env=environ, capture_output=True, text=True)
-    assert "have passed" not in result.stdout + result.stderr
+@pytest.mark.parametrize("hang", ["time.sleep(3600)", "ctypes.PyDLL(None).sleep(3600)"], ids=["waits", "holds the GIL"])
+def test_a_host_says_where_its_first_load_of_the_job_hangs_until_a_signal_ends_it(tmp_path: Path, hang: str) -> None:
+    (job := tmp_path / "job.py").write_text(f"import ctypes, time\n{hang}\n")
+    play = "from unbroken.agent import fork_client; fork_client._EXPLAIN_SECONDS = fork_client._LONGEST_SILENCE = 0.1\n"
+    play += "from unbroken.cli.main import main; main()"
+    words = [sys.executable, "-c", play, "run", job, "--dir", tmp_path / "run", "--json"]
+    with (errors := tmp_path / "errors").open("w") as file, subprocess.Popen(words, stderr=file) as host:
+        try:
+            said = f"is still loading {job}" if "ctypes" in hang else f"last seen in:\n  {job}:2 (<module>)"
+            eventually(lambda: errors.read_text().count(said) > 1, "two explanations")
+        finally:
+            host.terminate()
+        assert host.wait(PATIENCE) == 128 + signal.SIGTERM
+    loader = int(errors.read_text().partition("process ")[2].split()[0])
+    eventually(lambda: not Path(f"/proc/{loader}").exists(), "the end of the process that hangs")
 
 
 def test_nobody_waits_for_a_host_whose_main_process_is_frozen(tmp_path: Path) -> None:

@@ -10,6 +10,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from contextlib import suppress
 from functools import partial
 from typing import Generic, Literal, TypeVar, cast
@@ -19,6 +20,7 @@ import psutil
 
 from unbroken.agent.job_processes import kill_with_descendants
 from unbroken.agent.linux import die_with_parent, read_whole
+from unbroken.agent.whereabouts import explain_wait
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.coordinator.election import Candidacy
 from unbroken.device.arithmetic import Arithmetic, environment
@@ -29,6 +31,8 @@ from unbroken.preflight.fingerprint import PreflightResult
 T = TypeVar("T")
 
 _FORK_TIMEOUT = 10.0  # Seconds. A warmed-up fork server that takes longer is assumed frozen, and replaced.
+_EXPLAIN_SECONDS, _LONGEST_SILENCE = 30.0, 300.0  # When `run` first says what it waits for, and how often at least.
+_POLL_SECONDS = 0.01
 _STARTED_BY = "UNBROKEN_STARTED_BY"
 """An environment variable that all descendants of a fork server inherit, with a mark of its client."""
 _NO_MALLOC_CACHES = "glibc.malloc.tcache_count=0:glibc.malloc.mxfast=0"
@@ -231,8 +235,14 @@ class ForkClient:
 
     def run(self, role: PreflightRole | DataCheckRole) -> bytes:
         """Runs a process to its end, and returns the answer that it wrote."""
-        with open(os.memfd_create("unbroken-answer"), "rb") as answer:
-            self.start(role, answer.fileno()).wait()
+        with open(os.memfd_create("unbroken-answer"), "rb") as answer, open(os.memfd_create("unbroken-place")) as place:
+            child, began = self.start(role, answer.fileno(), place.fileno()), time.monotonic()
+            due = _EXPLAIN_SECONDS
+            while child.poll() is None:
+                time.sleep(_POLL_SECONDS)
+                if (waited := time.monotonic() - began) > due:
+                    explain_wait(place.fileno(), child.pid, waited)
+                    due = waited + min(waited, _LONGEST_SILENCE)
             return read_whole(answer.fileno())
 
     def close(self) -> None:

@@ -23,6 +23,7 @@ from unbroken.agent.preflight_runner.runner import open_profiled, preflight
 from unbroken.agent.relay import relay_for_others
 from unbroken.agent.spot_checks.checker import check_samples
 from unbroken.agent.spot_checks.source_snapshot import import_from
+from unbroken.agent.whereabouts import noting_whereabouts
 from unbroken.comm.settings import Settings
 from unbroken.comm.system import set_urgent
 from unbroken.comm.timings import FIRST_CALL
@@ -105,13 +106,15 @@ def run_role(role: Role, agent: socket.socket, descriptors: list[int]) -> None:
     match role:
         case fork_client.PreflightRole(settings, saved_step):
             try:
-                result = Answer(preflight(settings.job, _call_timeout(settings), settings.memory, saved_step))
+                loading = noting_whereabouts(descriptors[1], f"loading {settings.job.path}")
+                result = Answer(preflight(settings.job, _call_timeout(settings), settings.memory, saved_step, loading))
             except UnbrokenError as error:
                 result = Answer(error=(error.status, str(error)))
             with open(descriptors[0], "wb") as answer:
                 answer.write(msgspec.msgpack.encode(result))
         case fork_client.DataCheckRole(settings):
-            check_inputs(role, _call_timeout(settings), descriptors[0])
+            with noting_whereabouts(descriptors[1], "loading the job's data, to compare it with the run's"):
+                check_inputs(role, _call_timeout(settings), descriptors[0])
         case fork_client.WorkerRole():
             settings, allow = role.settings, partial(CallWatchdog(descriptors[0]).write, 0, "")
             timeout = _call_timeout(settings)

@@ -1,19 +1,22 @@
 """Hashes examples and micro-batches, so that two hosts, or a run and its resume, can tell if their data differs."""
 
+import copy
+import operator
 import os
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Set
 from contextlib import suppress
 from functools import partial
-from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
+from types import BuiltinFunctionType, FunctionType, MappingProxyType, MethodType, ModuleType
+from typing import Any
 
 import numpy
 import torch
 from torch import Tensor, nn
 
 from unbroken.device.host import tensor_digest
-from unbroken.numerics.caches import without_caches
+from unbroken.numerics.caches import Caches
 from unbroken.numerics.constants import HELD_OUT, Constants, Values, text_of
 from unbroken.numerics.data_order import Hashed
 from unbroken.numerics.digests import combine, digest, keyed
@@ -41,16 +44,19 @@ class BatchHasher:
     def __init__(self, hashed: Hashed = Hashed.BATCH, notes: tuple[str, ...] = ()) -> None:
         self.hashed, self.notes = hashed, notes
         """The places that are left out, since they hold a time or change from load to load."""
-        self.constants = Constants({})
+        self.constants, self.caches = Constants({}), Caches()
         self.opaque: set[str] = set()
         """The types met so far whose contents could not be read."""
 
     def __call__(self, examples: object, collated: object, *key: int | str) -> int:
         """0 if there is no hash."""
+        self.caches.filled.clear()
+        self.caches.marks.clear()
         if self.hashed == Hashed.NOTHING:
             return 0
         visit = partial(self._usual, _prefix(key))
-        hash_of = _Shallow() if self.hashed == Hashed.BATCH_WITHOUT_OBJECTS else _Deep(self.opaque, visit)
+        deep = _Deep(self.opaque, visit, partial(self.caches.without, key))
+        hash_of = _Shallow() if self.hashed == Hashed.BATCH_WITHOUT_OBJECTS else deep
         try:
             if self.hashed == Hashed.EXAMPLES:
                 return keyed(*key, hash_of(examples))
@@ -59,6 +65,25 @@ class BatchHasher:
             return keyed(*key, hash_of(_map_values(collated, "batch", visit) if has_places else collated))
         except _UNHASHABLE:
             return 0
+
+    @property
+    def marks(self) -> set[str]:
+        """The places in which the latest batch may not have had the value that was hashed. Notes are not among them."""
+        return {names_of(place)[-1] for place, _ in self.constants.own} | self.caches.marks
+
+    def as_hashed(self, value: object, *key: int | str) -> Any:
+        """`value` with the run's constants in place of this process's, in copies of whatever holds them."""
+
+        def visit(place: str, item: object) -> object:
+            usual = self._usual(_prefix(key), place, item)
+            return item if usual is None or isinstance(usual, _LeftOut) else usual
+
+        with suppress(Exception):  # It has an object that cannot be copied.
+            if self.hashed != Hashed.EXAMPLES:
+                value = _map_values(value, "batch", visit, _with_items)
+            if self.hashed != Hashed.BATCH_WITHOUT_OBJECTS:
+                value = _Rebuilt(visit, self.caches).of(value)
+        return value
 
     def _usual(self, prefix: str, place: str, value: object) -> object:
         names = names_of(place)
@@ -79,7 +104,7 @@ class ValueFinder(BatchHasher):
         """The numbers and texts within objects, by their most exact names."""
         for part in (examples, collated):
             with suppress(*_UNHASHABLE):  # It is too large, or a list that contains itself, say.
-                _Deep(set(), partial(self._note, _prefix(key)))(part)
+                _Deep(set(), partial(self._note, _prefix(key)), partial(self.caches.without, key))(part)
         with suppress(*_UNHASHABLE):
             _map_values(collated, "batch", partial(self._note, _prefix(key)))
         return 0
@@ -110,13 +135,31 @@ def _prefix(key: tuple[int | str, ...]) -> str:
     return HELD_OUT if key[:1] == ("held-out",) else ""
 
 
-def _map_values(value: object, place: str, visit: _Visit) -> object:
+def _plain(container: Any, items: list[Any]) -> object:
+    return dict(zip(container, items, strict=True)) if isinstance(container, Mapping) else items
+
+
+def _with_items(container: Any, items: list[Any]) -> object:
+    """A container of the same type with these items or values. It is the same one if they are the same."""
+    if all(map(operator.is_, container.values() if isinstance(container, Mapping) else container, items)):
+        return container
+    if isinstance(container, tuple | Set):
+        kind: Any = type(container)
+        return getattr(kind, "_make", kind)(items)
+    changed = dict(container) if isinstance(container, MappingProxyType) else copy.copy(container)
+    for key, item in zip(container, items, strict=True) if isinstance(container, Mapping) else enumerate(items):
+        changed[key] = item
+    return changed
+
+
+def _map_values(value: object, place: str, visit: _Visit, join: Callable[[Any, list[Any]], object] = _plain) -> object:
     if isinstance(value, Mapping):
-        return {key: _map_values(item, f"{place}[{key!r}]", visit) for key, item in value.items()}
+        return join(value, [_map_values(item, f"{place}[{key!r}]", visit, join) for key, item in value.items()])
     if isinstance(value, tuple | list):
         # A list of one type is likely to have an item for each example or token, so its length may vary.
         alike = place != "batch" and isinstance(value, list) and len({*map(type, value)}) == 1
-        return [_map_values(item, f"{place}[{':' if alike else i}]", visit) for i, item in enumerate(value)]
+        places = (f"{place}[{':' if alike else i}]" for i in range(len(value)))
+        return join(value, [_map_values(*pair, visit, join) for pair in zip(value, places, strict=True)])
     return visit(f"{place} ({type(value).__name__})", value)
 
 
@@ -127,7 +170,7 @@ class _LeftOut:
 def contents_digest(value: object) -> str:
     """Of all that `pickle` would store, caches too. Empty if that cannot be read."""
     with suppress(*_UNHASHABLE):
-        return _Deep(set(), lambda _, item: item, with_caches=True)(value)
+        return _Deep(set(), lambda _, item: item, lambda _, state: state)(value)
     return ""
 
 
@@ -160,8 +203,9 @@ class _Shallow:
 class _Deep(_Shallow):
     """Also hashes sparse and nested tensors, and of any other object what `pickle` would store."""
 
-    def __init__(self, opaque: set[str], visit: _Visit, with_caches: bool = False) -> None:
-        self._opaque, self._visit, self._with_caches, self._bytes = opaque, visit, with_caches, 0
+    def __init__(self, opaque: set[str], visit: _Visit, state_of: Callable[[object, object], object]) -> None:
+        """`state_of` takes an object and its state, and returns the part of that to hash."""
+        self._opaque, self._visit, self._state_of, self._bytes = opaque, visit, state_of, 0
         self._path: list[str] = []
         """The type of the outermost object, and the names that lead from it to the current value."""
         self._positions = ""
@@ -215,8 +259,8 @@ class _Deep(_Shallow):
         except Exception:  # An open file or a lock, for example.
             self._opaque.add(type(value).__name__)
             return super()._other(value)
-        if len(parts) > 2 and not self._with_caches:
-            parts[2] = without_caches(value, parts[2])
+        if len(parts) > 2:
+            parts[2] = self._state_of(value, parts[2])
         self._within.add(id(value))
         contents = self(parts) if self._path else self._named(type(value).__name__, parts)
         self._within.remove(id(value))
@@ -227,3 +271,58 @@ class _Deep(_Shallow):
         self._bytes += _BYTES_PER_VALUE + (value.nbytes if is_array else 0)  # type: ignore[attr-defined]
         if self._bytes > _MAX_OBJECT_BYTES:
             raise OverflowError
+
+
+class _Rebuilt(_Deep):
+    """Walks a value as its hash does, and copies whatever holds something that `visit` has replaced."""
+
+    def __init__(self, visit: _Visit, caches: Caches) -> None:
+        super().__init__(set(), partial(self._replace, visit), partial(self._unmark, caches))
+        self._unmarked: set[int] = set()
+        self._parts: list[list[tuple[Any, Any]]] = [[]]
+        """For each value that is being walked, its parts so far: as they were, and as they were hashed."""
+
+    def of(self, value: object) -> object:
+        self(value)
+        return self._parts[0][0][1]
+
+    def __call__(self, value: object) -> str:
+        self._parts.append([])
+        hashed, parts = super().__call__(value), self._parts.pop()
+        is_same = all(old is new for old, new in parts) and id(value) not in self._unmarked
+        self._parts[-1].append((value, value if is_same else _joined(value, [new for _, new in parts], parts[0][0])))
+        return hashed
+
+    def _replace(self, visit: _Visit, place: str, value: object) -> object:
+        self._parts[-1].append((value, visit(place, value)))
+        return value
+
+    def _unmark(self, caches: Caches, owner: object, state: object) -> object:
+        if (unmarked := caches.without_marks(owner, state)) is not state:
+            self._unmarked.add(id(owner))
+        return unmarked
+
+
+def _joined(value: Any, parts: list[Any], first_part: object) -> object:
+    """`value` with other `parts`."""
+    if isinstance(value, str | os.PathLike) and first_part is not value:  # Only the last part of a path is hashed.
+        return type(value)(os.path.join(os.path.dirname(value), parts[0]))  # type: ignore[call-arg]
+    if first_part is value:
+        return parts[0]
+    if isinstance(value, Mapping) and isinstance(first_part, tuple) and len(parts) > len(value):  # Walked by its items.
+        return _with_items(value, [item for _, item in parts[: len(value)]])
+    if isinstance(value, Mapping | Set | tuple | list):
+        return _with_items(value, parts[: len(value)])
+    if isinstance(value, Tensor) or hasattr(value, "__del__"):  # A copy would release what the original holds.
+        raise TypeError
+    return copy.copy(_Reduced(tuple(parts[0])))
+
+
+class _Reduced:
+    """Its copy is the object that `pickle` would make of these parts."""
+
+    def __init__(self, parts: tuple[Any, ...]) -> None:
+        self._parts = parts
+
+    def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
+        return self._parts

@@ -2,7 +2,7 @@
 
 A rank differs between processes, and must not count as other data. A rare exception to a label must count. So a
 process hashes its own constant as if it were the run's, and every other value as it is. A constant that the model uses
-still shows, in the fingerprint of the layers' outputs.
+still shows: see both_ways.py.
 """
 
 import ast

@@ -5,6 +5,7 @@ The seeds leave out the step, so every evaluation sees the same examples and the
 
 from collections.abc import Iterator, Sequence, Set
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import Any
 
 import torch
@@ -13,6 +14,7 @@ from torch import Tensor, nn
 from unbroken.errors import CallRaised
 from unbroken.numerics import new_memory, split_backward
 from unbroken.numerics.batches import Batch, load_held_out
+from unbroken.numerics.both_ways import both_ways
 from unbroken.numerics.model import Model
 from unbroken.numerics.outputs import checked_loss, checked_outputs
 from unbroken.numerics.related_inputs import Watch, guard_of
@@ -35,42 +37,50 @@ class Evaluation:
 
     def forward(self, layers: range, micro_batch: int, inputs: Tensors = ()) -> Tensors:
         """Like `Step.forward`, without gradients. The last layer's loss goes into `losses`."""
-        model, last = self._model, len(self._model.job.layers) - 1
+        last = len(self._model.job.layers) - 1
         where = f"in the evaluation of step {self._step}, on micro-batch {micro_batch}"
         batch = self._load(micro_batch) if layers[0] == 0 or layers[-1] == last else None
         for index in layers:
-            name, module, guard = model.name(index), model.layers[index], self._guards[index]
-            inputs, relations = split_relations(inputs) if guard else (inputs, UNRELATED)
-            arguments: Sequence[Any] = [t if t is None else t.clone() for t in inputs]
-            if batch and index == 0:
-                arguments, relations = batch.inputs, batch.relations
-            if model.evaluated_at.get(index, self._step) != self._step:
-                # The first layer may change an object in its batch, which `drop_caches` cannot copy.
-                spare = arguments if index else self._load(micro_batch).inputs
-                drop_caches(model, index, spare, where)
-            model.evaluated_at[index] = self._step
-            watch = Watch(RelatedInputs(arguments, relations), inputs) if guard and relations else None
-            with model.calls(f"the forward pass of {name}", where, "evaluate", index, micro_batch), eval_mode(module):
-                output = module(*arguments)
-            if batch and index == last:
-                with model.calls("the loss", where, "held-out loss", micro_batch), torch.no_grad():
-                    result = model.job.loss(output, batch.target)
-                loss, count = checked_loss(result)
-                self.losses[micro_batch] = loss.item(), count
-                output = ()
-            outputs = checked_outputs(output, name)
-            if self._sampler and (recording := self._sampler.begin(index, micro_batch)):
-                recording.evaluation(inputs, outputs, self.losses[micro_batch] if index == last else None)
-            if guard and watch:
-                guard.check(watch, outputs, where)
-            passed = guard.with_relations(outputs, watch) if guard else outputs
-            inputs = tuple(t if t is None else dense(t) for t in passed)
+            compute = partial(self._forward, index, micro_batch, inputs, where)
+            if batch and batch.as_hashed and index in (0, last):
+                inputs = both_ways(compute, batch, lambda: self.losses.get(micro_batch), where)
+            else:
+                inputs = compute(batch)
         return inputs
 
     def witness(self, micro_batches: Set[int]) -> None:
         """Loads these micro-batches if it has not yet, only for their hashes."""
         for micro_batch in sorted(micro_batches - {loaded for loaded, _ in self.batch_hashes}):
             self._load(micro_batch)
+
+    def _forward(self, index: int, micro_batch: int, inputs: Tensors, where: str, batch: Batch | None) -> Tensors:
+        model, last = self._model, len(self._model.job.layers) - 1
+        name, module, guard = model.name(index), model.layers[index], self._guards[index]
+        inputs, relations = split_relations(inputs) if guard else (inputs, UNRELATED)
+        arguments: Sequence[Any] = [t if t is None else t.clone() for t in inputs]
+        if batch and index == 0:
+            arguments, relations = batch.inputs, batch.relations
+        if model.evaluated_at.get(index, self._step) != self._step:
+            # The first layer may change an object in its batch, which `drop_caches` cannot copy.
+            spare = arguments if index else self._load(micro_batch).inputs
+            drop_caches(model, index, spare, where)
+        model.evaluated_at[index] = self._step
+        watch = Watch(RelatedInputs(arguments, relations), inputs) if guard and relations else None
+        with model.calls(f"the forward pass of {name}", where, "evaluate", index, micro_batch), eval_mode(module):
+            output = module(*arguments)
+        if batch and index == last:
+            with model.calls("the loss", where, "held-out loss", micro_batch), torch.no_grad():
+                result = model.job.loss(output, batch.target)
+            loss, count = checked_loss(result)
+            self.losses[micro_batch] = loss.item(), count
+            output = ()
+        outputs = checked_outputs(output, name)
+        if self._sampler and (recording := self._sampler.begin(index, micro_batch)):
+            recording.evaluation(inputs, outputs, self.losses[micro_batch] if index == last else None)
+        if guard and watch:
+            guard.check(watch, outputs, where)
+        passed = guard.with_relations(outputs, watch) if guard else outputs
+        return tuple(t if t is None else dense(t) for t in passed)
 
     def _load(self, micro_batch: int) -> Batch:
         with new_memory.filled_with(0):  # Uninitialised padding must have the same hash in every evaluation.

@@ -1,5 +1,6 @@
 """The layers that one process holds, and their state."""
 
+from array import array
 from collections.abc import Callable, Collection, Mapping
 from functools import cached_property
 
@@ -60,6 +61,8 @@ class Model:
         self.rates = RateHashes()
         """From the preflight, for the steps' records."""
         self.carried_rates = CarriedRates()
+        self.scheduler_trials: dict[str, tuple[LayerState, array[int]]] = {}
+        """For `trial_settings`: miniatures, each with the hashes of its steps so far."""
         self.saved_step = 0
         """For the preflight: the run's newest checkpoint, up to which it must hash every rate."""
         self.has_random_rates = False

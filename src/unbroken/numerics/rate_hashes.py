@@ -29,6 +29,8 @@ class RateHashes(msgspec.Struct, frozen=True):
     skipped: int = 0
     is_random: bool = False
     """Whether the schedule draws at random. A step without `rates_from` then has the hash of other draws."""
+    corners: dict[str, tuple[bytes, ...]] = {}
+    """The `corner_values` that the table had for each of the `owners`. The job may choose a rate by them."""
 
     @property
     def end(self) -> int:
@@ -64,14 +66,13 @@ class RateShare(msgspec.Struct, frozen=True):
     before: int
     """The running hash up to the previous step. 0 if it is not known."""
     terms: tuple[int | None, ...]
-    """The hash of `learning_rate`, or of the settings of each of the `owners`."""
+    """The hash of `learning_rate`, or the `trial_settings` of each of the `owners`."""
 
 
 def carried_hash(step: int, shares: Sequence[RateShare], from_table: int, before: int = 0) -> int:
-    """The running hash after `step`, from the rates that the workers use. 0 if they do not know it between them.
+    """The running hash after `step`, from the workers' shares. 0 if they do not know it between them.
 
-    A table has the rates of a trial, in which a scheduler that goes by the parameters' sizes, say, gives others.
-    A resume would then find a difference. So the hash is carried on only if it agrees with the table's last entry.
+    A resume compares it with a longer table. So the hash is carried on only if it agrees with the table's last entry.
     """
     terms = [{*term} - {None} for term in zip(*(share.terms for share in shares), strict=False)]
     before = max([before, *(share.before for share in shares)])
@@ -86,8 +87,6 @@ class CarriedRates:
 
     def __init__(self) -> None:
         self._hashes = bytearray()  # All are kept, since a run may repeat steps.
-        self.is_disturbed = False
-        """Whether an optimizer has changed its own settings in those steps. No table has such a change."""
 
     def before(self, known: RateHashes, step: int) -> int:
         """The running hash up to the previous step. 0 if it is not known."""

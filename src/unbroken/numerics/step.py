@@ -10,7 +10,7 @@ which of their tensors would share memory or an autograd graph in a plain loop: 
 import math
 from collections.abc import Container, Sequence, Set
 from contextlib import nullcontext
-from functools import cached_property
+from functools import cached_property, partial
 from statistics import median_low
 from typing import Any
 
@@ -21,10 +21,12 @@ from unbroken.device.interface import Mark
 from unbroken.numerics import fixed_point, split_backward
 from unbroken.numerics.accumulator import Bucket, ParameterView, UnexpectedlySparse
 from unbroken.numerics.batches import Batch, load_batch
+from unbroken.numerics.both_ways import both_ways
 from unbroken.numerics.digests import keyed
+from unbroken.numerics.miniatures import trial_settings
 from unbroken.numerics.model import Model, describe_state
 from unbroken.numerics.outputs import checked_loss, checked_outputs, sum_unless_finite
-from unbroken.numerics.rate_hashes import RateShare, rate_hash, settings_hash
+from unbroken.numerics.rate_hashes import RateShare, rate_hash
 from unbroken.numerics.related_inputs import Watch, guard_of
 from unbroken.numerics.relations import UNRELATED, RelatedInputs, split_relations
 from unbroken.numerics.samples import Recording, Sampler
@@ -111,7 +113,11 @@ class Step:
             layer, start = self._layers[index], mark()
             if batch is None and index in (0, self._last):
                 batch = self._load(micro_batch)
-            inputs = self._forward(layer, micro_batch, inputs, batch)
+            if batch is not None and batch.as_hashed and index in (0, self._last):
+                compute, where = partial(self._forward, layer, micro_batch, inputs), layer.forward.where(micro_batch)
+                inputs = both_ways(compute, batch, lambda: self._losses.get(micro_batch), where)
+            else:
+                inputs = self._forward(layer, micro_batch, inputs, batch)
             layer.forward_times.append((start, mark()))
         return () if layers[-1] == self._last else inputs
 
@@ -214,10 +220,8 @@ class Step:
                 with model.calls(f"the update of {describe_state(name)}", where, "update", self.number, name):
                     for group in layer_state.optimizer.param_groups if rate is not None else ():
                         group["lr"] = rate
-                    settings = self._settings_hash(name)
                     with layer_state.making_state(), layer_state.updating():
                         layer_state.optimizer.step()
-                    model.carried_rates.is_disturbed |= settings != self._settings_hash(name)
                 model.step_scheduler(layer_state, self.number)
             for trainable in layer_state.trainables:
                 trainable.parameter.grad = None
@@ -231,17 +235,12 @@ class Step:
             return float(learning_rate(self.number - 1))
 
     def _rate_share(self) -> RateShare | None:
-        known, carried = self._model.rates, self._model.carried_rates
-        if not known.has_ended(self.number) or carried.is_disturbed:
+        model, known = self._model, self._model.rates
+        if not known.has_ended(self.number):
             return None
-        terms = tuple(map(self._settings_hash, known.owners)) if self._rate is None else (rate_hash(self._rate),)
-        return RateShare(carried.before(known, self.number), terms)
-
-    def _settings_hash(self, name: str) -> int | None:
-        """None unless this process has the layer state, and `RateShare` needs it."""
-        known, state = self._model.rates, self._model.layer_states.get(name)
-        is_needed = name in known.owners and known.has_ended(self.number)
-        return settings_hash(state.optimizer.param_groups) if is_needed and state and state.optimizer else None
+        scheduled = tuple(trial_settings(model, name, self.number) for name in known.owners)
+        terms = scheduled if self._rate is None else (rate_hash(self._rate),)
+        return RateShare(model.carried_rates.before(known, self.number), terms)
 
     def _load(self, micro_batch: int) -> Batch:
         batch = load_batch(self._model, self._order, self.number, micro_batch)

@@ -54,6 +54,12 @@ class BatchReader:
         self.steps_of_first_epoch = min(job.steps, -(-self._order.size // job.global_batch))
         self.held_out_batches = held.micro_batches if (held := held_out(job)) else 0
 
+    def steps_to_reread(self, trained: int) -> int:
+        """At most how many of the latest steps have all examples so far. 0 if the job reads none of them again."""
+        size, batch, steps = self._order.size, self._order.global_batch, self._model.job.steps
+        last_whole_epoch = max(trained * batch // size - 1, 0)
+        return trained - last_whole_epoch * size // batch if steps * batch > size else 0
+
     @property
     def has_seen_all(self) -> bool:
         return len(self._seen) == self._order.size

@@ -8,6 +8,7 @@ import os
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
+from itertools import repeat
 
 import msgspec
 
@@ -17,6 +18,7 @@ from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.records import fingerprints
 from unbroken.checkpoint.records.fingerprints import Hashing, HashList
 from unbroken.checkpoint.records.logs import read_backwards, read_recorded_results
+from unbroken.checkpoint.records.run import read_status
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.errors import Damaged, JobFailed, Refused
@@ -29,6 +31,8 @@ from unbroken.numerics.rate_hashes import RateHashes
 
 _RESUME_SECONDS, _GOING_BACK_SECONDS = 1.0, 60.0
 """The time for loading recorded steps again. --from-save gets more, since it sets checkpoints aside."""
+_REREAD_SECONDS = 300.0
+"""If a later epoch would mix two versions of an example, the recorded steps get this time more, if it suffices."""
 _AHEAD_SECONDS = 5.0
 """Batches that no host has hashed yet are hashed only if all of them load within this time."""
 _TRIAL_SECONDS = 0.5
@@ -121,13 +125,14 @@ class InputCheck:
             return
         # If the first hosts hashed all the batches that have been trained on, the history adds little.
         listed = len(HashList(self.store, "steps").read()) >= min(self._trained, reader.steps_of_first_epoch)
-        unchecked = self._check_recorded_steps(reader, 0 if listed else _AHEAD_SECONDS)
+        unchecked = self._check_recorded_steps(reader, listed)
         steps_known = self._check_ahead(reader, "steps", reader.step, reader.steps_of_first_epoch)
         held_out_known = self._check_ahead(reader, "held-out", reader.held_out, reader.held_out_batches)
         if marks := sorted({names_of(place)[-1] for place, _ in reader.hasher.constants.own}):
             self.warn(
                 f"Not compared between hosts or at a resume: {', '.join(marks)}. Like a rank, each has one value for "
-                "all examples here, and another one on the run's first host. Only exceptions to it are compared."
+                "all examples here, and another one on the run's first host. Only exceptions to it are compared. "
+                "The first and the last layer are computed with both values, and the run stops if the results differ."
             )
         if reader.hasher.opaque:
             self.warn(f"Data within {', '.join(sorted(reader.hasher.opaque))} cannot be hashed, so is not compared.")
@@ -156,12 +161,11 @@ class InputCheck:
                 if (below := event.step) == 1:
                     return
 
-    def _check_recorded_steps(self, reader: BatchReader, more_seconds: float) -> str:
+    def _check_recorded_steps(self, reader: BatchReader, listed: bool) -> str:
         """Goes on until it has seen every example. If it cannot, returns a sentence that says where it stopped."""
-        end = reader.now() + (_RESUME_SECONDS + more_seconds if self.from_save is None else _GOING_BACK_SECONDS)
-        skipped = ""
+        ends, skipped = self._time_limits(reader, listed), ""
         for events in (self._recomputed, self._earlier_steps()):
-            for event in events:
+            for event, end in zip(events, ends, strict=False):
                 if reader.has_seen_all:
                     return skipped
                 try:
@@ -171,6 +175,19 @@ class InputCheck:
                     if reader.now() > end or not event.data:
                         return skipped
         return skipped
+
+    def _time_limits(self, reader: BatchReader, listed: bool) -> Iterator[float]:
+        """For each step. They rise at the pace that loads all examples in time, unless other hosts are in the run."""
+        usual = _RESUME_SECONDS + (0 if listed else _AHEAD_SECONDS) if self.from_save is None else _GOING_BACK_SECONDS
+        end, status = reader.now() + usual, read_status(self.store)
+        steps, is_alone = 0 if listed else reader.steps_to_reread(self._trained), False
+        for done in range(1, steps + 1):
+            if not is_alone and reader.now() > end:
+                if read_status(self.store) != status:  # They compare every batch with this host's.
+                    break
+                is_alone = True
+            yield end + _REREAD_SECONDS * done / steps
+        yield from repeat(end)
 
     def _check_recorded_step(self, reader: BatchReader, event: Stepped, end: float) -> None:
         if not event.data:  # An older version of Unbroken recorded it.

@@ -9,7 +9,7 @@ import math
 import resource
 import time
 from collections.abc import Callable, Iterator
-from contextlib import closing, suppress
+from contextlib import AbstractContextManager, closing, nullcontext, suppress
 from functools import partial
 from itertools import islice
 from typing import Any
@@ -64,9 +64,16 @@ class _Probed(msgspec.Struct, frozen=True):
     code: frozenset[Block]  # Empty if an earlier layer was of the same kind.
 
 
-def preflight(file: JobFile, call_timeout: float, memory: int, saved_step: int = 0) -> PreflightResult:
+def preflight(
+    file: JobFile,
+    call_timeout: float,
+    memory: int,
+    saved_step: int = 0,
+    while_loading: AbstractContextManager[None] | None = None,
+) -> PreflightResult:
     """Profiles and checks a job. `call_timeout` is in seconds, and `memory` is one worker's limit in bytes."""
-    began, job = time.monotonic(), open_job(file, threads=False)
+    with while_loading or nullcontext():
+        began, job = time.monotonic(), open_job(file, threads=False)
     loading = {STARTING: CallTimes(0.0, time.monotonic() - began)}
     result = _preflight(job, file, call_timeout, memory, saved_step)
     return msgspec.structs.replace(result, call_times=result.call_times | loading)
@@ -221,16 +228,17 @@ def _hash_rates(model: Model, probes: list[LayerProbe], threads: int) -> RateHas
         return ((block, unlogged.has_random_rates) for block in all_rates.learning_rate_hashes(unlogged))
 
     schedules = [schedule for probe in probes for schedule in probe.schedules.values()]
-    owners = tuple(name for probe in probes for name in probe.schedule_owners)
+    owners = {name: values for probe in probes for name, values in probe.schedule_owners.items()}
     is_random = any(probe.has_random_rates for probe in probes)
     if model.job.learning_rate is not None:
         blocks = list[tuple[bytes, bool]]()
         with suppress(JobFailed):
             blocks.extend(in_child(lambda: "learning_rate", compute, tuple[bytes, bool], threads, all_rates.SECONDS))
-        schedules, owners = [b"".join(block for block, _ in blocks)], ()
+        schedules, owners = [b"".join(block for block, _ in blocks)], {}
         is_random = any(has_drawn for _, has_drawn in blocks)
     initial = [rate for probe in probes for rate in probe.initial_rates.values()]
-    return msgspec.structs.replace(all_rates.running_hashes(schedules, initial, owners), is_random=is_random)
+    hashes = all_rates.running_hashes(schedules, initial, tuple(owners))
+    return msgspec.structs.replace(hashes, is_random=is_random, corners=owners)
 
 
 def _private_bytes(process: psutil.Process) -> int:

@@ -21,7 +21,9 @@ _MAX_STEPS = 1 << 20
 _LONGEST = 1 << 23
 """A longer table would not fit into its file in the store, so it skips the earliest steps."""
 _BLOCK = 256
-"""Steps per call into the job's code. Seeding each step takes longer than most rates do, so only random ones are."""
+"""The most steps per call into the job's code. Seeding takes longer than most rates do, so only random ones get it."""
+_BLOCK_SECONDS = 1.0
+"""Slow rates get shorter blocks, since a call that takes `SECONDS` counts as a hang."""
 _HASH = numpy.dtype("<u4")
 
 
@@ -110,12 +112,14 @@ def _blocks(model: Model) -> Iterator[range]:
         return time.monotonic() - model.device.preempted_seconds()
 
     steps, end = min(model.job.steps, model.saved_step + _MAX_STEPS), now() + SECONDS
-    for start in range(0, steps, _BLOCK):
-        if start >= model.saved_step and now() >= end:
-            return
-        yield range(start, min(start + _BLOCK, steps))
+    start, size = 0, 1
+    while start < steps and (start < model.saved_step or now() < end):
+        began = time.monotonic()
+        yield (block := range(start, min(start + size, steps)))
         if start < model.saved_step:
             end = now() + SECONDS
+        is_quick = time.monotonic() - began < _BLOCK_SECONDS
+        start, size = block.stop, min(2 * size, _BLOCK) if is_quick else max(size // 2, 1)
 
 
 def _hashes(rates: Sequence[float]) -> bytes:

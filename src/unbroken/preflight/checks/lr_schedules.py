@@ -13,6 +13,7 @@ from torch import nn
 
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.layer_state import LayerState
+from unbroken.numerics.miniatures import with_new_optimizer
 from unbroken.numerics.model import Model, describe_state
 from unbroken.numerics.optimizer_state import optimizers_within
 from unbroken.preflight.checks.optimizers import (
@@ -20,7 +21,6 @@ from unbroken.preflight.checks.optimizers import (
     kinds_of_gradient,
     miniature,
     trial_update,
-    with_new_optimizer,
 )
 
 _DENSE_STEPS = 256

@@ -9,15 +9,15 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 
 from unbroken.device.host import tensor_digest
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.layer_state import LayerState, Trainable
+from unbroken.numerics.miniatures import corners, with_new_optimizer
 from unbroken.numerics.model import Model, describe_state
 from unbroken.numerics.optimizer_state import optimizers_within
 
-MINIATURE_SIZE = 4
 LONG_TRIAL_STEPS = 53
 """Updates in a trial of an optimizer that may act only now and then. No period divides a prime."""
 LONG_TRIAL_SECONDS = 1.0
@@ -87,20 +87,10 @@ def rehearse_update(model: Model, state: LayerState) -> None:
 
 def miniature(model: Model, state: LayerState, twins: bool = False, scheduled: bool = False) -> LayerState:
     """A layer state with a tiny corner of each trained parameter, and a new optimizer, for cheap trial updates."""
-    trainables = []
-    for infix in (".", ".twin.") if twins else (".",):  # With one name, a dictionary would keep only the twin.
-        for real in state.trainables:
-            corner = real.parameter.detach()[(slice(MINIATURE_SIZE),) * real.parameter.ndim]
-            parameter = nn.Parameter(corner.clone(memory_format=torch.contiguous_format))
-            vars(parameter).update(vars(real.parameter))
-            trainables.append(Trainable(real.name.replace(".", infix, 1), parameter, real.rows))
+    # With one name, a dictionary would keep only the twin.
+    trainables = corners(state) + (corners(state, ".twin.") if twins else [])
     trial = with_new_optimizer(model, state.name, trainables, scheduled)
     return trial if scheduled else with_trial_rates(trial)
-
-
-def with_new_optimizer(model: Model, name: str, trainables: list[Trainable], scheduled: bool = False) -> LayerState:
-    named = [(trainable.name, trainable.parameter) for trainable in trainables]
-    return model.layer_state_of(name, dict(named), trainables, model.make_optimizer(name, named), scheduled)
 
 
 def with_trial_rates(trial: LayerState) -> LayerState:

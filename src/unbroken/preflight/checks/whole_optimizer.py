@@ -20,6 +20,7 @@ from torch import Tensor, nn
 
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.layer_state import LayerState, Trainable
+from unbroken.numerics.miniatures import MINIATURE_SIZE, with_new_optimizer
 from unbroken.numerics.model import Model, describe_state, plain_names
 from unbroken.numerics.optimizer_plan import OptimizerPlan, ParameterSpec
 from unbroken.numerics.optimizer_state import optimizers_within
@@ -96,7 +97,7 @@ def _planned(model: Model, whole_model: Specs) -> Model:
 
 
 def _miniature(spec: ParameterSpec) -> nn.Parameter:
-    values = _random(spec.name, [min(size, trials.MINIATURE_SIZE) for size in spec.shape]) / 8
+    values = _random(spec.name, [min(size, MINIATURE_SIZE) for size in spec.shape]) / 8
     parameter = nn.Parameter(values.to(getattr(torch, spec.dtype)))
     vars(parameter).update(spec.attributes)
     return parameter
@@ -109,7 +110,7 @@ def _random(key: str, shape: Sequence[int]) -> Tensor:
 
 def _state(model: Model, name: str, specs: Specs, make: _Make) -> LayerState:
     trainables = [Trainable(spec.name, make(spec), rows=int(spec.may_be_sparse)) for spec in specs]
-    return trials.with_new_optimizer(model, name, trainables)
+    return with_new_optimizer(model, name, trainables)
 
 
 def _parts(model: Model, specs: Specs, make: _Make) -> list[LayerState]:

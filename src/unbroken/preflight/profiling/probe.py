@@ -15,6 +15,7 @@ from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.accumulator import UnexpectedlySparse
 from unbroken.numerics.digests import combine, digest
 from unbroken.numerics.layer_state import LayerState
+from unbroken.numerics.miniatures import corner_values
 from unbroken.numerics.model import Model
 from unbroken.numerics.optimizer_plan import ParameterSpec
 from unbroken.numerics.state import SCALARS
@@ -82,8 +83,8 @@ class LayerProbe(msgspec.Struct, frozen=True):
     """As in `OptimizerPlan`, for this layer and all before it."""
     schedules: dict[str, bytes] = {}
     """The `scheduler_hashes` of each kind of optimizer that no earlier layer had."""
-    schedule_owners: tuple[str, ...] = ()
-    """The layer states that they are from."""
+    schedule_owners: dict[str, tuple[bytes, ...]] = {}
+    """The layer states that they are from, with their `corner_values`."""
     has_random_rates: bool = False
     sparse_dims: dict[str, int] = {}
     """`JobProfile.sparse_dims`, for this layer and all earlier ones."""
@@ -210,7 +211,7 @@ def _probe(
         parameters=parameter_specs(model, index),
         unsaved_attributes=frozenset(model.unsaved_attributes),
         schedules={kind: scheduler_hashes(model, state) for kind, state in scheduled.items()},
-        schedule_owners=tuple(state.name for state in scheduled.values()),
+        schedule_owners={state.name: corner_values(state) for state in scheduled.values()},
         has_random_rates=model.has_random_rates,
         sparse_dims=dict(model.sparse_dims),
         has_own_optimizer=not typical and any(state.has_own_optimizer for state in states),
