@@ -1028,3 +1028,14 @@ By the author of the fixes. Someone else has yet to check these.
 | `test_rates_that_no_table_would_have_get_no_hash_that_a_resume_would_refuse` | It required no hash, and the expected failure beside it required one. Both became `test_rates_that_are_not_the_trial_s_have_the_hash_of_a_longer_table`, which requires exactly the hash that a resume computes. |
 | `test_another_constant_that_only_later_batches_use_is_refused` | It expected a refusal at the start, which would also refuse a rank. It now expects one at the first micro-batch that uses the constant, and at no earlier one. |
 | `test_a_hosts_first_load_of_the_job_has_a_time_limit` | It expected a limit, which would refuse sound jobs. Its replacement requires repeated explanations, and that a signal ends the wait. |
+
+## Disputes between hosts
+
+By the author of the change. Not yet checked by anyone else.
+
+| Test | Change |
+|---|---|
+| `test_a_host_whose_fault_lasts_is_left_out_and_returns_once_mended`, with a wrong update | The three sound workers are now on two hosts. The test required one host's workers to outvote the only other host, which [can keep a wrong update](bugs/disputed-update-without-a-third-host.md): the votes are the same if those three are the faulty ones. Its assertions and its other cases are unchanged. |
+| `test_a_wrong_update_that_one_replica_has_disputed_is_not_kept` | No longer expected to fail. With only two hosts it now requires status 1 with both named, and with a third the exact bits. |
+| The three other expected failures about ties | They now keep all checks on, and require the run to finish. |
+| The simulation's check of `failed` | In the seeds from 47000000000, a run may end for repeated ties if two hosts are wrong, or fewer than two sound ones are left, or too few for a pipeline. Other ranges are unchanged. |

@@ -2,12 +2,14 @@
 
 Severity: crash or hang. Status: open.
 
-**How it showed.** Three hosts train in two stages, and one of the pair always makes a wrong update. The run exits 1 after four ties, and names both. A host that garbles tensors between stages ends it likewise, and nobody is named.
+**How it showed.** A host that garbles tensors between stages ends the run with status 1, and nobody is named. Wrong updates or sums end it too, with the workers named, if the run has only two hosts. They may if two hosts are wrong at once.
 
-**Cause.** A tie is broken by a layout without both sides, which takes enough other workers. The checksum of the tensors is one sum over all workers.
+**Found by.** The simulation.
 
-**Fix.** None was attempted. To go on with one side of a tie could give wrong bits. A third worker could repeat only the disputed update, and checksums could be kept for each link.
+**Cause.** The checksum of the tensors is one sum over all workers. Between two hosts, nothing can show which is right. Two wrong hosts look like a job that is not deterministic.
 
-**Test.** `tests/simulation/test_known_issues.py::test_a_third_worker_breaks_a_tie_although_it_cannot_hold_the_pipeline_alone` and `tests/simulation/test_known_issues.py::test_a_host_that_garbles_tensors_between_stages_is_left_out` are expected to fail.
+**Fix.** [A third host now breaks any tie](pair-with-one-other-host-stays-tied.md). To go on with one of two hosts could give wrong bits. Checksums could be kept for each link, which was not attempted.
+
+**Test.** `tests/simulation/test_known_issues.py::test_a_host_that_garbles_tensors_between_stages_is_left_out` is expected to fail.
 
 **Cost.** The run exits 1. Remove the bad host, and resume.

@@ -1,13 +1,16 @@
 # A disputed update can be kept if no third host can check it
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: fixed.
 
 **How it showed.** Two workers of one host make the same wrong update, and outvote the only other host of their group. The run goes on with wrong bits, unless a spot check finds them.
 
-**Cause.** By the votes, that looks just like a sound host that outvotes a faulty worker.
+**Found by.** Its author, while fixing [the cases with more hosts](one-host-decides-a-dispute.md).
 
-**Fix.** [The cases with enough other hosts](one-host-decides-a-dispute.md) and [the last side of a tie](last-side-of-a-tie-decides-it.md) are fixed. Counting two hosts that differ as a tie was tried, in one line of `_majority`. The run then ends with status 1 and no wrong step. But one transient error in the lone worker then evicts all three and costs a restore, and a lasting one ends a run that now finishes. So it was not kept. Another worker would have to repeat only the disputed update, and none keeps the state from before it. That was not attempted.
+**Cause.** Votes were counted by worker unless two other hosts agreed.
 
-**Test.** `tests/simulation/test_known_issues.py::test_a_wrong_update_that_one_replica_has_disputed_is_not_kept` is expected to fail.
+**Fix.** In a group of several hosts, votes are counted by host. Two hosts that differ are a tie, however many workers each has, and the workers of one host cannot confirm each other.
 
-**Cost.** After an eviction for differing hashes in so small a run, check it with `verify --against` a reference.
+**Test.** `tests/simulation/test_disputes.py::test_a_wrong_update_that_one_replica_has_disputed_is_not_kept`, `tests/coordinator/test_bad_hosts.py::test_two_workers_of_one_host_do_not_outvote_the_only_other_host`
+
+**Cost.** By the votes, this looks just like a sound host beside a faulty one with a single worker. So one wrong update on that worker now evicts the whole group and costs a restore.
+If the fault lasts, or that host is lost in the tie, and there is no third host, the run ends with status 1 and names both. It used to finish. Remove the bad host, and resume.

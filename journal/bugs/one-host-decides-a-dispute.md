@@ -6,7 +6,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** Votes were counted by worker. A worker needed a replica only after its second wrong result.
 
-**Fix.** If most workers of a group are on one host, and other hosts agree on another result, hosts are counted. A side of an unsettled tie gets no stage to itself if the run can do without both sides. [Where it cannot](last-side-of-a-tie-decides-it.md), the result is checked. [One case remains](disputed-update-without-a-third-host.md).
+**Fix.** If most workers of a group are on one host, and other hosts agree on another result, hosts are counted. A side of an unsettled tie gets no stage to itself if the run can do without both sides. [Where it cannot](last-side-of-a-tie-decides-it.md), the result is checked. [The case of two hosts](disputed-update-without-a-third-host.md) was fixed later.
 
 **Test.** `tests/simulation/test_bad_hosts.py::test_two_hosts_that_agree_outvote_any_number_of_workers_on_one`, `tests/simulation/test_bad_hosts.py::test_neither_side_of_a_first_tie_gets_a_stage_to_itself`
 

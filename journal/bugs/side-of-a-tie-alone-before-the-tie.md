@@ -1,16 +1,17 @@
 # After a tie, its faulty side can compute the steps since the checkpoint alone
 
-Severity: crash or hang. Status: open.
+Severity: wrong answer. Status: fixed.
 
-**How it showed.** In an independent audit (seed 3609), two hosts were left out for earlier wrong updates. A third tied with its replica at step 206, and the coordinator died.
+**How it showed.** Two hosts were left out for earlier wrong updates. A third tied with its replica at step 206, and the coordinator died.
 The successor restored step 204 and gave the faulty host a stage alone. Its step 205 differed from the history, and all hosts exited 2 with a message about an edited job.
-In the simulation, a variant in which the faulty side keeps a replica neither failed nor finished within 60 deadlines. That was not looked into.
+Without a failover, the simulation showed that such a step is reported with wrong bits. It also showed a variant that never ended, which now finishes.
 
-**Cause.** A lone side of a tie is checked at the disputed step, but not at the steps before it. There only the comparison with the history stops it,
-so a step that the history lacks would probably go unchecked.
+**Found by.** An independent audit (seed 3609).
 
-**Fix.** None was attempted. A side of an open tie should have a replica in every step, or the run should pause.
+**Cause.** A lone side of a tie was checked at the disputed step, but not at the steps before it. A lone side's gradient sum was not checked against its claim at all.
 
-**Test.** `tests/simulation/test_known_issues.py::test_no_side_of_a_tie_computes_the_steps_before_it_alone` is expected to fail.
+**Fix.** `coordinator/ties.py` has one rule for updates and sums: a disputed result counts only once two hosts have computed it. Until the disputed step, each side needs a replica on another host, and it drops an update for which that replica was lost. To find such a layout, workers change places, left-out hosts are taken back, and fewer stages are tried.
 
-**Cost.** The run exits 2. Remove the bad host, and resume.
+**Test.** `tests/simulation/test_disputes.py::test_no_side_of_a_tie_computes_the_steps_before_it_alone`, `tests/simulation/test_disputes.py::test_the_last_side_of_a_tie_waits_for_a_replica`, and the seeds from 47000000000.
+
+**Cost.** If no layout gives a side a replica, the run pauses until a worker joins, even if that side was the sound one.

@@ -1,14 +1,15 @@
 # Two transient wrong sums in one step can fail a sound job
 
-Severity: crash or hang. Status: open.
+Severity: crash or hang. Status: fixed.
 
-**How it showed.** In the simulation's seed 5000306, two of three workers each got one wrong sum in step 1, and all hosts were stopped in between. The run then failed, and blamed the job or a machine.
-It was one of 2,900 new seeds of that range. The seed passes at af57592, though it may be another run there.
+**How it showed.** Two of three workers each got one wrong sum in step 1, and all hosts were stopped in between. The run then failed, and blamed the job or a machine.
 
-**Cause.** Not established. Probably `Recovery.settle` takes the right result for a third different one, since it matches neither side.
+**Found by.** The simulation (seed 5000306).
 
-**Fix.** None was attempted.
+**Cause.** Only the outvoted results were remembered, and not the majority's. When one worker then got the right sum alone, that looked like a third different result, which ended the run.
 
-**Test.** `tests/simulation/test_bad_hosts.py::test_two_transient_wrong_sums_in_one_step_do_not_fail_the_job` is expected to fail.
+**Fix.** The record of blame keeps the result that won. A third result no longer ends the run at once: it is one more claim, and counts if another host confirms it.
 
-**Cost.** The run exits 1. Run the same command again.
+**Test.** `tests/simulation/test_bad_hosts.py::test_two_transient_wrong_sums_in_one_step_do_not_fail_the_job`
+
+**Cost.** A job whose update differs on every worker may take one more attempt to fail.

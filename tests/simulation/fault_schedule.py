@@ -10,10 +10,12 @@ from tests.simulation.coordinator import Leader
 from tests.simulation.faults import FaultInjector
 from tests.simulation.scenario import CORRUPTING, ENDLESS, GRACEFUL, HARMLESS
 from tests.simulation.world import DEADLINE
+from unbroken.comm import messages as m
 from unbroken.coordinator.effects import Effect, Send
 
 if TYPE_CHECKING:
     from tests.simulation.run import Run
+    from tests.simulation.worker import Worker
 
 _PATIENCE = 60 * DEADLINE
 """The seconds in which a run must finish once the faults have stopped. An evicted worker may wait twelve deadlines."""
@@ -42,6 +44,13 @@ class FaultSchedule:
 
     def were_graceful(self) -> bool:
         return self.injected.keys() <= set(GRACEFUL)
+
+    def may_blame_the_job(self) -> bool:
+        return False
+
+    def mistake(self, worker: "Worker", of: m.ResultKind, step: int) -> int:
+        """The bits that go wrong in this result: see wrong_hosts.py."""
+        return 0
 
     def saw(self, leader: Leader, effect: Effect) -> None:
         self._effects -= 1

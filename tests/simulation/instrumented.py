@@ -115,6 +115,11 @@ class InstrumentedTrainer(Trainer):
                 self.flip()
                 self.on_miscompute()
 
+    def spoil_update(self, bits: int) -> None:
+        for layer_state in self.model.layer_states.values() if bits else ():
+            layer_state.weights ^= bits
+            self._miscomputed = True
+
     def _dispatch(self, task: Task) -> m.Vote | None:
         name = type(task).__name__.lower()
         if isinstance(task, Stop | Apply | Load):
@@ -366,6 +371,8 @@ class _Step(arithmetic.Step):
         if trainer.missums and trainer.has_replicas(trainer.stage.layout):
             self.buckets[0].views[0].totals[0] += 1 + world.random.getrandbits(30)
         trainer.missums = False
+        if bits := self._worker.run.faults.mistake(self._worker, "sum", self.number):
+            self.buckets[0].views[0].totals[0] += bits
         return super().stats(fits=self.rescale or self.number != self._worker.run.scenario.rescale_at)
 
     def apply(self, result: StepResult, only: Container[str] | None = None) -> None:
@@ -375,6 +382,8 @@ class _Step(arithmetic.Step):
         worker.run.errors.call(worker, "the update", self.number)
         super().apply(result, only)
         worker.trainer.after_update()
+        if isinstance(worker.trainer.task, Apply | Stop):
+            worker.trainer.spoil_update(worker.run.faults.mistake(worker, "update", self.number))
 
     def _call_layers(self, profiled_seconds: float, micro_batch: int) -> None:
         worker = self._worker

@@ -21,13 +21,14 @@ from tests.simulation.relayed.faults import RelayFaultSchedule
 from tests.simulation.relayed.host import RelayedHost
 from tests.simulation.relayed.newcomers import NewcomerSchedule
 from tests.simulation.relayed.sockets import Router
-from tests.simulation.scenario import ENDLESS, EVALUATING, NEWCOMERS, RELAYED, Scenario, scenario_for
+from tests.simulation.scenario import ENDLESS, EVALUATING, NEWCOMERS, RELAYED, WRONG_HOSTS, Scenario, scenario_for
 from tests.simulation.spot_checks import SpotChecks
 from tests.simulation.store import Storage
 from tests.simulation.user import User
 from tests.simulation.user_errors import UserErrors
 from tests.simulation.worker import Worker
 from tests.simulation.world import Violation, World
+from tests.simulation.wrong_hosts import TieSchedule
 from unbroken.numerics.data_order import HeldOut
 
 
@@ -108,8 +109,13 @@ class NewcomerRun(RelayedRun):
     _faults = NewcomerSchedule
 
 
+class TieRun(Run):
+    _faults = TieSchedule
+
+
 def simulate(seed: int, verbose: bool = False) -> Result:
     kind = NewcomerRun if seed in NEWCOMERS else RelayedRun if seed in RELAYED else Run
+    kind = TieRun if seed in WRONG_HOSTS else kind
     run, check, detail = kind(seed, verbose), "", ""
     try:
         run.play()

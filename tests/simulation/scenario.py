@@ -128,6 +128,8 @@ NEWCOMERS = range(45 * 10**9, 46 * 10**9)
 _ARRIVALS = ("misfit_in_failover", "unreachable_in_failover")
 FAILOVERS = range(46 * 10**9, 47 * 10**9)
 """Runs with one fault of a worker and one of the coordinator, which are judged strictly: see failovers.py."""
+WRONG_HOSTS = range(47 * 10**9, 48 * 10**9)
+"""Runs in which one or two hosts compute wrongly, and other faults strike during their ties: see wrong_hosts.py."""
 EVALUATING = 9 * 10**9
 """From this seed on, the job has a held-out set."""
 VARYING_SPEEDS = range(3005, min(TARGETED), 6)
@@ -163,6 +165,7 @@ class Scenario:
     fan_in: int = FAN_IN
     defect: str = ""
     """What goes wrong on the first host. In a run with no last step, that host is mended, and must get back in."""
+    wrong_hosts: int = 0
 
 
 def workers_for(seed: int) -> int:
@@ -177,6 +180,8 @@ def workers_for(seed: int) -> int:
         return draw.choice((2, 3, 4, 6, 8))
     if seed in FAILOVERS:
         return draw.choice((5, 6, 8))
+    if seed in WRONG_HOSTS:
+        return draw.choice((3, 4, 4, 5, 5, 6, 7))
     if seed in DEEP_TWO_WAY:
         return _deep_stages(seed) + draw.choice((0, 0, 1, 1, 2, 4))
     if seed % 10_000 == 9_999:
@@ -197,6 +202,8 @@ def scenario_for(seed: int, draw: random.Random) -> Scenario:
         return _with_newcomers(seed, scenario, draw)
     if seed in FAILOVERS:
         return _with_a_failover(scenario, draw)
+    if seed in WRONG_HOSTS:
+        return _with_wrong_hosts(1 + seed % 2, scenario, draw)
     if seed in TWO_WAY:
         scenario = _with_varying_speeds(scenario, draw) if seed % 2 and sum(scenario.hosts) < 100 else scenario
         return replace(
@@ -287,6 +294,25 @@ def _with_a_failover(steady: Scenario, draw: random.Random) -> Scenario:
         kinds=("stall_in_failover",),
         faults=1,
         permanent=False,
+    )
+
+
+def _with_wrong_hosts(count: int, steady: Scenario, draw: random.Random) -> Scenario:
+    workers, shape, first = sum(steady.hosts), steady.shape, draw.choice((1, 1, 2))
+    work = shape.micro_batches * sum(layer.seconds for layer in shape.profile(1).layers)
+    stages = min(steady.layout_config.stages, workers - 1)
+    return replace(
+        steady,
+        hosts=(first, *(1,) * (workers - first)),
+        layout_config=LayoutConfig(stages, draw.choice((stages, None)), steady.layout_config.schedule),
+        cadence=Cadence(draw.choice((1, 2, 5))),
+        steps=20,
+        time_scale=0.5 * min(workers, shape.micro_batches) / work,
+        shortest_sleep=0.25,
+        kinds=("kill_coordinator", "kill_coordinator", "kill_worker", "kill_host"),
+        faults=draw.randint(0, 3),
+        permanent=False,
+        wrong_hosts=count,
     )
 
 

@@ -40,7 +40,6 @@ def lone_host(script: Script) -> str:
     return worker.host
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/two-wrong-sums-fail-the-job.md")
 def test_two_transient_wrong_sums_in_one_step_do_not_fail_the_job() -> None:
     assert not (result := simulate(5000306)).check, str(result)
 

@@ -4,19 +4,21 @@ Only `expect` may fail. Any other failure means that the scenario did not come a
 """
 
 from collections.abc import Callable
+from typing import Any
 
 import pytest
+from msgspec.structs import replace
 
-from tests.simulation.arithmetic import Shape
+from tests.simulation.arithmetic import Shape, Step
 from tests.simulation.relayed.test_regressions import relay_and_leaf, with_relays
 from tests.simulation.script import JITTERS, Script, scenario
-from tests.simulation.test_bad_hosts import make_the_same_mistake, placed
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
 from unbroken.checkpoint.records.logs import read_terms
 from unbroken.comm import messages as m
 from unbroken.comm.settings import KEPT, Cadence
 from unbroken.coordinator.effects import Send
+from unbroken.numerics.step_result import NonFinite, StepStats
 from unbroken.plan.layout import LayoutConfig
 from unbroken.worker.attempt import Attempt
 
@@ -191,58 +193,6 @@ def test_an_eviction_that_hosts_have_shown_is_in_the_history_although_the_coordi
 # Bad hosts.
 
 
-def test_a_third_worker_breaks_a_tie_although_it_cannot_hold_the_pipeline_alone(seed: int) -> None:
-    script = Script(scenario((0, 1, 1, 1), _SHAPE, LayoutConfig(2, 2)), seed)
-    script.until_event(events.Saved)
-    script.run.checks._event = lambda *_: None  # It would fail before `expect` does.
-    script.run.bad_host.spoil(max(script.dp_groups(), key=len)[0].host, "miscomputes")
-    script.until(lambda: script.leader.machine.ended)
-    expect(script.events(events.Finished), "the job was blamed")
-
-
-def after_a_bad_host_was_mended(seed: int, hosts: int, spoilt_seconds: float) -> Script:
-    script = Script(scenario((0, *[1] * hosts), _SHAPE, LayoutConfig(3, 3), steps=60), seed)
-    script.until_event(events.Saved)
-    script.declare("kill_host", "kill_coordinator", "miscompute")
-    script.run.bad_host.spoil(max(script.dp_groups(), key=len)[0].host, "miscomputes")
-    script.wait(spoilt_seconds)
-    script.run.bad_host.mend()
-    return script
-
-
-def until_a_tie(script: Script) -> None:
-    earlier = len(script.events(events.Evicted))
-    script.until(lambda: len(script.events(events.Evicted)) > earlier)
-
-
-def test_a_mended_host_helps_to_break_a_later_tie(seed: int) -> None:
-    script = after_a_bad_host_was_mended(seed, hosts=6, spoilt_seconds=6)
-    mended = script.run.bad_host.name
-    script.until(lambda: len(placed(script)) == 6, within=60 * DEADLINE)
-    pair = next([w.host for w in group] for group in script.dp_groups() if all(w.host != mended for w in group))
-    script.run.bad_host.spoil(pair[0], "miscomputes")
-    until_a_tie(script)
-    script.until_event(events.LaidOut)
-    next(host for host in script.run.hosts[1:] if host.name not in (mended, *pair)).kill()
-    script.leader.kill()
-    script.run.checks._event = lambda *_: None  # It would fail before `expect` does.
-    script.until(lambda: script.events(events.Failed) or script.events(events.Finished), within=80 * DEADLINE)
-    expect(script.events(events.Finished), "the job was blamed")
-
-
-def test_no_side_of_a_tie_computes_the_steps_before_it_alone(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
-    script = after_a_bad_host_was_mended(seed, hosts=5, spoilt_seconds=8)
-    script.until(lambda: script.events(events.Stepped)[-1].step % 2 and len(placed(script)) == 4)
-    make_the_same_mistake(max(script.dp_groups(), key=len)[0].host, monkeypatch)
-    until_a_tie(script)
-    script.leader.kill()
-    try:
-        script.wait(4 * DEADLINE)
-    except Violation as violation:
-        expect(not str(violation).startswith("exact: "), str(violation))
-        raise
-
-
 def test_a_host_that_garbles_tensors_between_stages_is_left_out(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
     real = Attempt.checksum.fget
     script = Script(scenario((0, 1, 1, 1, 1), _SHAPE, LayoutConfig(2, 2)), seed)
@@ -254,18 +204,19 @@ def test_a_host_that_garbles_tensors_between_stages_is_left_out(seed: int, monke
     expect(script.events(events.Finished), "the job was blamed")
 
 
-def test_a_wrong_update_that_one_replica_has_disputed_is_not_kept(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
-    script = Script(scenario((0, 2, 1), _SHAPE, _ONE_STAGE), seed)
-    script.until_event(events.Saved)
-    script.declare("miscompute", "kill_host")
-    make_the_same_mistake("h1", monkeypatch)
-    try:
-        script.until(script.evicted)
-        script.run.hosts[2].kill()
-        script.wait(6 * DEADLINE)
-    except Violation as violation:
-        assert "not that of an undisturbed run" in str(violation)
-        pytest.fail(str(violation))
+def test_a_host_that_alone_gets_a_number_that_is_not_finite_is_left_out(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def stats(step: Any, fits: bool) -> StepStats:
+        sound = real(step, fits)
+        return replace(sound, finite=False, non_finite=NonFinite(0, "a layer")) if step._worker.host == "h1" else sound
+
+    real, script = Step.stats, training(seed, (0, 1, 1, 1), steps=12)
+    script.declare("spoil_host")
+    script.run.checks._event = lambda *_: None  # It would fail before `expect` does.
+    monkeypatch.setattr(Step, "stats", stats)
+    script.until(lambda: script.leader.machine.ended)
+    expect(script.events(events.Finished), "the job was blamed")
 
 
 # Checkpoints.

@@ -98,7 +98,7 @@ def _spare(groups: Sequence[Set[str]], avoided: Set[str], can_spare: Callable[[S
 
 
 def _key(fault: Fault) -> tuple[object, ...]:
-    return m.slot_of(fault.worker), fault.kind, fault.call if fault.kind == "cut" else fault.generation
+    return m.slot_of(fault.worker) or fault.claim, fault.kind, fault.call if fault.kind == "cut" else fault.generation
 
 
 class Blame:
@@ -181,16 +181,16 @@ class Blame:
 
     # Getting past a fault.
 
-    def claims(self, step: int, of: m.ResultKind) -> dict[str, list[Fault]]:
-        """By layer state, the sides of the disputes about `step`, including those that were cleared."""
-        found: dict[str, list[Fault]] = {}
-        for fault in self._faults.values():
-            if fault.claim and (fault.claim.step, fault.claim.of) == (step, of):
-                found.setdefault(fault.claim.name, []).append(fault)
-        return found
+    def claims(self) -> dict[Fault, m.DisputedResult]:
+        """The sides of all disputes, including those that were cleared."""
+        return {fault: fault.claim for fault in self._faults.values() if fault.claim}
 
-    def clear(self, fault: Fault) -> None:
-        self._faults[_key(fault)], self._changed = replace(fault, status=m.CLEARED), True
+    def confirm(self, right: m.DisputedResult) -> None:
+        """Clears those who claimed this result. If nobody did, it is kept as a cleared fault of no worker."""
+        if not (sides := [fault for fault, claim in self.claims().items() if claim == right]):
+            self.note(Fault("", "wrong", right.step, 0, claim=right, status=m.CLEARED))
+        for fault in (fault for fault in sides if fault.status != m.CLEARED):
+            self._faults[_key(fault)], self._changed = replace(fault, status=m.CLEARED), True
 
     def completed(self, step: int, placed: Collection[str]) -> list[tuple[m.Bar, Fault]]:
         """The `placed` workers have voted on `step`. Returns the new bars, widest first, each with its last fault."""
@@ -221,8 +221,9 @@ class Blame:
 
     def lacks_witness(self, workers: Iterable[str], step: int) -> None:
         """No layout has a replica for these workers. They wait out a back-off before the next one is tried."""
-        for worker in workers:  # A bar for wrong results would leave the sound side of a first tie doubted.
-            self._bar(scopes_of(worker)[m.SLOT], "wrong" if self.doubted([worker]) else "corrupt", step)
+        for worker in workers:  # A bar for wrong results would leave the sound side of a tie doubted.
+            is_wrong = self.doubted([worker]) and not self.in_dispute([worker])
+            self._bar(scopes_of(worker)[m.SLOT], "wrong" if is_wrong else "corrupt", step)
 
     def _bar(self, scope: Scope, kind: FaultKind, step: int) -> m.Bar:
         rule, last = _RULES[kind], self._bars.get(scope)

@@ -21,6 +21,7 @@ state is held, whoever decided it, and two rival coordinators can waste time but
 import math
 from collections.abc import Iterable, Mapping, Set
 from dataclasses import dataclass, field
+from functools import cache, partial
 from itertools import chain
 
 from msgspec.structs import replace
@@ -47,15 +48,17 @@ from unbroken.coordinator.inputs import (
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.open_checks import OpenCheckTracker
-from unbroken.coordinator.recovery import Recovery, Results, agree, disputed
+from unbroken.coordinator.recovery import Recovery, agree, disputed
 from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
+from unbroken.coordinator.ties import Results
 from unbroken.errors import JobFailed, Refused, UnbrokenError
 from unbroken.numerics.rate_hashes import CarriedRates, RateHashes
 from unbroken.numerics.step_result import StepResult, combine_step_stats, evaluation_loss, nondeterminism_error
 
 _CHANGED_ON_THE_WAY = "tensors between stages were not what their sender computed"
+_SUMS_DIFFER = "replicas got different sums of the gradient"
 _UNCONFIRMED = "it may be, since no replica is left to confirm its last update, and the store was away"
 _UNSETTLED = f"{events.HASHES_DIFFER}, and no other worker confirms this side of the tie"
 _IF_FAULTY = "If a resume without its host gets past this step, that host is faulty, and earlier steps may be wrong."
@@ -221,9 +224,9 @@ class CommitProtocol:
         if (result := combine_step_stats(step, all_stats, self.config.profile.clip_norm, rates_before)) is None:
             return self._rescale(command, step)
         if len({norm for stats in all_stats for norm in stats.norms.items()}) != len(self.state.digests):
-            return self._recompute("replicas got different sums of the gradient", disputed(step, "sum", _norms(votes)))
-        if message := self.recovery.settle(step, "sum", lambda: _norms(votes)):
-            raise JobFailed(message)
+            return self._recompute(_SUMS_DIFFER, disputed(step, "sum", _norms(votes)))
+        if sides := self.recovery.unsettled(step, "sum", lambda: _norms(votes)):
+            return self._recompute(_SUMS_DIFFER, sides)
         if not self._warned_of_range and (warning := max(stats.beyond_range for stats in all_stats)):
             self._warned_of_range = True
             self.out.warn("range", warning)
@@ -302,9 +305,6 @@ class CommitProtocol:
         except Diverged as error:
             self.end(events.Failed(self.out.wall, str(error), error.status, rejected=state.step))
             return
-        if message := self.recovery.settle(state.step, "update", lambda: self._hashes_at(state.step)):
-            self.fail(JobFailed(message))
-            return
         self.state = state
         self.recovery.loops.agreed(state.step)
         self.checkpointing.agreed(state)
@@ -313,8 +313,14 @@ class CommitProtocol:
                 self.out.emit(event.evaluated)
             self.out.emit(event)
 
-    def _unsettled(self, step: int) -> dict[str, m.DisputedResult]:
-        return self.recovery.unsettled(step, lambda: self._hashes_at(step))
+    def _unsettled(self, step: int) -> dict[str, m.DisputedResult | None]:
+        """The workers whose update to `step` does not count although no replica differs, each with its claim."""
+        hashes = cache(partial(self._hashes_at, step))
+        sides = self.recovery.unsettled(step, "update", hashes)
+        return dict.fromkeys(self.recovery.ties.unchecked(step, hashes, self.round.members)) | sides
+
+    def _results(self, step: int, of: m.ResultKind) -> Results:
+        return self._hashes_at(step) if of == "update" else _norms(self._votes())
 
     def _hashes_at(self, step: int) -> Results:
         held = {worker: own.digests for worker, own in self.round.state_hashes().items() if own.step == step}
@@ -358,7 +364,9 @@ class CommitProtocol:
 
     def _layout_should_change(self) -> bool:
         members, rival_is_ahead = self.round.members, self.log.saved > self.state.step + 1
-        return rival_is_ahead or bool(self.membership.leaving & members) or self.admission.wants_quiesce(members)
+        if rival_is_ahead or self.membership.leaving & members or self.recovery.wants_other_pairs(self.state.step + 2):
+            return True
+        return self.admission.wants_quiesce(members)
 
     def stopping(self) -> bool:
         """Whether no sound pipeline will be left. Hosts that are left out for their faults may never save the state."""
@@ -425,8 +433,6 @@ class CommitProtocol:
         if agreement.dissenters:
             return self._discard_state(agreement.dissenters)
         is_new = state and state.step > max(self.state.step, self.log.saved)
-        if state and is_new and (unchecked := self.recovery.unchecked(self.round.state_hashes(), state.step)):
-            return self._discard_state(unchecked)
         if state and is_new and (sides := self._unsettled(state.step)):
             return self._discard_state(tuple(sides), _UNSETTLED, sides)
         if state and state != self.state and (alone := self.recovery.unconfirmed(self.round.reports(), state.step)):
@@ -455,7 +461,7 @@ class CommitProtocol:
         """Adds outsiders to the quiesce if the members cannot continue alone, or are fewer. True if any is added."""
         members, outsiders = self.round.members, self.membership.outsiders(self.round.members)
         staying = members - self.membership.leaving - self.recovery.avoided(members | outsiders)
-        staying -= self.recovery.blame.doubted(staying)
+        staying -= self.recovery.blame.doubted(staying) | self.recovery.blame.in_dispute(staying)
         if state_is_held and len(outsiders) <= len(members) and self.balancer.usable(staying):
             return False
         outsiders = outsiders if state_is_held else self.membership.live.keys() - members
@@ -529,8 +535,7 @@ class CommitProtocol:
             return self._pause(held)
         if (state := held or self.recovery.restore.state()) is None:
             return None
-        plan = self.recovery.lay_out(workers, {w: r for w, r in reports.items() if w not in avoided}, state)
-        if not (plan := plan or self.recovery.last_resort(reports, state)):
+        if not (plan := self.recovery.lay_out(workers, reports, state, avoided)):
             return self._pause(held)
         layout, repair = plan
         transfers, results = self.catch_up.transfers(layout, state, reports, self.recovery.restore.readers)
@@ -646,7 +651,7 @@ class CommitProtocol:
 
     def _note_corruption(self, what: str, generation: int, culprits: Mapping[str, m.DisputedResult | None]) -> None:
         self.checkpointing.abandon_if_unagreed()
-        if message := self.recovery.corruption(what, generation, culprits):
+        if message := self.recovery.corruption(what, generation, culprits, self._results):
             self.fail(JobFailed(message))
 
     def _recompute(self, what: str, culprits: Mapping[str, m.DisputedResult | None] | None = None) -> None:
@@ -658,7 +663,7 @@ class CommitProtocol:
         self,
         dissenters: tuple[str, ...],
         why: str = events.HASHES_DIFFER,
-        sides: Mapping[str, m.DisputedResult] | None = None,
+        sides: Mapping[str, m.DisputedResult | None] | None = None,
     ) -> None:
         """Tells the workers whose hashes are wrong to drop their state."""
         reported, claims = self.round.state_hashes(), dict(sides or {})

@@ -89,6 +89,10 @@ class FailureCounter:
         alike = [f for f in self._blame.faults if f.kind in ("corrupt", "wrong") and f.step >= latest.step]
         return describe_corruption(alike, step + 1) if self.blames_job(alike, _LIMIT + 1) else None
 
+    def stalemate(self, sides: Sequence[m.Fault], step: int) -> str | None:
+        """Too many workers are in dispute for another attempt. Returns the error message if that blames the job."""
+        return describe_corruption(sides, step + 1) if self.blames_job(sides, _LIMIT) else None
+
     def blames_job(self, alike: Sequence[m.Fault], limit: int) -> bool:
         """Whether `limit` attempts have failed, whichever host is excused of those that the run can do without."""
         if not limit <= (failed := attempts(alike)) < _ANY_HOST:

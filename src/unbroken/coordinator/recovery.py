@@ -5,9 +5,9 @@ layout, or by restoring a checkpoint (restore.py).
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence, Set
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence, Set
 from functools import cache, cached_property, partial
-from itertools import islice
+from itertools import islice, product
 from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
@@ -19,7 +19,7 @@ from unbroken.coordinator.blame import Blame, attempts, by_scope, within
 from unbroken.coordinator.catch_up import up_to_date
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.effects import EffectQueue
-from unbroken.coordinator.failure_counter import FailureCounter, describe_corruption
+from unbroken.coordinator.failure_counter import FailureCounter
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.loops import LoopDetector
 from unbroken.coordinator.membership import Membership
@@ -27,6 +27,8 @@ from unbroken.coordinator.repair import RepairPlan, plan_repair
 from unbroken.coordinator.restore import Restore
 from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
+from unbroken.coordinator.ties import Results, Risk, Ties
+from unbroken.errors import JobFailed
 from unbroken.numerics.digests import Digests
 from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout
@@ -37,12 +39,12 @@ _NOTED_CUTS = 16
 """A partition cuts thousands of links, which would crowd all other faults out of the record."""
 _LOST_ATTEMPTS = 10
 """After so many attempts at a step have lost messages of a worker that is left out, its state is no longer fetched."""
+_SWAPS = 8
+"""At most so many workers change places to get a witness. If there are more, the job is more likely at fault."""
 _SYMPTOMS = {"hung": "a timeout in ", "crashed": "a crash in "}
 _HISTORY_SECONDS = 2.0
 """A working store has an event this long after it happened, plus at most one deadline."""
 
-Results = Mapping[str, Mapping[str, str]]
-"""By worker and layer state, the hash after an update or the norm of a summed gradient."""
 T = TypeVar("T")
 
 
@@ -54,15 +56,14 @@ class Agreement(NamedTuple):
 
 
 def _majority(votes: Mapping[str, T]) -> T | None:
-    """The result of most workers. But those of one host may share a mistake, so other hosts that agree outvote them."""
-    counts = Counter(votes.values())
-    if len(counts) > 1:
-        hosts = Counter(value for _, value in {(m.host_of(worker), value) for worker, value in votes.items()})
-        most = max(counts.values())
-        if max(hosts.values()) > 1 and any(count == most and hosts[value] == 1 for value, count in counts.items()):
-            counts = hosts
-    common, count = counts.most_common(1)[0]
-    return common if 2 * count > counts.total() else None
+    """The result of most hosts, since the workers of one host may share a mistake. On one host, of most workers."""
+    if len(counts := Counter(votes.values())) == 1:
+        return next(iter(counts))
+    party = m.host_of if len(set(map(m.host_of, votes))) > 1 else str
+    backers = Counter(value for _, value in {(party(worker), value) for worker, value in votes.items()})
+    first, second, *_ = sorted(counts, key=lambda value: (backers[value], counts[value]), reverse=True)
+    is_ahead = (backers[first], counts[first]) > (backers[second], counts[second])
+    return first if is_ahead and 2 * backers[first] > len(set(map(party, votes))) else None
 
 
 def agree(names: Sequence[str], reported: Mapping[str, m.StateHashes], known: m.StateHashes | None = None) -> Agreement:
@@ -85,7 +86,10 @@ def agree(names: Sequence[str], reported: Mapping[str, m.StateHashes], known: m.
 
 
 def disputed(step: int, of: m.ResultKind, results: Results) -> dict[str, m.DisputedResult]:
-    """The workers whose result for some layer state is not that of most of its holders, each with one such result."""
+    """The workers whose result for some layer state is not that of most of its holders, each with one such result.
+
+    That is a tied result if there is one, so that both sides of a tie make their claims about the same layer state.
+    """
     votes: dict[str, dict[str, str]] = defaultdict(dict)
     for worker, own in results.items():
         for name, value in own.items():
@@ -94,14 +98,9 @@ def disputed(step: int, of: m.ResultKind, results: Results) -> dict[str, m.Dispu
     return {
         worker: m.DisputedResult(step, of, name, value)
         for worker, own in results.items()
-        for name, value in sorted(own.items())
+        for name, value in sorted(own.items(), key=lambda item: (right[item[0]] is None, item[0]))
         if value != right[name]
     }
-
-
-def _is_confirmed(side: Set[str], backers: Set[str]) -> bool:
-    """Both are slots: one side of a tie, and those that have got the latest result. A host cannot confirm itself."""
-    return bool(backers & side) and (not backers <= side or len({m.host_of(f"{slot}-") for slot in side}) > 1)
 
 
 def _swapped(layout: Layout, one: str, other: str) -> Layout:
@@ -209,65 +208,36 @@ class Recovery:
             warning = f"Worker {error.worker} raised an error in {error.call}. The work is retried. {error.summary}"
             self._out.emit(events.Warned(self._out.wall, warning))
 
-    def corruption(self, what: str, generation: int, culprits: Mapping[str, m.DisputedResult | None]) -> str | None:
+    def corruption(
+        self,
+        what: str,
+        generation: int,
+        culprits: Mapping[str, m.DisputedResult | None],
+        results: Callable[[int, m.ResultKind], Results],
+    ) -> str | None:
         """Takes a corruption. Returns the error message if it is one too many.
 
-        A culprit has its side of the dispute, or None if it found its own state changed.
+        A culprit has its side of the dispute, or None if its state changed or could not be checked.
         """
         # Other workers may have received tensors computed from the corrupt state, so their passes cannot be kept.
         self.failure, self.may_repair = None, False
-        step = self._log.progress + 2  # Only votes on the step after it show that the next update went well.
+        # Only votes on the step after it show that an update went well. A successor may not have reported a step yet.
+        step = max([self._log.progress + 1, *(claim.step for claim in culprits.values() if claim)]) + 1
         for worker, claim in (culprits or {"": None}).items():
             fault = m.Fault(worker, "wrong" if claim else "corrupt", step, generation, summary=what, claim=claim)
             self.blame.note(fault)
+        for about in sorted({(claim.step, claim.of) for claim in culprits.values() if claim}):
+            self.ties.settle(*about, cache(partial(results, *about)), agreed=False)
         return self.failures.corruption(fault, self._log.progress)
 
-    def settle(self, step: int, of: m.ResultKind, results: Callable[[], Results]) -> str | None:
-        """Clears the side of a dispute that had the agreed result.
+    @property
+    def ties(self) -> Ties:
+        return Ties(self.blame)
 
-        Returns the error message if a third worker, with no replica to confirm it, has got yet another result.
-        """
-        for name, sides in self.blame.claims(step, of).items():
-            agreed = {worker: own[name] for worker, own in results().items() if name in own}
-            right = [fault for fault in sides if fault.claim and fault.claim.value in agreed.values()]
-            for fault in right:
-                self.blame.clear(fault)
-            hosts = {m.host_of(fault.worker) for fault in sides}
-            on_another_host = len(hosts) == 1 and hosts.isdisjoint(map(m.host_of, agreed))
-            is_tie = len({m.slot_of(fault.worker) for fault in sides}) > 1 and attempts(sides) > 1
-            if is_tie and len(agreed) == 1 and not (right or on_another_host):
-                return describe_corruption(sides, step)
-        return None
-
-    def unsettled(self, step: int, results: Callable[[], Results]) -> dict[str, m.DisputedResult]:
-        """The sides of a tie that have made its update again unchecked, each with its result. The replicas agree.
-
-        A side may be alone if it has now got the other side's result, or another worker has got its own.
-        """
-        found: dict[str, m.DisputedResult] = {}
-        for name, faults in self.blame.claims(step, "update").items():
-            sides: dict[str, set[str]] = defaultdict(set)
-            for fault in faults:
-                sides[fault.claim.value if fault.claim else ""].add(m.slot_of(fault.worker))
-            if len(sides) < 2 or any(fault.status != m.OPEN for fault in faults):
-                continue
-            held = results()
-            backers = {s for w, own in held.items() if name in own for s in (m.slot_of(w), *sides.get(own[name], ()))}
-            for side in (side for side in sides.values() if not _is_confirmed(side, backers)):
-                checked = {layer for worker, own in held.items() if m.slot_of(worker) not in side for layer in own}
-                for worker, own in held.items():
-                    if alone := own.keys() - checked:
-                        layer = name if name in alone else max(alone)
-                        found[worker] = m.DisputedResult(step, "update", layer, own[layer])
-        return found
-
-    def unchecked(self, reported: Mapping[str, m.StateHashes], step: int) -> tuple[str, ...]:
-        """The doubted workers that have updated a layer state to `step`, and have lost the replica to check that."""
-        current = {worker: hashes.digests for worker, hashes in reported.items() if hashes.step == step}
-        if not (doubted := self.blame.doubted(current)):
-            return ()
-        holders = Counter(name for digests in current.values() for name in digests)
-        return tuple(worker for worker in sorted(doubted) if any(holders[name] == 1 for name in current[worker]))
+    def unsettled(self, step: int, of: m.ResultKind, results: Callable[[], Results]) -> dict[str, m.DisputedResult]:
+        """Takes results on which the replicas agree. Returns the workers whose results still do not count."""
+        self.ties.settle(step, of, results, agreed=True)
+        return self.ties.unsettled(step, of, results)
 
     def discard_state(self, wrong: Sequence[str], reported: Mapping[str, m.StateHashes], agreed: m.StateHashes) -> None:
         self.corrupt.update(wrong)
@@ -378,58 +348,72 @@ class Recovery:
         )
 
     def lay_out(
-        self, workers: Sequence[str], reports: Mapping[str, m.Report], state: m.StateHashes
+        self,
+        workers: Sequence[str],
+        reports: Mapping[str, m.Report],
+        state: m.StateHashes,
+        avoided: Container[str] = (),
     ) -> tuple[Layout, m.Repair | None] | None:
-        """The layout that follows a quiesce. None if a doubted worker would have to train with no replica."""
-        layout, repair = self._choose_layout(workers, reports, state)
-        if not (alone := self.blame.unwitnessed(layout.dp_groups) or self._lone_disputants(layout, workers)):
-            return layout, repair
-        if not (rest := self._balancer.usable(set(workers) - set(alone))):
-            return None
-        self.blame.lacks_witness(alone, state.step)
-        self.may_repair = False
-        return self.lay_out(rest, {w: report for w, report in reports.items() if w not in alone}, state)
-
-    def last_resort(self, reports: Mapping[str, m.Report], state: m.StateHashes) -> tuple[Layout, None] | None:
-        """If `lay_out` has found none. This takes back those that are left out, and lets workers change places."""
-        everyone, found = reports.keys() - self._membership.leaving, []
-        doubted = self.blame.doubted(everyone)
-        for workers in filter(None, map(self._balancer.usable, (everyone - doubted, everyone))):
-            layout = self._balancer.plan({w: up_to_date(reports[w].state_hashes, state) for w in workers})
-            found.append(self._with_witnesses(layout))
-        if found and not self._risk(best := min(found, key=self._risk))[0]:
-            return best, None
-        why = "has had results in dispute repeatedly, and no replica is left to check it"
-        for worker in sorted(doubted)[:1]:
-            self._out.warn("left out", f"Worker {worker} {why}. Add hosts, or mend its host and restart that.")
-        return None
-
-    def _with_witnesses(self, layout: Layout) -> Layout:
-        """Lets each worker that needs a witness change places with another, wherever that lowers the risk."""
-        for one in sorted(self.blame.doubted(layout.workers) | self.blame.in_dispute(layout.workers)):
-            if not any(self._risk(layout)):
+        """The layout that follows a quiesce. None if a worker that needs a witness would have to train without one."""
+        risk, lone = partial(self._risk, self.ties, state.step + 1), set[str]()
+        while True:
+            present = {w: report for w, report in reports.items() if w not in avoided and w not in lone}
+            layout, repair = self._choose_layout(workers, present, state)
+            alone = (found := risk(layout)).unchecked | found.on_trial
+            if not (alone and (workers := self._balancer.usable(set(workers) - alone))):
                 break
-            swaps = (_swapped(layout, one, other) for other in layout.workers)
-            layout = min([layout, *filter(self._balancer.fits, swaps)], key=self._risk)
+            lone |= alone
+            self.may_repair = False
+        if any(found) and risk(other := self._least_risky(layout, reports, state, risk)).rank < found.rank:
+            layout, repair = other, None
+        if risk(layout).unchecked:
+            self._wait_for_a_witness(min(risk(layout).unchecked))
+            return None
+        self.blame.lacks_witness(sorted((lone | alone).difference(layout.workers)), state.step)
+        return layout, repair
+
+    def wants_other_pairs(self, step: int) -> bool:
+        """Whether `step` is in dispute, and the layout in force would not settle it."""
+        ties, layout = self.ties, self._balancer.layout
+        return bool(layout and ties.are_about(step) and any(self._risk(ties, step, layout)))
+
+    def _risk(self, ties: Ties, step: int, layout: Layout) -> Risk:
+        return ties.risk(layout.dp_groups, cache(lambda s: self._profile.layer_states(layout.layers_of(s))), step)
+
+    def _wait_for_a_witness(self, worker: str) -> None:
+        if message := self.failures.stalemate(self.ties.undecided(), self._log.progress):
+            raise JobFailed(message)
+        why = "has had results in dispute, and no replica is left to check it"
+        self._out.warn("left out", f"Worker {worker} {why}. Add hosts, or mend its host and restart that.")
+
+    def _least_risky(
+        self, planned: Layout, reports: Mapping[str, m.Report], state: m.StateHashes, risk: Callable[[Layout], Risk]
+    ) -> Layout:
+        """This also takes back those that are left out, tries fewer stages, and lets workers change places."""
+        everyone = reports.keys() - self._membership.leaving
+        doubted, sides = self.blame.doubted(everyone), self.blame.in_dispute(everyone)
+        wrong, found = doubted & self.ties.refuted(everyone), [self._with_witnesses(planned, risk)]
+        choices = (everyone - out for out in (doubted, wrong | (doubted - sides), wrong, set()))
+        teams = filter(None, dict.fromkeys(tuple(self._balancer.usable(choice)) for choice in choices))
+        for workers, plan in product(teams, (self._balancer.plan, self._balancer.plan_shallow)):
+            if any(risk(found[-1])):
+                layout = plan({w: up_to_date(reports[w].state_hashes, state) for w in workers})
+                found.append(self._with_witnesses(layout, risk))
+        return min(found, key=lambda layout: risk(layout).rank)
+
+    def _with_witnesses(self, layout: Layout, risk: Callable[[Layout], Risk]) -> Layout:
+        """Lets each worker that needs a witness change places with another, wherever that lowers the risk."""
+        doubted, sides = self.blame.doubted(layout.workers), self.blame.in_dispute(layout.workers)
+        for one in [worker for workers in risk(layout) for worker in sorted(workers)][:_SWAPS]:
+            kinds = {
+                (stage, worker in doubted, worker in sides, m.host_of(worker) == m.host_of(one)): worker
+                for stage, group in enumerate(layout.dp_groups)
+                for worker in group
+                if one not in group
+            }
+            swaps = (_swapped(layout, one, other) for other in kinds.values())
+            layout = min([layout, *filter(self._balancer.fits, swaps)], key=lambda layout: risk(layout).rank)
         return layout
-
-    def _risk(self, layout: Layout) -> tuple[int, int]:
-        """How many doubted workers lack a witness, and how many stages would leave a tie to its own sides."""
-        sides, undecided = self.blame.in_dispute(layout.workers), 0
-        names = {fault.claim.name for fault in self.blame.faults if fault.claim and fault.status == m.OPEN}
-        doubted, unchecked = self.blame.doubted(layout.workers), set(self.blame.unwitnessed(layout.dp_groups))
-        for stage, group in enumerate(layout.dp_groups):
-            hosts = Counter(map(m.host_of, doubted.intersection(group)))
-            unchecked.update(worker for worker in group if 2 * hosts[m.host_of(worker)] > len(group))
-            if sides.issuperset(group):
-                undecided += not names.isdisjoint(self._profile.layer_states(layout.layers_of(stage)))
-        return len(unchecked), undecided
-
-    def _lone_disputants(self, layout: Layout, workers: Sequence[str]) -> list[str]:
-        """The sides of a first tie that would decide it alone, if the run can do without both sides."""
-        sides = self.blame.in_dispute(workers)
-        alone = [group[0] for group in layout.dp_groups if len(group) == 1 and group[0] in sides]
-        return alone if alone and self._balancer.usable(set(workers) - sides) else []
 
     def _choose_layout(
         self, workers: Sequence[str], reports: Mapping[str, m.Report], state: m.StateHashes

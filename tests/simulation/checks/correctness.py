@@ -191,6 +191,9 @@ class Checks:
             case events.Failed() if (bug := self._run.errors.bug) and f"at step {bug[1]}," in event.message:
                 self._paths["failed for the job's own bug"] += 1
                 self.ending = event
+            case events.Failed() if "again and again" in event.message and self._run.faults.may_blame_the_job():
+                self._paths["nothing showed which host was wrong"] += 1
+                self.ending = event
             case events.Failed():
                 if not (self.damaged and "damaged" in event.message):
                     raise Violation("failed", event.message)

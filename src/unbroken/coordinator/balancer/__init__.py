@@ -179,6 +179,13 @@ class Balancer:
         """A quick plan, for when all workers are waiting."""
         return self.planner.plan([self._candidate(*pair) for pair in held.items()], self.layout, keep_shape=True).layout
 
+    def plan_shallow(self, held: Mapping[str, frozenset[str]]) -> Layout:
+        """A plan with the fewest stages, and so with the most replicas."""
+        candidates = [self._candidate(*pair) for pair in held.items()]
+        stages = self.planner.least_stages(min(candidate.memory for candidate in candidates))
+        config = msgspec.structs.replace(self._config.layout_config, max_stages=stages)
+        return Planner(self.profile, config, self._link).plan(candidates).layout
+
     def has_planned_for(self, workers: Set[str]) -> bool:
         return workers == self.planned_for and not self._plan_is_stale
 

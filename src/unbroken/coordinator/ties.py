@@ -1,0 +1,179 @@
+"""Judges the results about which replicas have disagreed, by the claims in the record of blame.
+
+One rule: a disputed result counts only once two *parties* have computed it. The parties are hosts, since the workers of
+one host may share a mistake. Only in a dispute within one host are they its workers.
+
+A *side* is a worker whose claim has not been confirmed. Until the disputed step it needs a replica of another party. In
+that step it may be alone, but its results then count only if it proves to have been right, or is right now.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set
+from typing import NamedTuple
+
+from unbroken.comm import messages as m
+from unbroken.coordinator.blame import Blame
+
+Results = Mapping[str, Mapping[str, str]]
+"""By worker and layer state, the hash after an update or the norm of a summed gradient."""
+
+
+class Risk(NamedTuple):
+    """What is wrong with a layout for the next step, the worst first. Each field names the workers concerned."""
+
+    unchecked: Set[str]
+    """Their wrong results could be kept."""
+    deadlocked: Set[str]
+    """They would only repeat a dispute that keeps coming back."""
+    on_trial: Set[str]
+    """They are alone, so the step may have to be computed again."""
+
+    @property
+    def rank(self) -> tuple[int, ...]:
+        return len(self.unchecked), bool(self.deadlocked), len(self.on_trial)
+
+
+class _Dispute:
+    """All that has been claimed about one result: the sum or the update of one layer state in one step."""
+
+    def __init__(self, claims: Mapping[m.Fault, m.DisputedResult], party: Callable[[str], str]) -> None:
+        self.claims, self.party = claims, party
+        self.about = next(iter(claims.values()))
+        self.right = next((claim.value for fault, claim in claims.items() if fault.status == m.CLEARED), None)
+        self.sides = {m.slot_of(fault.worker): claim for fault, claim in claims.items() if fault.status == m.OPEN}
+        self.claimants = {fault.worker for fault in claims if fault.worker}
+        self.losers = {m.slot_of(fault.worker) for fault in claims if fault.status != m.CLEARED}
+
+    def winners(self, since: int) -> set[str]:
+        """The slots whose claims from after that generation were confirmed."""
+        return {m.slot_of(f.worker) for f in self.claims if f.status == m.CLEARED and f.generation > since}
+
+    def parties(self, workers: Iterable[str]) -> set[str]:
+        return set(map(self.party, workers))
+
+    def best(self, values: Mapping[str, str]) -> str | None:
+        """The value that the most parties have had, now or earlier, if those are at least two."""
+        had = [*values.items(), *((fault.worker, claim.value) for fault, claim in self.claims.items())]
+        counts = Counter(value for _, value in {(self.party(worker), value) for worker, value in had}).most_common()
+        return counts[0][0] if counts[0][1] > max([1, *(count for _, count in counts[1:])]) else None
+
+    def accepts(self, values: Mapping[str, str]) -> bool:
+        """Whether the value on which these workers agree counts."""
+        hosts, disputing = set(map(m.host_of, values)), set(map(m.host_of, self.claimants))
+        if len(hosts) > 1 or self.right is not None:
+            return len(hosts) > 1 or self.right in values.values()
+        # A host that disagrees only with itself says nothing against another.
+        return len(self.parties(values)) > 1 or (len(disputing) == 1 and hosts != disputing)
+
+
+def _values(results: Results, name: str) -> dict[str, str]:
+    return {worker: own[name] for worker, own in results.items() if name in own}
+
+
+def _lone(results: Results, party: Callable[[str], str]) -> set[str]:
+    """The workers that have a result which no other party has computed."""
+    holders = Counter(name for _, name in {(party(worker), name) for worker, own in results.items() for name in own})
+    return {worker for worker, own in results.items() if any(holders[name] == 1 for name in own)}
+
+
+class Ties:
+    """A view of the open disputes. It is out of date once the record of blame has changed."""
+
+    def __init__(self, blame: Blame) -> None:
+        hosts: dict[int, set[str]] = defaultdict(set)
+        found: dict[tuple[int, str, str], dict[m.Fault, m.DisputedResult]] = defaultdict(dict)
+        for fault, claim in blame.claims().items():
+            found[claim.step, claim.of, claim.name][fault] = claim
+            hosts[claim.step].update([m.host_of(fault.worker)] if fault.worker else [])
+        self._all = [_Dispute(own, m.slot_of if len(hosts[key[0]]) == 1 else m.host_of) for key, own in found.items()]
+        self._blame, self._disputes = blame, [dispute for dispute in self._all if dispute.sides]
+
+    def are_about(self, step: int) -> bool:
+        return any(dispute.about.step == step for dispute in self._disputes)
+
+    def _at(self, step: int, of: m.ResultKind) -> list[_Dispute]:
+        return [dispute for dispute in self._disputes if (dispute.about.step, dispute.about.of) == (step, of)]
+
+    def undecided(self) -> list[m.Fault]:
+        """The faults in those disputes in which no result has been confirmed."""
+        return [fault for dispute in self._disputes if dispute.right is None for fault in dispute.claims]
+
+    def refuted(self, workers: Iterable[str]) -> set[str]:
+        """The sides that are known to have been wrong."""
+        slots = {slot for dispute in self._disputes if dispute.right is not None for slot in dispute.sides}
+        return {worker for worker in workers if m.slot_of(worker) in slots}
+
+    def _early(self, step: int) -> dict[Callable[[str], str], set[str]]:
+        """By kind of party, the slots that need a replica in `step` because of a dispute about a later one.
+
+        A side needs none if it has since been proved right against all the others.
+        """
+        found = defaultdict(set)
+        for dispute in (dispute for dispute in self._disputes if dispute.about.step > step):
+            since = max(fault.generation for fault in dispute.claims)
+            won = [other for other in self._all if other.winners(since)]
+            for slot in dispute.sides:
+                beaten = {loser for other in won if slot in other.winners(since) for loser in other.losers}
+                if not (dispute.right is None and beaten and beaten | {slot} >= dispute.sides.keys()):
+                    found[dispute.party].add(slot)
+        return found
+
+    # Results.
+
+    def settle(self, step: int, of: m.ResultKind, results: Callable[[], Results], agreed: bool) -> None:
+        """Clears the sides whose claims these results confirm. Unless the replicas `agreed`, no side can do that."""
+        for dispute in self._at(step, of):
+            values = _values(results(), name := dispute.about.name)
+            values = {w: value for w, value in values.items() if agreed or m.slot_of(w) not in dispute.sides}
+            if (right := dispute.right or dispute.best(values)) is not None:
+                self._blame.confirm(m.DisputedResult(step, of, name, right))
+
+    def unsettled(self, step: int, of: m.ResultKind, results: Callable[[], Results]) -> dict[str, m.DisputedResult]:
+        """The workers whose results do not count, although the replicas agree, each with its claim."""
+        found: dict[str, m.DisputedResult] = {}
+        held = results() if self._at(step, of) else {}
+        lone = {party: _lone(held, party) for party in {dispute.party for dispute in self._at(step, of)}}
+        for dispute in self._at(step, of):
+            values = _values(held, name := dispute.about.name)
+            for worker in lone[dispute.party] - values.keys():
+                if claim := dispute.sides.get(m.slot_of(worker)):
+                    found.setdefault(worker, claim)
+            if not dispute.accepts(values):
+                found |= {worker: m.DisputedResult(step, of, name, value) for worker, value in values.items()}
+        return dict(sorted(found.items()))
+
+    def unchecked(self, step: int, results: Callable[[], Results], workers: Collection[str]) -> tuple[str, ...]:
+        """The `workers` that need a replica for their update to `step`, and have had none to check it."""
+        found = self._blame.doubted(workers)
+        found = found and found & _lone(results(), m.slot_of)
+        for party, slots in self._early(step).items():
+            found |= {worker for worker in _lone(results(), party) if m.slot_of(worker) in slots}
+        return tuple(sorted(found))
+
+    # Layouts.
+
+    def risk(self, groups: Sequence[Sequence[str]], names: Callable[[int], Collection[str]], step: int) -> Risk:
+        """Of computing `step` in these data-parallel groups. `names` gives a stage's layer states."""
+        unchecked, deadlocked, on_trial = set(self._blame.unwitnessed(groups)), set[str](), set[str]()
+        if not self._disputes:
+            return Risk(unchecked, deadlocked, on_trial)
+
+        def lone(party: Callable[[str], str], slots: Collection[str]) -> set[str]:
+            return {w for group in groups if len(set(map(party, group))) == 1 for w in group if m.slot_of(w) in slots}
+
+        for party, slots in self._early(step).items():
+            unchecked |= lone(party, slots)
+        disputes, promising = self._at(step, "sum") + self._at(step, "update"), set[str]()
+        doubted = self._blame.doubted({worker for dispute in disputes for worker in dispute.claimants})
+        for dispute in disputes:
+            on_trial |= (alone := lone(dispute.party, dispute.sides))
+            if dispute.right is not None:
+                continue
+            holders = [w for stage, group in enumerate(groups) if dispute.about.name in names(stage) for w in group]
+            if not (parties := dispute.parties(holders)) <= dispute.parties(dispute.claimants):
+                promising |= alone
+                continue
+            on_trial.update(holders if len(parties) == 1 else ())
+            deadlocked.update(() if doubted.isdisjoint(dispute.claimants) else holders)
+        # Even a doubted side may be alone for this one step, if that can show whether it was right.
+        return Risk(unchecked - (promising - self.refuted(promising)), deadlocked, on_trial)

@@ -1,0 +1,172 @@
+"""A disputed result counts only once two hosts have computed it, and the layouts see to it that they do."""
+
+from collections import Counter
+
+import pytest
+
+from tests.simulation.arithmetic import Shape
+from tests.simulation.instrumented import InstrumentedTrainer
+from tests.simulation.run import simulate
+from tests.simulation.scenario import WRONG_HOSTS
+from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.test_bad_hosts import make_the_same_mistake, placed, training
+from tests.simulation.world import DEADLINE
+from unbroken import events
+from unbroken.comm.settings import Cadence
+from unbroken.plan.layout import LayoutConfig
+
+_SHAPE = Shape(4, False, 6)
+jitters = pytest.mark.parametrize("seed", JITTERS)
+
+
+def until_a_tie(script: Script) -> None:
+    earlier = len(script.events(events.Evicted))
+    script.until(lambda: len(script.events(events.Evicted)) > earlier)
+
+
+def allow_failure(script: Script) -> None:
+    script.run.faults.may_blame_the_job = lambda: True
+
+
+def long_after_a_checkpoint(hosts: tuple[int, ...], layout: LayoutConfig) -> Script:
+    """Step 9 is being computed, and step 5 is saved."""
+    script = Script(scenario(hosts, _SHAPE, layout, cadence=Cadence(5), steps=14), 0)
+    script.until_event(events.Stepped, step=8)
+    script.declare("miscompute", "kill_host")
+    return script
+
+
+def test_runs_with_wrong_hosts_end_and_report_no_wrong_bit() -> None:
+    """The last two have a tied weight that outvotes one side, and a side that wins against another wrong host."""
+    paths = Counter[str]()
+    for result in map(simulate, [*WRONG_HOSTS[:40], WRONG_HOSTS[442], WRONG_HOSTS[1039]]):
+        assert not result.check, str(result)
+        paths += result.paths
+    assert all(paths[path] for path in ("wrong update alone", "wrong sum beside another host", "fault: kill_host"))
+
+
+@jitters
+def test_a_third_worker_breaks_a_tie_although_it_cannot_hold_the_pipeline_alone(seed: int) -> None:
+    script = training(seed, (0, 1, 1, 1), stages=2)
+    script.run.bad_host.spoil(max(script.dp_groups(), key=len)[0].host, "miscomputes")
+    script.finish()
+
+
+@pytest.mark.parametrize("side", [0, 1])
+@pytest.mark.parametrize("first_wrong", [0, 9])
+def test_so_it_does_long_after_a_checkpoint(side: int, first_wrong: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    script = long_after_a_checkpoint((0, 1, 1, 1), LayoutConfig(2, 2))
+    bad = max(script.dp_groups(), key=len)[side].host
+    make_the_same_mistake(bad, monkeypatch)
+    wrong = InstrumentedTrainer.after_update
+    monkeypatch.setattr(
+        InstrumentedTrainer, "after_update", lambda one: one.replica.state_hashes.step + 1 < first_wrong or wrong(one)
+    )
+    script.finish()
+
+
+def after_a_bad_host_was_mended(seed: int, hosts: int, spoilt_seconds: float) -> Script:
+    script = training(seed, (0, *[1] * hosts), stages=3, steps=60)
+    script.declare("kill_host", "kill_coordinator", "miscompute")
+    script.run.bad_host.spoil(max(script.dp_groups(), key=len)[0].host, "miscomputes")
+    script.wait(spoilt_seconds)
+    script.run.bad_host.mend()
+    return script
+
+
+@jitters
+def test_a_mended_host_helps_to_break_a_later_tie(seed: int) -> None:
+    script = after_a_bad_host_was_mended(seed, hosts=6, spoilt_seconds=6)
+    mended = script.run.bad_host.name
+    script.until(lambda: len(placed(script)) == 6, within=60 * DEADLINE)
+    pair = next([w.host for w in group] for group in script.dp_groups() if all(w.host != mended for w in group))
+    script.run.bad_host.spoil(pair[0], "miscomputes")
+    until_a_tie(script)
+    script.until_event(events.LaidOut)
+    next(host for host in script.run.hosts[1:] if host.name not in (mended, *pair)).kill()
+    script.leader.kill()
+    script.finish()
+
+
+@jitters
+def test_no_side_of_a_tie_computes_the_steps_before_it_alone(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    script = after_a_bad_host_was_mended(seed, hosts=5, spoilt_seconds=8)
+    script.until(lambda: script.events(events.Stepped)[-1].step % 2 and len(placed(script)) == 4)
+    make_the_same_mistake(max(script.dp_groups(), key=len)[0].host, monkeypatch)
+    until_a_tie(script)
+    script.leader.kill()
+    script.finish()
+
+
+@pytest.mark.parametrize("dies", ["at once", "in an earlier update"])
+def test_the_last_side_of_a_tie_waits_for_a_replica(dies: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    script = long_after_a_checkpoint((0, 1, 1), LayoutConfig(1, 1))
+    make_the_same_mistake("h1", monkeypatch)
+    until_a_tie(script)
+    if dies != "at once":
+        script.until_event(events.LaidOut)
+        script.until_effect(lambda _: script.leader.machine.round.unapplied)
+    script.run.hosts[2].kill()
+    script.wait(4 * DEADLINE)
+    assert script.leader.machine.commit.paused
+    monkeypatch.undo()
+    script.run.add_host(1)
+    script.finish()
+
+
+def test_the_sides_of_a_tie_share_a_stage_if_only_they_are_left() -> None:
+    script = long_after_a_checkpoint((0, 1, 1, 1, 1), LayoutConfig(1, 2))
+    pair, others = script.dp_groups()
+    pair[0].trainer.miscomputes = True
+    until_a_tie(script)
+    for host in (host for host in script.run.hosts if host.name in {worker.host for worker in others}):
+        host.kill()
+    script.finish()
+
+
+@jitters
+@pytest.mark.parametrize("then", ["nothing", "the other host dies", "a third host joins"])
+def test_a_wrong_update_that_one_replica_has_disputed_is_not_kept(
+    seed: int, then: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = training(seed, (0, 2, 1))
+    script.declare("miscompute", "kill_host")
+    make_the_same_mistake("h1", monkeypatch)
+    until_a_tie(script)
+    if then == "a third host joins":
+        script.run.add_host(1)
+        script.finish()
+        return
+    if then == "the other host dies":
+        script.run.hosts[2].kill()
+    allow_failure(script)
+    script.until(script.run.is_over)
+    assert "h1-0-0, h1-1-0, h2-0-0" in script.events(events.Failed)[0].message
+
+
+@pytest.mark.parametrize("faulty", ["h1-0-0", "h2-0-0"])
+@pytest.mark.parametrize("fault", ["miscomputes", "missums"])
+def test_one_wrong_result_on_either_of_two_hosts_needs_no_third(faulty: str, fault: str) -> None:
+    script = long_after_a_checkpoint((0, 2, 1), LayoutConfig(1, 1))
+    setattr(script.run.workers[faulty].trainer, fault, True)
+    script.finish()
+    assert len(script.events(events.Restored)) == ((faulty, fault) == ("h2-0-0", "miscomputes"))
+
+
+@pytest.mark.parametrize(("workers", "stages"), [(2, 1), (3, 1), (3, 2), (4, 2), (4, 3), (5, 2), (5, 3), (6, 3)])
+@pytest.mark.parametrize("one_host", [False, True])
+@pytest.mark.parametrize("layers", ["one", "all"])
+def test_a_job_whose_update_differs_on_every_worker_fails_and_does_not_pause(
+    workers: int, stages: int, one_host: bool, layers: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def after_update(trainer: InstrumentedTrainer) -> None:
+        trainer._miscomputed = trainer.replica.state_hashes.step == 8
+        for name, layer in trainer.model.layer_states.items() if trainer._miscomputed else ():
+            layer.weights ^= script.world.random.getrandbits(48) * (layers == "all" or name == replicated)
+
+    script = long_after_a_checkpoint((workers,) if one_host else (1,) * workers, LayoutConfig(stages, stages))
+    replicated = min(max(script.dp_groups(), key=len)[0].trainer.model.layer_states)
+    allow_failure(script)
+    monkeypatch.setattr(InstrumentedTrainer, "after_update", after_update)
+    script.until(script.run.is_over)
+    assert "at step 9" in script.events(events.Failed)[0].message
