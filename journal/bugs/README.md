@@ -124,7 +124,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
-| [Two copies of one run's directory have the same keys](copies-of-a-run-share-their-keys.md) | **open** |
+| [Two copies of one run's directory have the same keys](copies-of-a-run-share-their-keys.md) | **cannot be fixed** |
 | [A forged checkpoint could put a function, a library's object or a path into an optimizer](checkpoint-could-plant-a-function.md) | fixed |
 | [A host with a wrong token is not refused while the run has no coordinator](wrong-token-between-two-coordinators.md) | fixed |
 | [Another user who could write to the run's folders got code run by the owner's `replay`](store-writer-gets-code-run-by-replay.md) | fixed |

@@ -6,7 +6,7 @@ Fixed unless every note is lost too. The status is that of the rest.
 
 **How it showed.** The store is away, a check fails, and a signal ends the wait. The host exits 1 and names the `--from-save` to use. A plain resume is then accepted all the same.
 
-**Found by.** An independent audit.
+**Found by.** Its author, while fixing what an independent audit of [the findings](finding-never-reaches-the-store.md) had shown.
 
 **Cause.** Only the store kept a finding.
 

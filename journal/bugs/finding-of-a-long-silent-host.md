@@ -6,7 +6,7 @@ Fixed for a silence of up to an hour, and for any silence with `--keep-saves 4` 
 
 **How it showed.** A faulty host freezes with an open check, and wakes over an hour later. Or all the other hosts are killed before they have saved without it, and start again. The run stops, and advises `--from-save 0`.
 
-**Found by.** An independent audit.
+**Found by.** Its author, while fixing [a late finding](late-finding-has-no-checkpoint.md).
 
 **Cause.** A silent host cannot be told from a dead one. And a run that had lost all its workers knew nothing of its earlier hosts.
 

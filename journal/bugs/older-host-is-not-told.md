@@ -2,13 +2,20 @@
 
 Severity: crash or hang. Status: open.
 
+Fixed for a host that starts with workers. The status is that of the rest.
+
 **How it showed.** A host of fae5830 joined a run that fae5830 had begun and that today's hosts had resumed. It printed `started`, and then nothing. The run trained on.
 When it was made to win an election, the others replaced it after 5 s, and lost no step.
 
+**Found by.** A trial of fae5830 beside today's hosts.
+
 **Cause.** The keys of the connections now have [a salt](copies-of-a-run-share-their-keys.md), so its handshake fails. Before that change, it got the coordinator's refusal and exited 2.
 
-**Fix.** Not made. The older code cannot be changed, so it would take a second port with the old keys, or a `format` in the older run's `run.json` that fae5830 refuses.
+**Fix.** The older code cannot be changed, but it compares the `library` in `arithmetic.json` with its own. A `join` that resumes a run of revision 1 adds "with a later version of Unbroken" to that. The older host then exits 2, and shows those words.
 
-**Test.** `tests/agent/test_newcomers.py::test_a_host_from_before_the_salted_keys_is_told_too` is expected to fail.
+**What remains.** An older host that has no workers, or was already running, or joins a `run`. That would take a second port with the old keys, for which a range in `--ports` may have no room.
 
-**Cost.** Stop all hosts before you upgrade any.
+**Test.** `tests/checkpoint/test_revision.py::test_a_cluster_that_resumes_a_run_of_the_first_revision_turns_older_hosts_away`.
+`tests/agent/test_newcomers.py::test_a_host_from_before_the_salted_keys_is_told_too` is expected to fail.
+
+**Cost.** fae5830 cannot resume such a run, even before its first new checkpoint. Stop all hosts before you upgrade any.

@@ -7,6 +7,7 @@ import pytest
 
 from tests.support.harness import JOBS, sets, unbroken
 from tests.support.inprocess import path
+from tests.support.servers import EtcdCluster
 from unbroken.device.arithmetic import REVISION
 
 JOB = JOBS / "two_generators.py"
@@ -23,6 +24,18 @@ def test_a_run_of_the_first_revision_resumes_and_replays_with_its_old_seeds(tmp_
     record["job"]["format"] = REVISION + 1
     (tmp_path / "run.json").write_text(json.dumps(record))
     assert "whose arithmetic differs" in unbroken("run", JOB, "--dir", tmp_path, *sets(steps=6), status=2).errors
+
+
+def test_a_cluster_that_resumes_a_run_of_the_first_revision_turns_older_hosts_away(tmp_path: Path) -> None:
+    """Commit fae5830 refuses a run whose `library` is not its own, and shows both."""
+    job, record = (JOB, "--dir", tmp_path / "run"), tmp_path / "run" / "arithmetic.json"
+    unbroken("reference", *job, "--revision", 1, *sets(steps=2))
+    library = json.loads(record.read_text())["library"]
+    with EtcdCluster(tmp_path, size=1) as etcd:
+        for steps in (3, 4):
+            line = "join", *job, "--workers", 1, "--etcd", etcd.endpoints, *sets(steps=steps)
+            unbroken(*line, env={"UNBROKEN_TOKEN": "token"})
+            assert json.loads(record.read_text())["library"] == f"{library} with a later version of Unbroken"
 
 
 @pytest.mark.parametrize("case", ["an evaluation that carries a state", "an evaluation with running statistics"])

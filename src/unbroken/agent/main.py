@@ -41,6 +41,7 @@ from unbroken.checkpoint.records.run import (
     read_status,
     register_run,
     stored_run,
+    turn_away_older_hosts,
     with_early_revision,
     with_run_revision,
 )
@@ -162,7 +163,9 @@ def run_agent(
         network = Network(Keys(token, run.id, salt), settings)
         network.listen(zmq.PULL)[0].close()  # Refuses a bad --bind once, rather than in each worker.
         may_stand = local or retry(lambda: checks.can_coordinate(network, election, unchecked.append))
-        # Only a host that has passed every check may take the run back.
+        # Only a host that has passed every check may close the run to older versions, or take it back.
+        if not local:
+            retry(lambda: turn_away_older_hosts(store, run))
         go_back = partial(going_back.go_back, store, replace(started, retract=settings.retract), settings.timeline)
         start = None if settings.from_save is None else retry(go_back)
         settings = replace(settings, from_save=None)

@@ -17,6 +17,8 @@ from unbroken.preflight.profile import CallTimes, JobProfile
 
 K = TypeVar("K")
 V = TypeVar("V")
+UPGRADED = " with a later version of Unbroken"
+"""Ends a run's `library` once hosts from before the salted keys cannot connect to it. They then exit, and say so."""
 
 
 class JobIdentity(msgspec.Struct, frozen=True, rename={"revision": "format"}):
@@ -91,8 +93,8 @@ def job_differences(run: JobIdentity, here: JobIdentity) -> Iterator[str]:
 
 def bits_differences(run: BitsIdentity, here: BitsIdentity) -> Iterator[str]:
     """Says why this host computes other bits than the run, if it does. Only the most basic cause is named."""
-    if run.library != here.library:
-        yield f"the arithmetic differs: the run uses {run.library}, and this is {here.library}"
+    if run.library.removesuffix(UPGRADED) != here.library:
+        yield f"the arithmetic differs: the run uses {run.library.removesuffix(UPGRADED)}, and this is {here.library}"
     elif kernels := _unequal(run.kernels, here.kernels):
         yield (
             f"the arithmetic differs: {', '.join(name for name, _, _ in kernels)} give other bits on this "

@@ -16,7 +16,14 @@ from unbroken.device.arithmetic import EARLY_REVISIONS
 from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.events import Failed, LaidOut
 from unbroken.numerics.job_file import JobFile
-from unbroken.preflight.fingerprint import BitsIdentity, JobIdentity, PreflightResult, bits_differences, job_differences
+from unbroken.preflight.fingerprint import (
+    UPGRADED,
+    BitsIdentity,
+    JobIdentity,
+    PreflightResult,
+    bits_differences,
+    job_differences,
+)
 
 T = TypeVar("T")
 RunState = Literal["starting", "training", "recovering", "paused", "stopped", "finished", "failed"]
@@ -91,6 +98,12 @@ def register_run(
         # `replay` trusts a record that this user wrote, so do not copy a path that someone else may have planted.
         store.put(_RUN, _encode(msgspec.structs.replace(run, job=job, file=preflight.file)))
     return run
+
+
+def turn_away_older_hosts(store: Store, run: RunRecord) -> None:
+    """They refuse a later revision by themselves. In a run of the first, they would wait for an answer for ever."""
+    if run.job.revision <= 1 and (bits := read_bits(store)) and not bits.library.endswith(UPGRADED):
+        store.put(_BITS, _encode(msgspec.structs.replace(bits, library=bits.library + UPGRADED)))
 
 
 def with_run_revision(file: JobFile, store: Store) -> JobFile:
