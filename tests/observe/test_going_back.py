@@ -8,6 +8,7 @@ from tensorboard.backend.event_processing.event_accumulator import EventAccumula
 from tests.agent.test_checkers import finding
 from tests.observe.test_tensorboard import read_back
 from tests.support.checkpoint_runs import run
+from tests.support.harness import JOBS, unbroken
 from unbroken import events
 from unbroken.checkpoint import timelines
 from unbroken.checkpoint.catalog import saved_steps
@@ -123,3 +124,14 @@ def test_the_status_from_before_is_not_shown(tmp_path: Path, monkeypatch: pytest
     report, view = status(str(tmp_path)), shown(dashboard)
     assert (report.state, report.step, report.saved) == ("dead", step, step) and step < 6
     assert (view.health, view.step, view.saved) == ("starting", step, step)
+
+
+def test_the_results_are_shown_again_after_a_going_back_that_was_refused(tmp_path: Path) -> None:
+    words = ("run", JOBS / "edited.py", "--dir", tmp_path, "--save-every", 8)
+    unbroken(*words)
+    before, view = status(str(tmp_path)), shown(reader.StoreReader(str(tmp_path)))
+    unbroken(*words, "--from-save", 8, status=2, env={"EDIT": "layer 10"})
+    unbroken(*words)
+    after, later = status(str(tmp_path)), shown(reader.StoreReader(str(tmp_path)))
+    assert (after.step, after.loss, after.evaluated) == (12, before.loss, before.evaluated)
+    assert (later.saved, later.grad_norm, later.eval_loss) == (12, view.grad_norm, view.eval_loss)

@@ -4,6 +4,7 @@ import socket
 from contextlib import ExitStack
 from pathlib import Path
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -102,3 +103,24 @@ def test_a_successor_that_never_reached_the_store_is_found_in_etcd(
         eventually(lambda: status(str(tmp_path)).state == "unknown", "etcd's answer")
         etcd.revoke(lease)
         assert status(str(tmp_path)).state == "dead"
+
+
+@pytest.mark.parametrize("seen", ["in etcd", "on this machine"])
+def test_another_run_on_the_same_port_is_no_sign_of_life(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, seen: str
+) -> None:
+    run(tmp_path, steps=2)
+    written = read_status(store := open_store(str(tmp_path)))
+    assert written is not None
+    monkeypatch.setattr("unbroken.observe.status._WAIT_SECONDS", 0.2)
+    with ExitStack() as stack:
+        address = f"127.0.0.1:{stack.enter_context(socket.create_server(('127.0.0.1', 0))).getsockname()[1]}"
+        written = replace(written, state="training", coordinator=address)
+        if seen == "in etcd":
+            stack.callback((server := EtcdServer()).stop)
+            election = Election(Etcd(server.endpoint, PATIENCE), "other", Keys("token", "other"))
+            assert retry_until_available(lambda: election.take(Claim(1, address), 0, None), PATIENCE, print)
+            write_status(store, replace(written, etcd=server.endpoint))
+        else:
+            write_status(store, replace(written, time=psutil.Process().create_time() - 5))
+        eventually(lambda: status(str(tmp_path)).state == "dead", "the state", 30)

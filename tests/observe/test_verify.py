@@ -3,9 +3,11 @@
 import json
 import os
 import shutil
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -16,11 +18,12 @@ from tests.jobs import keepsake
 from tests.support.checkpoint_runs import JOB, run
 from tests.support.harness import sets, unbroken
 from unbroken import events
-from unbroken.checkpoint.catalog import read_manifest, read_shard, saved_steps
+from unbroken.checkpoint import timelines
+from unbroken.checkpoint.catalog import go_back, read_manifest, read_shard, saved_steps
 from unbroken.checkpoint.manifest import manifest_path
-from unbroken.checkpoint.records.logs import read_evidence, read_terms
+from unbroken.checkpoint.records.logs import Evidence, read_evidence, read_terms
 from unbroken.checkpoint.shards import write_shard
-from unbroken.checkpoint.store import open_store
+from unbroken.checkpoint.store import Store, open_store
 from unbroken.device.host import tensor_digest
 from unbroken.errors import Damaged, Refused
 from unbroken.events import HASHES_DIFFER, Evicted, LaidOut, Restored
@@ -169,6 +172,8 @@ def test_everything_that_reads_a_record(honest: Path, tmp_path: Path) -> None:
     export_is_durable_before_it_deletes(honest, tmp_path / "durable")
     export_refuses_a_changed_type_and_an_empty_manifest(honest, tmp_path)
     status_describes_the_end(honest)
+    export_gives_up_on_a_run_that_outpaces_it(honest, tmp_path / "outpaced")
+    a_going_back_meanwhile_is_no_loss(honest, tmp_path / "back")
 
 
 def passes_honest_records(honest: Path) -> None:
@@ -260,6 +265,26 @@ def export_refuses_a_changed_type_and_an_empty_manifest(honest: Path, tmp_path: 
     store.put(manifest_path(STEPS), empty.encode())
     with pytest.raises(Damaged):
         export.export(str(copy), str(tmp_path / "nothing"))
+
+
+def export_gives_up_on_a_run_that_outpaces_it(honest: Path, out: Path) -> None:
+    warnings: list[str] = []
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(Refused, match="--keep-saves"):
+        patch.setattr(export, "read_checked", Mock(side_effect=[Damaged("The shard is missing.")] * 20))
+        patch.setattr(export, "is_committed", lambda *_: False)
+        export.export(str(honest / "run"), str(out), warn=warnings.append)
+    assert len(warnings) == 4
+
+
+def a_going_back_meanwhile_is_no_loss(honest: Path, copy: Path) -> None:
+    def read_late(store: Store) -> Iterator[Evidence]:
+        if not timelines.current(store):
+            assert go_back(store, events.Started(time.time(), "", 0, None, STEPS, True, timeline=1))
+        return read_evidence(store)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("unbroken.observe.verify.read_evidence", read_late)
+        assert (result := verify(str(shutil.copytree(honest / "run", copy)))).ok, str(result)
 
 
 def status_describes_the_end(honest: Path) -> None:

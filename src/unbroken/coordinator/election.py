@@ -189,6 +189,12 @@ def has_claim(etcd: Etcd, run: str) -> bool:
     return any(not entry.key.endswith("/reserved") for entry in etcd.under(f"{_ROOT}{run}/"))
 
 
+def is_claimed(etcd: Etcd, address: str) -> bool:
+    """Whether the coordinator of any run has this address. For a reader without the token."""
+    field = b'"address":' + msgspec.json.encode(address)
+    return any(field in entry.value for entry in etcd.under(_ROOT))
+
+
 def lease_seconds(deadline: float) -> int:
     """How long the claim of a frozen or cut-off coordinator lasts. etcd allows no less than about two."""
     return max(2, int(0.6 * deadline))

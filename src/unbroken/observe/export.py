@@ -26,6 +26,7 @@ from unbroken.observe.checked_tensors import read_checked
 from unbroken.observe.history import open_run
 
 FILE_BYTES = 64 << 20  # Limit per file, unless one tensor is larger. One file and one shard are in memory at a time.
+_TRIES = 5
 _SINGLE, _INDEX = "model.safetensors", "model.safetensors.index.json"
 
 Rename = Callable[[str, Tensor], str]
@@ -42,6 +43,7 @@ def export(
     refuse_if_in_doubt(store, from_save=None)
     unmarked.refuse_if_noted(unmarked.on_this_host(run.id, directory), store)
     unmarked.refuse_if_noted(unmarked.NotesOfOtherPaths(run.id, directory, store), store)
+    overtaken = 0
     while manifest := newest_checkpoint(store):
         try:
             _write(store, run, manifest, Path(out), rename)
@@ -54,6 +56,12 @@ def export(
         except Damaged:
             if is_committed(store, manifest.step):  # Otherwise a live run deleted it while it was being read.
                 raise
+            if (overtaken := overtaken + 1) == _TRIES:
+                raise Refused(
+                    f"The run has cleaned up {_TRIES} checkpoints in a row before they were read to the end. Export "
+                    "from a host that is nearer to the store, stop the run, or give it a larger --keep-saves."
+                ) from None
+            warn(f"The run has cleaned up the checkpoint of step {manifest.step} meanwhile. Trying the newest one.")
         except (OSError, safetensors.SafetensorError) as error:
             raise UnbrokenError(f"Cannot write to {out}: {error}. Choose another folder.") from None
     raise Refused(f"{directory} has no checkpoint yet. Wait for one, or stop the run, which writes one.")

@@ -8,13 +8,14 @@ from datetime import timedelta
 from typing import Literal
 
 import msgspec
+import psutil
 
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.records.logs import last_evidence_segments, read_backwards
 from unbroken.checkpoint.records.run import RunState, Status, read_status
 from unbroken.checkpoint.store import Store
 from unbroken.comm.etcd import Etcd, EtcdAway
-from unbroken.coordinator.election import has_claim
+from unbroken.coordinator.election import has_claim, is_claimed
 from unbroken.errors import UnbrokenError
 from unbroken.events import Evaluated, Failed, Finished, LaidOut, Started, Stepped
 from unbroken.observe.history import open_run
@@ -98,13 +99,30 @@ def _watch(store: Store) -> tuple[Status, bool]:
 
 def _has_coordinator(latest: Status, run: str) -> bool:
     """Whether the status's writer still listens, or etcd knows of a successor, which could write no status either."""
-    host, _, port = latest.coordinator.rpartition(":")
-    with suppress(OSError, ValueError, OverflowError), socket.create_connection((host, int(port)), _CONNECT_SECONDS):
-        return True
     # The store is not trusted with the user's login to etcd, which only https:// would send.
     if plain := [member for member in latest.etcd.split(",") if member and "/" not in member]:
         with suppress(EtcdAway, UnbrokenError):
-            return has_claim(Etcd(",".join(plain), _CONNECT_SECONDS), run)
+            if has_claim(etcd := Etcd(",".join(plain), _CONNECT_SECONDS), run):
+                return True
+            if is_claimed(etcd, latest.coordinator):  # Another run has the same --ports.
+                return False
+    host, _, port = latest.coordinator.rpartition(":")
+    with (
+        suppress(OSError, ValueError, OverflowError),
+        socket.create_connection((host, int(port)), _CONNECT_SECONDS) as connection,
+    ):
+        return not _is_a_later_process(connection, latest.time)
+    return False
+
+
+def _is_a_later_process(connection: socket.socket, written: float) -> bool:
+    """Whether the other end is a process of this machine that began after the Unix time `written`."""
+    address, port = connection.getpeername()[:2]
+    with suppress(psutil.Error):
+        for found in psutil.net_connections("tcp") if address == connection.getsockname()[0] else ():
+            is_it = found.laddr in [(ip, port) for ip in (address, "0.0.0.0", "::")]
+            if is_it and found.pid and found.status == psutil.CONN_LISTEN:
+                return bool(psutil.Process(found.pid).create_time() > written)
     return False
 
 
@@ -131,11 +149,14 @@ def _progress(store: Store, latest: Status, dead: bool) -> tuple[int, float | No
 
 
 def _results_backwards(store: Store) -> Iterator[Stepped | Evaluated]:
-    """The results that led to the run's present state, so without those that --from-save went back from."""
+    """The results that led to the run's present state, so without those that --from-save went back from.
+
+    If that going back was refused, its checkpoints count again, and so do the steps up to them.
+    """
     went_back_to = None
     for event in read_backwards(store):
         if isinstance(event, Started) and event.from_save and went_back_to is None:
-            went_back_to = event.from_step
+            went_back_to = max([event.from_step, *saved_steps(store)])
         elif isinstance(event, Stepped | Evaluated) and (went_back_to is None or event.step <= went_back_to):
             yield event
 

@@ -60,7 +60,8 @@ class Totals(msgspec.Struct):
             case events.Started():
                 self._charge("down", event.time)
                 self.steps, self.use, self.coordinator = event.steps, "starting", None
-                if event.from_save and event.from_step != self.saved:
+                # A plain resume from a later step shows that a going back was refused.
+                if event.from_step > self.saved or (event.from_save and event.from_step != self.saved):
                     self.saved, self.saved_at = event.from_step, event.time
             case events.Evicted():
                 self.evictions += 1

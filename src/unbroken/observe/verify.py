@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 
-from unbroken.checkpoint import catalog
+from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.manifest import Manifest, manifest_path
 from unbroken.checkpoint.records import fingerprints, in_doubt
 from unbroken.checkpoint.records.logs import read_evidence, read_steps, read_terms
@@ -21,7 +21,11 @@ from unbroken.observe.promises import Finding, Promise, Verification
 def verify(directory: str, against: str | None = None) -> Verification:
     """`against` is another run to compare with. Raises only if there is no run, or the store is unreachable."""
     try:
-        return _verify(directory, against)
+        store = open_run(directory)[0]
+        while True:
+            timeline, result = timelines.current(store), _verify(directory, against)
+            if timelines.current(store) == timeline:  # Otherwise the history and the checkpoints may not be of one.
+                return result
     except Damaged as error:
         return Verification({promise: [f"cannot be checked. {error}"] for promise in Promise})
 

@@ -66,6 +66,7 @@ class Summary:
         self.last: events.Stepped | None = None
         self.eval_loss: float | None = None
         self._evaluated = -1  # The step of `eval_loss`.
+        self._set_aside: tuple[events.Stepped | None, float | None, int] = None, None, -1  # By --from-save.
         self.eval_seconds = 0.0  # Duration of the last step that included an evaluation.
         self.ended: events.Finished | events.Failed | None = None
         self._width, self._elapsed = 1, 0.0  # Steps per point of `overall`, and seconds put in points so far.
@@ -100,7 +101,10 @@ class Summary:
             case events.Started():
                 self.ended = None
                 if event.from_save:
+                    self._set_aside = (self.last, self.eval_loss, self._evaluated) if self.last else self._set_aside
                     self.last, self.eval_loss, self._evaluated = None, None, -1
+                elif (aside := self._set_aside[0]) and aside.step == event.from_step:
+                    self.last, self.eval_loss, self._evaluated = self._set_aside  # The going back was refused.
                 self._note(event, "started", f"from step {event.from_step}")
             case events.Warned():
                 self._note(event, "warning", event.message)
