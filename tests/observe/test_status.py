@@ -119,8 +119,9 @@ def test_another_run_on_the_same_port_is_no_sign_of_life(
         if seen == "in etcd":
             stack.callback((server := EtcdServer()).stop)
             election = Election(Etcd(server.endpoint, PATIENCE), "other", Keys("token", "other"))
-            assert retry_until_available(lambda: election.take(Claim(1, address), 0, None), PATIENCE, print)
+            assert retry_until_available(lambda: election.take(Claim(1, address), 0, 0), PATIENCE, print)
             write_status(store, replace(written, etcd=server.endpoint))
         else:
+            store.delete("ending.json")  # It would be the later status.
             write_status(store, replace(written, time=psutil.Process().create_time() - 5))
         eventually(lambda: status(str(tmp_path)).state == "dead", "the state", 30)

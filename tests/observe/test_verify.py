@@ -172,6 +172,7 @@ def test_everything_that_reads_a_record(honest: Path, tmp_path: Path) -> None:
     export_is_durable_before_it_deletes(honest, tmp_path / "durable")
     export_refuses_a_changed_type_and_an_empty_manifest(honest, tmp_path)
     status_describes_the_end(honest)
+    stray_files_and_omitted_examples_change_nothing(honest, tmp_path / "stray")
     export_gives_up_on_a_run_that_outpaces_it(honest, tmp_path / "outpaced")
     a_going_back_meanwhile_is_no_loss(honest, tmp_path / "back")
 
@@ -285,6 +286,15 @@ def a_going_back_meanwhile_is_no_loss(honest: Path, copy: Path) -> None:
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("unbroken.observe.verify.read_evidence", read_late)
         assert (result := verify(str(shutil.copytree(honest / "run", copy)))).ok, str(result)
+
+
+def stray_files_and_omitted_examples_change_nothing(honest: Path, copy: Path) -> None:
+    history(lambda h: event(h, "step", 10).pop("examples"))(shutil.copytree(honest / "run", copy))
+    for name in (".DS_Store", "._00000000000000000001-000000.jsonl", "notes-1.jsonl~"):
+        for folder in ("history", "evidence"):
+            (copy / folder / name).write_bytes(b"\0\1")
+    assert (result := verify(str(copy), str(honest / "reference"))).ok, str(result)
+    assert unbroken("history", copy, "--examples").output == unbroken("history", honest / "run", "--examples").output
 
 
 def status_describes_the_end(honest: Path) -> None:

@@ -2,7 +2,7 @@
 
 Workers keep a copy of the steps that are not in the store yet, and give it to the next coordinator. The copy omits each
 step's examples, which would be most of the coordinator's traffic. A successor takes them from the data order instead,
-and `verify` compares those with what the workers loaded.
+or leaves that to the history's readers if they are many. `verify` compares them with what the workers loaded.
 """
 
 from collections.abc import Iterable
@@ -15,6 +15,9 @@ from unbroken.comm.messages import Decision, Inventory, RecentHistory, SequenceN
 from unbroken.events import Stepped
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.digests import model_hash
+
+_MOST_EXAMPLES = 2000
+"""How many examples a successor looks up in the data order at once. Each takes 22 µs, in which it answers nobody."""
 
 
 class StepLog:
@@ -85,6 +88,8 @@ class StepLog:
         self._bind(due)
         if due:
             self.last, self._agreed = due[-1], max(self._agreed, due[-1].step)
+        if len(due) * self._order.global_batch > _MOST_EXAMPLES:
+            return [replace(e, examples=self._examples.get(e.step)) for e in due]
         return [replace(e, examples=self._examples.get(e.step) or self._order.examples(e.step)) for e in due]
 
     def _bind(self, events: Iterable[Stepped]) -> None:

@@ -51,9 +51,22 @@ def _is_private(descriptor: int) -> bool:
     return info.st_uid == os.getuid() and not info.st_mode & (stat.S_IWGRP | stat.S_IWOTH)
 
 
+def terms_with_examples(store: Store, run: RunRecord) -> list[list[Event]]:
+    """As `read_terms`. A step that a new coordinator recorded without its examples gets those of the data order."""
+
+    def completed(event: Event) -> Event:
+        if isinstance(event, Stepped) and event.examples is None:
+            return msgspec.structs.replace(event, examples=run.job.order.examples(event.step))
+        return event
+
+    return [list(map(completed, term)) for term in read_terms(store)]
+
+
 def history(directory: str, examples: bool) -> Iterator[Event]:
     """A step recomputed after a restore appears twice."""
-    for event in _in_order(chain.from_iterable(without_retracted(read_terms(open_run(directory)[0])))):
+    store, run = open_run(directory)
+    terms = terms_with_examples(store, run) if examples else read_terms(store)
+    for event in _in_order(chain.from_iterable(without_retracted(terms))):
         if isinstance(event, Stepped):
             event = msgspec.structs.replace(event.brief(), examples=event.examples if examples else None)
         yield event

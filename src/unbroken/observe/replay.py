@@ -8,7 +8,7 @@ from unbroken.agent.reference import preflight_in_child
 from unbroken.checkpoint.catalog import check_checkpoint_exists, is_committed, read_manifest, saved_steps
 from unbroken.checkpoint.manifest import damaged, manifest_path
 from unbroken.checkpoint.records.in_doubt import valid_evidence, without_retracted
-from unbroken.checkpoint.records.logs import Evidence, read_evidence, read_terms
+from unbroken.checkpoint.records.logs import Evidence, read_evidence
 from unbroken.checkpoint.records.run import RunRecord, read_bits, with_early_revision
 from unbroken.checkpoint.shards import read_layer_states
 from unbroken.checkpoint.store import Store
@@ -22,14 +22,14 @@ from unbroken.numerics.planned_optimizer import with_plan
 from unbroken.numerics.reference import build_whole, train
 from unbroken.numerics.step import Step
 from unbroken.observe import history_checks
-from unbroken.observe.history import open_run
+from unbroken.observe.history import open_run, terms_with_examples
 from unbroken.preflight.fingerprint import bits_differences, job_differences
 
 
 def replay(directory: str, file: JobFile, number: int, from_save: int | None, show: Callable[[str], None]) -> bool:
     """Replays up to step `number` or the first step that differs from the history. Returns whether all matched."""
     store, run = open_run(directory)
-    terms = without_retracted(read_terms(store))
+    terms = without_retracted(terms_with_examples(store, run))
     reports = history_checks.first_reports(terms)
     if number not in reports:
         raise Refused(f"The run has not reported step {number}. Its last is step {max(reports, default=0)}.")

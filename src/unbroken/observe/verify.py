@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.manifest import Manifest, manifest_path
 from unbroken.checkpoint.records import fingerprints, in_doubt
-from unbroken.checkpoint.records.logs import read_evidence, read_steps, read_terms
+from unbroken.checkpoint.records.logs import read_evidence, read_steps
 from unbroken.checkpoint.records.run import RunRecord, read_bits
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Damaged
@@ -14,7 +14,7 @@ from unbroken.numerics.digests import Digests
 from unbroken.observe import history_checks
 from unbroken.observe.checked_tensors import read_checked
 from unbroken.observe.evidence_checks import EvidenceCheck
-from unbroken.observe.history import open_run
+from unbroken.observe.history import open_run, terms_with_examples
 from unbroken.observe.promises import Finding, Promise, Verification
 
 
@@ -32,10 +32,10 @@ def verify(directory: str, against: str | None = None) -> Verification:
 
 def _verify(directory: str, against: str | None) -> Verification:
     store, run = open_run(directory)
-    other_terms = in_doubt.without_retracted(read_terms(open_run(against)[0])) if against is not None else []
+    other_terms = in_doubt.without_retracted(terms_with_examples(*open_run(against))) if against is not None else []
     other_steps, other_evaluations = history_checks.first_reports(other_terms), history_checks.evaluations(other_terms)
     # The history is read first: in a live run, everything that it refers to is then already in the store.
-    recorded = read_terms(store)
+    recorded = terms_with_examples(store, run)
     terms, events = in_doubt.without_retracted(recorded), [event for term in recorded for event in term]
     steps = history_checks.first_reports(terms)
     evidence = EvidenceCheck(run, events, steps)

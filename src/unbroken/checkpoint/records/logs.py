@@ -4,6 +4,7 @@ Each coordinator writes one log of events, and together these are the run's hist
 """
 
 import math
+import re
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from itertools import chain, groupby, islice
@@ -86,7 +87,7 @@ def evidence_log(store: Store, worker: str) -> Log:
 
 def highest_term(store: Store) -> int:
     """The highest term of any coordinator that has written history."""
-    names = [path.removeprefix("history/")[:20] for path in store.list("history")]
+    names = [path.removeprefix("history/")[:20] for path in _list(store, "history")]
     return max((term_of(int(name)) for name in names if name.isdecimal()), default=0)
 
 
@@ -234,13 +235,13 @@ def retractions(store: Store) -> list[int]:
 
 
 def read_evidence(store: Store) -> Iterator[Evidence]:
-    for path in store.list("evidence"):
+    for path in _list(store, "evidence"):
         yield from _read(store, path, Evidence)
 
 
 def last_evidence_segments(store: Store, workers: Sequence[str]) -> list[bytes | None]:
     """The contents of each worker's last segment of evidence. They change every few seconds while the worker trains."""
-    last = {path.removeprefix("evidence/").rpartition("-")[0]: path for path in store.list("evidence")}
+    last = {path.removeprefix("evidence/").rpartition("-")[0]: path for path in _list(store, "evidence")}
     return [store.get(last[worker], _LARGEST_SEGMENT) for worker in workers if worker in last]
 
 
@@ -264,7 +265,7 @@ def decoding(path: str) -> Iterator[None]:
 
 
 def _segments_backwards(store: Store, skip: Skip | None = None) -> Iterator[list[Event]]:
-    paths, known = store.list("history"), markers.timelines_with_late_findings(store)
+    paths, known = _list(store, "history"), markers.timelines_with_late_findings(store)
     return (_standing(known, path, _read_events(store, path, skip)) for path in reversed(paths))
 
 
@@ -284,15 +285,20 @@ def _generation_of_log(path: str) -> int:
 
 
 def _paths_by_term(store: Store) -> list[list[str]]:
-    return [list(paths) for _, paths in groupby(store.list("history"), key=lambda path: path.rpartition("-")[0])]
+    return [list(paths) for _, paths in groupby(_list(store, "history"), key=lambda path: path.rpartition("-")[0])]
 
 
 def _segments(store: Store) -> Iterator[tuple[str, str, int]]:
     """The path, log and number of each segment of the history."""
-    for path in store.list("history"):
+    for path in _list(store, "history"):
         log, _, number = path.removesuffix(".jsonl").rpartition("-")
         if number.isdecimal():
             yield path, log, int(number)
+
+
+def _list(store: Store, folder: str) -> list[str]:
+    """The segments in a folder. A file browser or an editor may have left other files there."""
+    return [path for path in store.list(folder) if re.fullmatch(rf"{folder}/[^./][^/]*-\d+\.jsonl", path)]
 
 
 def _read(store: Store, path: str, kind: Any) -> list[Any]:
