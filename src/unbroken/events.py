@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 HASHES_DIFFER = "the replicas' hashes differ"
+_REMEMBERED_EVICTIONS = 4000
 
 
 class _Event(msgspec.Struct, frozen=True, tag_field="event", omit_defaults=True):
@@ -83,6 +84,11 @@ class Saved(_Event, frozen=True, tag="saved"):
 class Evicted(_Event, frozen=True, tag="evicted"):
     worker: str
     reason: str
+    key: str = ""  # Two events with the same worker and key are one eviction: see coordinator/eviction_handover.py.
+    is_copy: bool = False  # Whether it is in the log of a later coordinator than the one that reported it.
+
+    def brief(self) -> "Evicted":
+        return Evicted(self.time, self.worker, self.reason)
 
     @property
     def for_corruption(self) -> bool:
@@ -91,8 +97,11 @@ class Evicted(_Event, frozen=True, tag="evicted"):
 
     @property
     def outvoted(self) -> bool:
-        """Whether the worker's state was rejected for differing from its replicas', rather than for a flipped bit."""
-        return self.for_corruption and HASHES_DIFFER in self.reason
+        """Whether the worker's state was rejected for differing from its replicas', rather than for a flipped bit.
+
+        That concerns the layout before the event, so it is false for a copy.
+        """
+        return self.for_corruption and HASHES_DIFFER in self.reason and not self.is_copy
 
 
 class Paused(_Event, frozen=True, tag="paused"):
@@ -126,6 +135,17 @@ Event = Started | LaidOut | Stepped | Evaluated | Saved | Evicted | Paused | Res
 def is_overtaken(event: Event, shown: Saved | None) -> bool:
     """Whether `event` is late news from the other side of a partition, older than the last checkpoint `shown`."""
     return isinstance(event, Saved | Restored) and bool(shown and event.step < shown.step and event.time < shown.time)
+
+
+def is_repeated(event: Event, seen: dict[str, None]) -> bool:
+    """Whether `event` is an eviction that is among those `seen`. Adds it to them."""
+    if not (isinstance(event, Evicted) and event.key):
+        return False
+    name = f"{event.worker} {event.key}"
+    repeated, seen[name] = name in seen, None
+    if len(seen) > _REMEMBERED_EVICTIONS:
+        del seen[next(iter(seen))]
+    return repeated
 
 
 def describe_unmarked(finding: str, error: str) -> str:

@@ -25,6 +25,7 @@ from unbroken.coordinator.effects import (
     FindCheckpoint,
     FindRival,
     MarkInDoubt,
+    Record,
     Resign,
     Send,
 )
@@ -219,7 +220,7 @@ class Leader(Process):
                     run.faults.sent(self, effect)
                     if not self.alive:
                         return
-            case Emit():
+            case Emit() | Record():
                 self.storage_thread.record(effect.event)
             case FindCheckpoint() | CommitCheckpoint() | MarkInDoubt():
                 self.storage_thread.take_on(effect)

@@ -19,7 +19,7 @@ from unbroken.comm.messages import SequenceNumber, timeline_of
 from unbroken.comm.settings import KEPT
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, FindRival, MarkInDoubt
 from unbroken.errors import UnbrokenError, WentBack
-from unbroken.events import Event, Stepped
+from unbroken.events import Event, Evicted, Stepped
 
 if TYPE_CHECKING:
     from tests.simulation.coordinator import Leader
@@ -49,7 +49,7 @@ class StorageThread:
         self._log = history_log(self._fence(_Borrowing(self)), leader.machine.config.generation)
         self._events: list[Event] = []
         self._requests: list[FindCheckpoint | CommitCheckpoint] = []
-        self._logged = 0
+        self._logged = self._evictions = 0
         self._urgent = self._needs_clean_up = False
         self._current, self._horizon = SequenceNumber(0, 0), 0
         self._thread = Thread(leader, self._run)
@@ -152,10 +152,11 @@ class StorageThread:
         for event in events:
             self._log.append(event)
             self._logged = max(self._logged, event.step if isinstance(event, Stepped) else 0)
+            self._evictions += isinstance(event, Evicted)
         storage.wait()
         storage.hang(self.client(), partial(leader.post, machine.store_silent))
         self._log.flush()
-        leader.post(machine.recorded, self._logged)
+        leader.post(machine.recorded, self._logged, self._evictions)
         for commit in (request for request in requests if isinstance(request, CommitCheckpoint)):
             if storage.holds_a_commit:
                 self._die_during_commit(commit)

@@ -4,11 +4,13 @@ import pytest
 
 from tests.simulation.arithmetic import Shape
 from tests.simulation.failovers import FAILURES, STALLS, Failover
+from tests.simulation.relayed.test_regressions import relay_and_leaf, with_relays
 from tests.simulation.run import simulate
 from tests.simulation.scenario import FAILOVERS
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.world import DEADLINE
 from unbroken import events
+from unbroken.checkpoint.records.logs import read_terms
 from unbroken.comm import messages as m
 from unbroken.plan.layout import LayoutConfig
 
@@ -280,3 +282,111 @@ def test_a_worker_that_two_unfinished_layouts_left_out_is_reported_when_it_dies(
     assert len(script.events(events.LaidOut)) == laid_out
     script.finish()
     assert left_out.name in script.evicted()
+
+
+@_jittered
+@pytest.mark.parametrize("failure", ["kill", "freeze", "another worker dies"])
+@pytest.mark.parametrize("delay", [0.1, 0.3, 0.45, 0.55, 0.6, 0.7, 0.76])
+def test_a_cut_between_two_workers_is_ended_in_time_although_the_layout_or_the_coordinator_changes(
+    delay: float, failure: str, seed: int
+) -> None:
+    script = _training(seed, (0, 1, 1, 1, 1))
+    script.declare("cut_pair", "freeze_coordinator", "kill_worker")
+    script.cut(["h2"], ["h3"])
+    script.wait(delay * DEADLINE)
+    other = script.run.workers["h4-0-0"]
+    {"kill": script.leader.kill, "freeze": script.leader.freeze}.get(failure, other.kill)()
+    script.wait((1 - delay) * DEADLINE)
+    assert script.evicted() - {other.name} in ({"h2-0-0"}, {"h3-0-0"})
+    assert other.alive != (other.name in script.evicted())
+
+
+@_jittered
+@pytest.mark.parametrize("delay", [0.6, 0.7, 0.75])
+def test_an_eviction_is_in_time_with_relays_although_the_coordinator_freezes_just_before_it(
+    delay: float, seed: int
+) -> None:
+    script = with_relays(seed)
+    script.declare("freeze_worker", "freeze_coordinator")
+    (worker := relay_and_leaf(script)[1].workers[0]).freeze()
+    script.wait(delay * DEADLINE)
+    script.leader.freeze()
+    script.until(script.evicted, within=(1 - delay) * DEADLINE)
+    script.wait(DEADLINE)
+    assert script.evicted() == {worker.name}
+
+
+@_jittered
+def test_a_cut_off_coordinator_reports_no_healthy_worker_although_it_has_just_found_no_rival(seed: int) -> None:
+    script = _training(seed, (1,) * 6)
+    script.declare("partition", "kill_host", "etcd_away")
+    script.cut(["h0"], ["etcd"])
+    script.wait(DEADLINE)
+    for host in script.run.hosts[3:]:
+        host.kill(quietly=True)
+    script.until(script.evicted)
+    script.wait(0.2 * DEADLINE)
+    script.cut(["h0"], ["h1", "h2"])
+    script.wait(3 * DEADLINE)
+    assert script.evicted().isdisjoint({"h1-0-0", "h2-0-0"})
+
+
+@_jittered
+def test_a_dead_host_is_reported_although_etcd_goes_away_once_all_could_have_found_the_winner(seed: int) -> None:
+    script = _training(seed, (0, 1, 1, 1))
+    script.declare("kill_host", "kill_coordinator", "etcd_away")
+    script.run.hosts[3].kill(quietly=True)
+    script.leader.kill()
+    script.world.after(0.25 * DEADLINE, None, script.cut, ["etcd"], ["h0", "h1", "h2"])
+    script.until(lambda: script.evicted() == {"h3-0-0"}, within=DEADLINE)
+
+
+def _evictions_in_the_history(script: Script) -> list[str]:
+    recorded, seen = (event for term in read_terms(script.run.storage.files) for event in term), {}
+    return [e.worker for e in recorded if isinstance(e, events.Evicted) and not events.is_repeated(e, seen)]
+
+
+@_jittered
+@pytest.mark.parametrize("failovers", [1, 2])
+def test_an_eviction_counts_once_although_the_coordinator_is_cut_off_just_before_it(failovers: int, seed: int) -> None:
+    script = _training(seed, (0, 1, 1, 1))
+    script.declare("freeze_worker", "partition", "kill_coordinator")
+    script.run.workers["h3-0-0"].freeze()
+    script.wait(0.7 * DEADLINE)
+    script.cut(["h0"], ["h1", "h2", "h3", "etcd"])
+    if failovers == 2:
+        script.elect(script.run.hosts[1])
+        script.until(lambda: script.run.hosts[2].followed is script.leader)
+        script.wait(0.02)
+        script.leader.kill()
+    script.wait(2 * DEADLINE)
+    assert len(script.events(events.Evicted)) == 2 and _evictions_in_the_history(script) == ["h3-0-0"]
+
+
+@_jittered
+def test_each_eviction_of_a_worker_that_keeps_coming_back_counts(seed: int) -> None:
+    script = _training(seed, (0, 1, 1, 1))
+    script.declare("freeze_worker", "kill_coordinator")
+    worker = script.run.workers["h3-0-0"]
+    for fails_over in (False, True, True, False):
+        script.until(lambda: worker.name in {placed.id for placed in script.events(events.LaidOut)[-1].workers})
+        worker.freeze()
+        if fails_over:
+            script.leader.kill()
+        script.wait(1.5 * DEADLINE)
+        worker.thaw()
+    assert _evictions_in_the_history(script) == [worker.name] * 4
+
+
+@_jittered
+@pytest.mark.parametrize("written", [False, True])
+def test_an_eviction_that_hosts_have_shown_is_in_the_history_although_the_coordinator_dies_next(
+    written: bool, seed: int
+) -> None:
+    script = _training(seed, (0, 1, 1, 1), steps=12)
+    script.declare("kill_worker", "kill_coordinator")
+    script.run.workers["h3-0-0"].kill()
+    script.until(lambda: _evictions_in_the_history(script) if written else script.evicted())
+    script.leader.kill()
+    script.finish()
+    assert _evictions_in_the_history(script) == ["h3-0-0"] and not script.leader.machine.roster.unwritten

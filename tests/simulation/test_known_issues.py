@@ -10,11 +10,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.simulation.arithmetic import Shape, Step
-from tests.simulation.relayed.test_regressions import relay_and_leaf, with_relays
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
-from unbroken.checkpoint.records.logs import read_terms
 from unbroken.comm import messages as m
 from unbroken.comm.settings import KEPT, Cadence
 from unbroken.coordinator.effects import Send
@@ -62,29 +60,26 @@ def test_a_frozen_worker_is_evicted_although_the_coordinator_died_while_etcd_is_
     expect(happens(script, script.evicted, within=2 * DEADLINE), "nobody was evicted in two deadlines")
 
 
-@pytest.mark.parametrize(("fault", "delay"), [("cut_pair", 0.6), ("hang", 0.9)])
-def test_a_worker_that_still_reports_is_evicted_in_time_although_the_coordinator_freezes(
-    fault: str, delay: float, seed: int
-) -> None:
+def test_a_hung_call_is_reported_within_its_timeout_although_the_coordinator_freezes_just_before(seed: int) -> None:
     script = training(seed, (0, 1, 1, 1))
-    script.declare(fault, "freeze_coordinator")
-    if fault == "hang":
-        script.run.workers["h3-0-0"].hang = 10 * DEADLINE
-        script.until(lambda: script.run.workers["h3-0-0"].hung_since)
-    else:
-        script.cut(["h2"], ["h3"])
-    script.wait(delay * DEADLINE)
+    script.declare("hang", "freeze_coordinator")
+    script.run.workers["h3-0-0"].hang = 10 * DEADLINE
+    script.until(lambda: script.run.workers["h3-0-0"].hung_since)
+    script.wait(0.9 * DEADLINE)
     script.leader.freeze()
-    expect(happens(script, script.evicted, within=(1 - delay) * DEADLINE), "nobody was evicted within the deadline")
+    expect(happens(script, script.evicted, within=0.1 * DEADLINE), "nobody was evicted within the deadline")
 
 
-def test_an_eviction_is_in_time_with_relays_although_the_coordinator_freezes_just_before_it(seed: int) -> None:
-    script = with_relays(seed)
+def test_an_eviction_is_in_time_although_the_next_coordinator_freezes_just_before_it_too(seed: int) -> None:
+    script = training(seed, (0, 1, 1, 1))
     script.declare("freeze_worker", "freeze_coordinator")
-    relay_and_leaf(script)[1].workers[0].freeze()
-    script.wait(0.75 * DEADLINE)
+    script.run.workers["h3-0-0"].freeze()
+    due = script.world.now + DEADLINE
+    script.wait(0.77 * DEADLINE)
     script.leader.freeze()
-    expect(happens(script, script.evicted, within=0.25 * DEADLINE), "it was not evicted within the deadline")
+    script.elect(script.run.hosts[1])
+    script.leader.freeze()
+    expect(happens(script, script.evicted, within=due - script.world.now), "it was not evicted within the deadline")
 
 
 def test_most_hosts_are_evicted_in_time_although_etcd_is_lost_with_them(seed: int) -> None:
@@ -129,7 +124,8 @@ def test_a_dead_host_is_reported_although_etcd_goes_away_just_after_an_election(
     script.declare("kill_host", "kill_coordinator", "etcd_away")
     script.run.hosts[3].kill(quietly=True)
     script.leader.kill()
-    script.until_command(m.Assign)
+    script.elect(script.run.hosts[1])
+    script.wait(0.3)
     cut_off_etcd(script)
     expect_that_unreported_needs_no_excuse(script)
 
@@ -151,43 +147,6 @@ def test_a_cut_off_coordinator_reports_no_healthy_worker_although_its_rival_lack
     script.cut(["store"], ["h1", "h2"])
     script.wait(3 * DEADLINE)
     expect(script.evicted() == {"h0-0-0"}, "it reported the rival's workers")
-
-
-def test_a_cut_off_coordinator_reports_no_healthy_worker_although_it_has_just_found_no_rival(seed: int) -> None:
-    script = training(seed, (1,) * 6)
-    script.declare("partition", "kill_host", "etcd_away")
-    script.cut(["h0"], ["etcd"])
-    script.wait(DEADLINE)
-    for host in script.run.hosts[3:]:
-        host.kill(quietly=True)
-    script.until(script.evicted)
-    script.wait(0.2 * DEADLINE)
-    script.cut(["h0"], ["h1", "h2"])
-    script.wait(3 * DEADLINE)
-    expect(script.evicted().isdisjoint({"h1-0-0", "h2-0-0"}), "it reported the rival's workers")
-
-
-def test_an_eviction_is_reported_once_although_the_coordinator_is_cut_off_just_before_it(seed: int) -> None:
-    script = training(seed, (0, 1, 1, 1))
-    script.declare("freeze_worker", "partition")
-    script.run.workers["h3-0-0"].freeze()
-    script.wait(0.7 * DEADLINE)
-    script.cut(["h0"], ["h1", "h2", "h3", "etcd"])
-    script.wait(2 * DEADLINE)
-    assert script.evicted() == {"h3-0-0"}
-    expect(len(script.events(events.Evicted)) == 1, "two coordinators reported it")
-
-
-def test_an_eviction_that_hosts_have_shown_is_in_the_history_although_the_coordinator_dies_next(seed: int) -> None:
-    script = training(seed, (0, 1, 1, 1), steps=12)
-    script.declare("kill_worker", "kill_coordinator")
-    script.run.workers["h3-0-0"].kill()
-    script.until(script.evicted)
-    script.leader.kill()
-    script.finish()
-    history = [event for term in read_terms(script.run.storage.files) for event in term]
-    assert any(isinstance(event, events.LaidOut) for event in history)
-    expect(any(isinstance(event, events.Evicted) for event in history), "the history lacks it")
 
 
 # Bad hosts.

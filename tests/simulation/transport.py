@@ -13,6 +13,7 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 _UNHEARD = 0.6 * DEADLINE
 """Seconds of silence after which a peer is reported."""
+_MISSED = 0.3 * DEADLINE
 
 
 class Transport:
@@ -30,6 +31,7 @@ class Transport:
         self._worker, self._workers, self._network = worker, worker.run.workers, worker.run.network
         self._addresses: Mapping[str, str] = {}
         self._heard: dict[str, float] = {}
+        self._connected_at = -DEADLINE
         self._answering: set[str] = set()
         self._held_up: list[tuple[Worker, Key, Message]] = []
 
@@ -39,10 +41,13 @@ class Transport:
         if generation != self.generation:
             raise Abandoned
 
+    @property
+    def watched(self) -> set[str]:
+        return {peer.name for peer in self.peers}
+
     def connect(self, generation: int, addresses: Mapping[str, str], peers: Iterable[str]) -> None:
         self.watch(generation, peers)
-        for peer in self.peers:  # A peer that was watched before gets half of the time at least.
-            self._heard[peer.name] = max(self._heard[peer.name], self._worker.clock.now - _UNHEARD / 2)
+        self._connected_at = self._worker.clock.now
         self._addresses, self.probed, self._answering = addresses, [], set()
         self.unreachable = self.reached = ()
 
@@ -99,9 +104,14 @@ class Transport:
             if peer.running and (not self._network.cuts or self._is_pinged_by(peer)):
                 heard[peer.name] = now
                 self._answering.add(peer.name)
-        self.unreachable = tuple([peer.name for peer in self.peers if now - heard[peer.name] >= _UNHEARD])
+        judged = self.peers if now - self._connected_at >= _UNHEARD / 2 else []
+        self.unreachable = tuple([peer.name for peer in judged if now - heard[peer.name] >= _UNHEARD])
         self._answering.difference_update(self.unreachable)
         self.reached = tuple([p.name for p in self.probed if now - heard.get(p.name, -DEADLINE) < _UNHEARD / 2])
+
+    def silences(self) -> dict[str, float]:
+        now, heard = self._worker.clock.now, self._heard
+        return {peer.name: now - heard[peer.name] for peer in self.peers if now - heard[peer.name] >= _MISSED}
 
     def live_peers(self) -> tuple[str, ...]:
         return tuple(peer.name for peer in self.peers if peer.name in self._answering)

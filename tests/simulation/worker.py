@@ -164,7 +164,8 @@ class Worker(Process):
             self._now() - self._heard,
             self.transport.live_peers() if self.protocol.reports_live_peers else (),
         )
-        return self.protocol.report(self.transport.unreachable, self.transport.reached, self._stuck, deaf, live_peers)
+        health = self.transport.unreachable, self.transport.reached, self._stuck
+        return self.protocol.report(*health, deaf, live_peers, self.transport.silences())
 
     def _world_size(self) -> int:
         return m.size_of(self.protocol.layout)

@@ -51,6 +51,10 @@ class AgentConnections:
         return self._selector.known.relays
 
     @property
+    def is_direct(self) -> bool:
+        return self._selector.is_direct
+
+    @property
     def relaying(self) -> bool:
         return self._relay is not None and self._relay.address in self.relays
 

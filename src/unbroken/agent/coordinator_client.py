@@ -112,8 +112,10 @@ class CoordinatorClient:
     @property
     def _doubt_timeout(self) -> float:
         usual = timings.doubt_seconds(self._deadline, self._candidacy.hosts)
-        # A large run could neither bear more heartbeats nor elect in time.
-        return usual if self.connections.relays else self._roster.doubt_seconds(usual, self._now)
+        # A large run could neither bear more heartbeats nor elect in time. A host behind a relay does not elect.
+        if self.connections.relays and (self._roster.is_large_run or not self.connections.is_direct):
+            return usual
+        return self._roster.doubt_seconds(usual, self._now)
 
     @property
     def _backoff(self) -> ElectionBackoff:

@@ -19,7 +19,19 @@ from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.settings import Settings
 from unbroken.comm.system import REAL_SYSTEM
 from unbroken.errors import UnbrokenError
-from unbroken.events import Evaluated, Event, Failed, Finished, Restored, Saved, Stepped, Warned, is_overtaken
+from unbroken.events import (
+    Evaluated,
+    Event,
+    Evicted,
+    Failed,
+    Finished,
+    Restored,
+    Saved,
+    Stepped,
+    Warned,
+    is_overtaken,
+    is_repeated,
+)
 
 T = TypeVar("T")
 
@@ -38,6 +50,7 @@ class EventFeed:
         self._step: int | None = None
         self._saved: Saved | None = None
         self._evaluated = -1
+        self._evictions: dict[str, None] = {}
         self._thread = threading.Thread(target=self._keep_running, name="feed", daemon=True)
         self._thread.start()
 
@@ -65,7 +78,7 @@ class EventFeed:
 
     def _run(self) -> None:
         while event := self._events.get():
-            if is_overtaken(event, self._saved):
+            if is_overtaken(event, self._saved) or is_repeated(event, self._evictions):
                 continue
             if isinstance(event, Saved):
                 self._saved = event
@@ -83,7 +96,7 @@ class EventFeed:
             self._evaluated = max(self._evaluated, event.step)
         elif isinstance(event, Stepped) and event.evaluated and event.evaluated.step > self._evaluated:
             self._emit(event.evaluated)
-        self._show(event.brief() if isinstance(event, Stepped) else event)
+        self._show(event.brief() if isinstance(event, Stepped | Evicted) else event)
 
     def _fill_last_evaluation(self, step: int) -> None:
         """No step event carries the final evaluation. It reaches the store before the final checkpoint does."""

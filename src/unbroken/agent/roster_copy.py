@@ -17,6 +17,10 @@ class RosterCopy:
         self._heard_at = self._time = 0.0
         """When the roster's coordinator was last heard, and what its own clock then showed."""
 
+    @property
+    def is_large_run(self) -> bool:
+        return timings.timeout_scale(len(self._roster.responsive) + len(self._roster.silent)) > 1
+
     def take(self, batch: m.EventBatch, now: float) -> None:
         self._roster = batch.roster or self._roster
         if batch.after.generation == self._roster.generation:
@@ -27,7 +31,7 @@ class RosterCopy:
 
     def doubt_seconds(self, usual: float, now: float) -> float:
         """The doubt timeout. It shrinks as an eviction nears, so that a coordinator which fails then costs no delay."""
-        silences = (self._time - since for since in self._roster.silent.values())
+        silences = (self._time - since for since in self._roster.due_since)
         longest = max((s for s in silences if s + now - self._heard_at < self._deadline), default=0.0)
         left = _LAST_CALL * self._deadline - longest
         return min(usual, max(left / 2, timings.shortest_doubt_seconds(self._deadline))) if longest else usual

@@ -14,7 +14,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from unbroken.events import Evaluated, Event, Failed, Stepped
+from unbroken.events import Evaluated, Event, Evicted, Failed, Stepped
 from unbroken.numerics.digests import Digests
 from unbroken.numerics.step_result import Losses, StepResult, StepStats
 from unbroken.plan.layout import Layout, Quotas, Routes
@@ -566,6 +566,8 @@ class Report(_Message, frozen=True):
     """From the last `Ping` that it received."""
     slow_call: SlowCall | None = None
     finding: Finding | None = None
+    peer_silences: dict[str, float] = {}
+    """Seconds for which it has missed each long silent peer. Unlike for `unreachable`, no new layout shortens them."""
 
 
 class Heartbeat(_Message, frozen=True):
@@ -665,6 +667,16 @@ class Roster(msgspec.Struct, frozen=True):
     time: float = 0.0
     age: float = 0.0
     """Set by a host: when it last heard that coordinator, and how many seconds ago that was."""
+    keys: dict[str, str] = {}
+    unwritten: tuple[Evicted, ...] = ()
+    """See coordinator/eviction_handover.py."""
+    cut_since: float | None = None
+    """When the oldest cut between two responsive workers began."""
+
+    @property
+    def due_since(self) -> list[float]:
+        """The times from which the deadlines of the coming evictions count."""
+        return [*self.silent.values(), *([] if self.cut_since is None else [self.cut_since])]
 
 
 class HostHeartbeat(_Message, frozen=True):

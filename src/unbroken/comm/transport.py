@@ -40,6 +40,8 @@ _CPU = torch.device("cpu")
 # Durations, as multiples of --deadline.
 _UNHEARD = 0.6
 """A peer that has been silent for this long is reported to the coordinator."""
+_MISSED = 0.3
+"""From this long on, reports say for how long, so that neither a new layout nor a failover delays the eviction."""
 _PINGS = 0.05
 """The time between two rounds of pings. A large run has them at least twice as far apart."""
 _LONGEST_GAP = 0.11
@@ -128,6 +130,7 @@ class Transport:
         self.addresses: Mapping[str, str] = {}
         self._heard: dict[str, float] = {}
         self._watched: set[str] = set()
+        self._connected_at = -math.inf
         self._presumed: set[str] = set()
         """Watched peers that count as reachable only because they have just begun to be watched."""
         self._probed: Mapping[str, str] = {}
@@ -136,6 +139,10 @@ class Transport:
         """When each peer was last sent a message of any kind, on its present connection."""
 
     # For the training thread.
+
+    @property
+    def watched(self) -> set[str]:
+        return self._watched
 
     def connect(self, generation: int, addresses: Mapping[str, str], peers: Iterable[str]) -> None:
         """Connects to the peers that this generation depends on, and watches them for silence."""
@@ -146,13 +153,12 @@ class Transport:
                 grace = self._grace(peer)
                 if peer in self._connections and not self._sent[peer] and not self._heard_within(peer, _UNHEARD / 2):
                     self._disconnect(peer)  # After a partition, TCP's back-off would delay its recovery.
-                # A new peer's silence counts from now. A known peer's goes on counting, up to half the limit.
+                # A new peer's silence counts from now. A known peer's goes on counting.
                 heard = self._heard.get(peer, self._now)
-                heard = heard if peer in self._watched else max(heard, self._now + grace)
-                self._heard[peer] = max(heard, self._now - _UNHEARD / 2 * self._deadline)
+                self._heard[peer] = heard if peer in self._watched else max(heard, self._now + grace)
                 self._connect(peer, addresses[peer])
             self.addresses, self._watched, self._probed = addresses, watched, {}
-            self._presumed = set(watched)
+            self._presumed, self._connected_at = set(watched), self._now
 
     def watch(self, generation: int, peers: Iterable[str]) -> None:
         """Changes the watched peers between two steps of one generation."""
@@ -273,9 +279,17 @@ class Transport:
             self._connections.tend()
 
     def unreachable(self) -> tuple[str, ...]:
-        """The watched peers that have been silent for too long."""
+        """The watched peers that have been silent for too long. A new layout gives each half of that time again."""
         with self._lock:
+            if self._now - self._connected_at < _UNHEARD / 2 * self._deadline:
+                return ()
             return tuple(sorted(peer for peer in self._watched if not self._heard_within(peer, _UNHEARD)))
+
+    def silences(self) -> dict[str, float]:
+        """For `Report.peer_silences`."""
+        with self._lock:
+            missed = (peer for peer in self._watched if not self._heard_within(peer, _MISSED))
+            return {peer: self._now - self._heard[peer] for peer in missed}
 
     def live_peers(self) -> tuple[str, ...]:
         """The watched peers from which something has recently arrived."""

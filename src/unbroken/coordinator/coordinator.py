@@ -21,6 +21,7 @@ from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.commit import CommitProtocol
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.effects import BorrowStore, CleanUp, Effect, EffectQueue, FindRival, Resign, Topic
+from unbroken.coordinator.eviction_handover import EvictionHandover
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.open_checks import OpenCheckTracker
@@ -60,6 +61,7 @@ class Coordinator:
         self.config = config
         self.out = out = EffectQueue(config.deadline, lambda: self.membership.now)
         self.membership: Membership = Membership(config.deadline, self._emit_eviction)
+        self._handover = EvictionHandover(config.generation, out)
         self.self_check = SelfCheck(config.deadline, self.membership)
         self.membership.evictions.may_report = self.self_check.may_report
         self.round = Round(self.membership, out, config.generation)
@@ -111,9 +113,10 @@ class Coordinator:
             membership, silent = self.membership, self.membership.silences()
             responsive = frozenset(membership.live.keys() - membership.leaving - silent.keys())
             roster = m.Roster(self.config.generation, responsive, silent, self.self_check.is_outnumbered())
-            roster = replace(roster, complete=self.rendezvous.knows_the_run)
+            roster = replace(roster, complete=self.rendezvous.knows_the_run, cut_since=membership.cut_since)
+            roster = self._handover.add_to(roster)
             self._roster, self._roster_is_current = self._roster if roster == self._roster else roster, True
-            if any(_HURRY < (membership.now - since) / self.config.deadline < 1 for since in silent.values()):
+            if any(_HURRY < (membership.now - since) / self.config.deadline < 1 for since in roster.due_since):
                 self._hurry_until = membership.now + (1 - _HURRY) * self.config.deadline
         return self._roster
 
@@ -196,24 +199,10 @@ class Coordinator:
             self.commit.quiesce()
 
     def _detect_failures(self, frozen: float) -> None:
-        membership, learners = self.membership, self.catch_up.learners
+        membership = self.membership
         self.self_check.review(self.rendezvous.last_return)
         self.commit.evict(membership.stalled(unread=frozen))
-        if not self.round.is_quiesce:
-            layout = self.command.layout if isinstance(self.command, m.Assign) else self.balancer.layout
-            groups = layout.dp_groups if layout else ()
-            placed = [worker for worker in (*self.round.members, *learners) if self.round.has_reached(worker, 1)]
-            cuts = cache(lambda: self.recovery.blame.cuts(membership.cuts))
-
-            @cache
-            def rank(worker: str) -> list[int]:
-                """Either end of a cut may be at fault. It is likelier the one that has had cuts with others before."""
-                replicas = next((len(group) for group in groups if worker in group), len(placed))
-                return [*cuts()(worker), replicas]
-
-            if cut_off := membership.cut_off(placed, rank):
-                self.recovery.note_cuts(membership.cuts, self.command.seq.generation)
-            self.commit.evict(cut_off)
+        self._evict_cut_off()
         self.commit.evict_awaited()
         if self.self_check.should_ask_the_store():
             self.out.request(FindRival(membership.now))
@@ -222,6 +211,26 @@ class Coordinator:
         unresponsive = membership.unresponsive(self.round.members)
         if unresponsive and self.recovery.can_do_without(unresponsive, self.round, self.commit.state.step):
             self.commit.suspect(unresponsive)
+
+    def _evict_cut_off(self) -> None:
+        membership, linked = self.membership, not self.round.is_quiesce
+        layout = self.command.layout if isinstance(self.command, m.Assign) else self.balancer.layout
+        groups = layout.dp_groups if layout else ()
+        if linked:
+            placed = [w for w in (*self.round.members, *self.catch_up.learners) if self.round.has_reached(w, 1)]
+        else:  # The workers still watch their peers of the last layout.
+            placed = [worker for group in groups for worker in group if worker in self.round.members]
+        cuts = cache(lambda: self.recovery.blame.cuts(membership.cuts))
+
+        @cache
+        def rank(worker: str) -> list[int]:
+            """Either end of a cut may be at fault. It is likelier the one that has had cuts with others before."""
+            replicas = next((len(group) for group in groups if worker in group), len(placed))
+            return [*cuts()(worker), replicas]
+
+        if cut_off := membership.cut_off(placed, rank, linked):
+            self.recovery.note_cuts(membership.cuts, self.command.seq.generation)
+        self.commit.evict(cut_off)
 
     def _plan_ahead(self) -> None:
         membership, step = self.membership, self.commit.state.step
@@ -250,6 +259,7 @@ class Coordinator:
         elif membership.hear(report, needed=self.commit.paused is not None):
             if not was_live:
                 self.rendezvous.arrived(report)
+                self._handover.forget_key(worker)
                 self._roster_is_current = False
             if was_suspected and worker not in membership.suspected and self.round.is_quiesce:
                 # The others have not moved on yet, so the worker keeps its place and its finished passes.
@@ -282,6 +292,7 @@ class Coordinator:
         self.self_check.hear_host(host)
         if roster and self.rendezvous.inherit(roster):
             self.self_check.inherit(roster)
+            self._handover.inherit(roster, self.membership.awaited)
             self._roster_is_current = False
 
     def hear_checks(self, host: str, checks: m.HostChecks, workers: int) -> None:
@@ -301,7 +312,7 @@ class Coordinator:
             self.fail(JobFailed(message))
 
     def _emit_eviction(self, worker: str, reason: str) -> None:
-        self.out.emit(events.Evicted(self.out.wall, worker, reason))
+        self._handover.report(worker, reason)
         self._roster_is_current = False  # Hosts get both together, so that no successor reports the worker again.
 
     def _resign_for_rival(self, generation: int) -> bool:
@@ -368,8 +379,10 @@ class Coordinator:
 
     # The store.
 
-    def recorded(self, step: int) -> None:
+    def recorded(self, step: int, evictions: int = 0) -> None:
+        """The history has this coordinator's events up to that step, and so many of its evictions."""
         self.log.recorded(step)
+        self._handover.written(evictions)
 
     def must_reproduce(self, recorded: RecordedResults, saved: int) -> None:
         """`recorded` was read after the checkpoint of step `saved` was found."""

@@ -42,6 +42,12 @@ class Emit(Struct, frozen=True):
     event: Event
 
 
+class Record(Struct, frozen=True):
+    """Append an event to the history, which the hosts have seen already. Answered by `recorded`."""
+
+    event: Event
+
+
 class FindCheckpoint(Struct, frozen=True):
     """Look up the newest checkpoint. Answered by `found`."""
 
@@ -93,7 +99,7 @@ class BorrowStore(Struct, frozen=True):
     worker: str
 
 
-_Request = FindCheckpoint | FindRival | CommitCheckpoint | CleanUp | MarkInDoubt | BorrowStore | Resign
+_Request = Record | FindCheckpoint | FindRival | CommitCheckpoint | CleanUp | MarkInDoubt | BorrowStore | Resign
 Effect = Send | Emit | _Request
 
 

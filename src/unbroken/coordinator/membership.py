@@ -25,6 +25,8 @@ _RECENT = 0.4
 """A worker that the coordinator has not heard for this long either is gone, and not merely cut off from one peer."""
 _COMPLAINTS = 0.2
 """How long complaints about unreachable peers are collected before any worker is evicted for them."""
+_GAP, _GAP_IN_FAILOVER = 0.25, 0.5
+"""After a longer gap in a worker's reports, its peers' silence starts anew: it may have been theirs too."""
 _RELAY_SWITCH = 0.12
 """How long a worker takes to switch to another relay when its own has died."""
 _ALARM_MEMORY, _EVICTION_MEMORY = 12, 60
@@ -47,6 +49,10 @@ class _Record:
 
     report: Report
     heard_at: float
+    in_touch_since: float = -math.inf
+    """The end of the last gap in its reports, to this coordinator or the previous one."""
+    missed_since: dict[str, float] = field(default_factory=dict)
+    """When it last heard each of the peers in `Report.peer_silences`."""
     skipped: float = 0.0
     """`Membership.skipped` when it last reported."""
     waited: float = 0.0
@@ -101,8 +107,12 @@ class Membership:
         """When a suspected worker came back, and its id."""
         self._lost_at: dict[str, float] = {}
         """When each worker was evicted for silence. It is kept for a deadline, or until the eviction is reported."""
+        self._missed_since: dict[str, float] = {}
+        """Since when a responsive peer has missed each of the awaited workers."""
         self._cuts: dict[tuple[str, str], float] = {}
         """For each pair of workers of which one cannot hear the other, when that was first reported."""
+        self.cut_since: float | None = None
+        """When the oldest cut between two responsive workers began."""
 
     @property
     def is_large_run(self) -> bool:
@@ -118,12 +128,19 @@ class Membership:
         record = self._records.get(worker)
         if record is None:
             record = self._records[worker] = _Record(report, self.now)
+            if self.now - self.awaited.get(worker, -math.inf) > _GAP_IN_FAILOVER * self._deadline:
+                record.in_touch_since = self.now
         elif report.serial <= record.report.serial:
             return False
         if record.eviction or report.seq != record.report.seq:
             record.lagging_since = math.inf
         # TCP delivers reports for a while after a one-way cut, so they count only if the worker hears the replies.
         stale = 0.0 if record.eviction else max(report.coordinator_silence - self._reply_interval(), 0.0)
+        if record.eviction or self.now - record.heard_at > _GAP * self._deadline:
+            record.in_touch_since = self.now
+        record.missed_since = {peer: self.now - silence for peer, silence in report.peer_silences.items()}
+        for peer in () if self.is_large_run else record.missed_since.keys() & self.awaited.keys():
+            self._missed_since.setdefault(peer, max(record.missed_since[peer], record.in_touch_since))
         record.report, record.heard_at, record.relay_died_at = report, max(record.heard_at, self.now - stale), math.inf
         record.skipped, record.waited = self.skipped, self._waited(report)
         if worker not in self.live:
@@ -255,21 +272,47 @@ class Membership:
     def cuts(self) -> Collection[tuple[str, str]]:
         return self._cuts.keys()
 
-    def cut_off(self, workers: Collection[str], rank: Callable[[str], Any]) -> dict[str, Eviction]:
-        """A small set of `workers` whose eviction leaves no broken link. Ties go against the highest `rank`."""
+    def cut_off(self, workers: Collection[str], rank: Callable[[str], Any], linked: bool = True) -> dict[str, Eviction]:
+        """A small set of `workers` whose eviction leaves no broken link. Ties go against the highest `rank`.
+
+        `linked` is false between two layouts. No link is mended then, so only a cut that is due by itself counts.
+        """
         heard = {w for w in workers if self.now - self._records[w].heard_at < _RECENT * self._deadline}
-        pairs = {(min(w, p), max(w, p)) for w in heard for p in self.live[w].unreachable if p in heard}
+        pairs = {(min(w, p), max(w, p)) for w in heard for p in self.live[w].unreachable if linked and p in heard}
         self._cuts = {pair: self._cuts.get(pair, self.now) for pair in sorted(pairs)}
-        if all(self.now - since < _COMPLAINTS * self._deadline for since in self._cuts.values()):
+        lasting = self._lasting_cuts(workers)
+        if not lasting:
+            self.cut_since = None
+        elif self.cut_since is None or min(lasting.values()) > self.cut_since + _LISTED * self._deadline:
+            self.cut_since = min(lasting.values())  # It is kept steady, since each change is sent to all hosts.
+        if any(self.now - since > SILENCE * self._deadline for since in lasting.values()):
+            self._cuts = dict.fromkeys(sorted(lasting), self.now) | self._cuts
+        elif all(self.now - since < _COMPLAINTS * self._deadline for since in self._cuts.values()):
             return {}
-        found = {}
+        found, pairs = {}, set(self._cuts)
         while pairs:
             counts = Counter(worker for pair in pairs for worker in pair)
+            counts.update(w for w in list(counts) for peer in self.live[w].peer_silences if peer in self.awaited)
             worst = max(counts, key=lambda worker: (counts[worker], rank(worker), worker))
             others = sorted(a if b == worst else b for a, b in pairs if worst in (a, b))
             found[worst] = Eviction(Reason.CUT_OFF, ", ".join(others[:3]))
             pairs = {pair for pair in pairs if worst not in pair}
         return found
+
+    def _lasting_cuts(self, workers: Collection[str]) -> dict[tuple[str, str], float]:
+        """Since when each pair has been cut off while both reported, whatever layouts and coordinators came between."""
+        if not any(self._records[worker].missed_since for worker in workers):
+            return {}
+        recent = self.now - self._reply_interval() - _LISTED * self._deadline
+        heard = {w: record for w in workers if (record := self._records[w]).heard_at > recent}
+        cuts: dict[tuple[str, str], float] = {}
+        for worker, record in heard.items():
+            for peer in record.missed_since.keys() & heard.keys():
+                since = max(record.missed_since[peer], record.in_touch_since, heard[peer].in_touch_since)
+                if self.now - since > _RECENT * self._deadline:
+                    pair = min(worker, peer), max(worker, peer)
+                    cuts[pair] = min(since, cuts.get(pair, math.inf))
+        return cuts
 
     def eviction_is_near(self) -> bool:
         long_ago = self.now - (SILENCE - _COMPLAINTS) * self._deadline
@@ -296,6 +339,13 @@ class Membership:
         """How many workers were heard in the last `seconds`, and how many are missing or were just evicted for that."""
         present = sum(self.now - self._records[worker].heard_at < seconds for worker in self.live)
         return present, len(self.live) - present + len(self.awaited) + len(self._lost_at)
+
+    def awaited_since(self) -> dict[str, float]:
+        """Like `awaited`. But one may be cut off from this coordinator's host, and have been so before the election."""
+        return {worker: min(since, self._missed_since.get(worker, since)) for worker, since in self.awaited.items()}
+
+    def last_heard(self, worker: str) -> float:
+        return record.heard_at if (record := self._records.get(worker)) else -math.inf
 
     def has_suspects_from(self, time: float) -> bool:
         return any(self.liveness.any_since(state, time) for state in (Liveness.SUSPECTED, Liveness.AWAITED))

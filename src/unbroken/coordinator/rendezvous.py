@@ -109,7 +109,8 @@ class Rendezvous:
         """The awaited workers to evict now. Each one's deadline counts from the start of its own silence."""
         membership, deadline = self._membership, self._config.deadline
         waited = membership.now - self._frozen_seconds
-        silences = {w: waited - since for w, since in membership.awaited.items() if waited - since > SILENCE * deadline}
+        awaited = membership.awaited_since()
+        silences = {w: waited - since for w, since in awaited.items() if waited - since > SILENCE * deadline}
         if not silences:
             return set()
         if not membership.is_large_run:

@@ -40,6 +40,8 @@ class SelfCheck:
         self._confirmations, self._confirmed_at, self._is_replaceable = 0, math.inf, True
         self._unconfirmed_at = self._blind_at = -math.inf
         """When etcd last failed to confirm the leadership, and when half of the workers were missing as well."""
+        self._was_findable = False
+        """Whether etcd has named this coordinator for long enough that every healthy host must have found it."""
         self._outnumbered_since, self._gathering = math.inf, True
         self._etcd_seen_at, self._halved_since = 0.0, math.inf
         """When etcd last confirmed the leadership, and since when half of the workers have been missing."""
@@ -78,6 +80,7 @@ class SelfCheck:
         self._halved_since = min(self._halved_since, now) if missing >= max(present, 1) else math.inf
         if now - self._confirmed_at > _ETCD_AWAY * self._deadline:
             self._unconfirmed_at = now
+        self._was_findable |= self._etcd_seen_at - max(self._unconfirmed_at, 0) > DISCOVERY_SECONDS
         if now - self._confirmed_at > _IN_TOUCH * self._deadline and self._halved_since <= now:
             self._blind_at = now
 
@@ -87,31 +90,31 @@ class SelfCheck:
         since, last = self._hosts.get(host_of(worker), (now, -math.inf))
         if reason not in SILENCES or (now - since > settling and now - last < _IN_TOUCH * self._deadline):
             return True
-        if reason is Reason.NEVER_REPORTED and now - self._unconfirmed_at < DISCOVERY_SECONDS:
+        may_be_searching = reason is Reason.NEVER_REPORTED and (self._membership.is_large_run or not self._was_findable)
+        if may_be_searching and now - self._unconfirmed_at < DISCOVERY_SECONDS:
             return False  # A host needs etcd to find a new coordinator.
         # It is usual for most of a large run to be still on the way.
         is_explained = self._is_last_resort or (self._gathering and self._membership.is_large_run)
         if now < self._on_trial_until and self._outnumbered_since <= now and not is_explained:
             return False
-        is_unrivalled = reason is not Reason.NEVER_REPORTED and self._unrivalled_at >= self._rival_due()
+        is_unrivalled = not may_be_searching and self._unrivalled_at >= self._rival_due(worker)
         return is_unrivalled or now - self._blind_at > settling
 
     def should_ask_the_store(self) -> bool:
         """Whether to look for a rival now. Without one, this coordinator leads the whole run, even if etcd is away."""
-        now = self._membership.now
-        if not self._membership.evictions.withheld or not self._unrivalled_at < self._rival_due() <= now:
-            return False
-        if is_time := now - self._asked_at > _ASK_AGAIN * self._deadline:
+        now, withheld = self._membership.now, self._membership.evictions.withheld
+        dues = [due for due in map(self._rival_due, withheld) if self._unrivalled_at < due <= now]
+        if is_time := bool(dues) and (self._asked_at < max(dues) or now - self._asked_at > _ASK_AGAIN * self._deadline):
             self._asked_at = now
         return is_time
 
-    def _rival_due(self) -> float:
-        """When the store would show a rival, if the missing half of the workers had elected one."""
+    def _rival_due(self, worker: str) -> float:
+        """When the store would show a rival, if the missing half of the workers, or this one, had elected one."""
         deadline, cut_at = self._deadline, self._halved_since - _IN_TOUCH * self._deadline
         seconds = max(_RIVAL * deadline, _MIN_RIVAL_SECONDS) * timeout_scale(self._membership.world_size)
         # To lose most workers and etcd at once is what a cut looks like. The other side's etcd may need a leader first.
         looks_cut_off = self._outnumbered_since < math.inf and abs(self._etcd_seen_at - cut_at) < _IN_TOUCH * deadline
-        return cut_at + seconds * (2 if looks_cut_off else 1)
+        return max(cut_at + seconds * (2 if looks_cut_off else 1), self._membership.last_heard(worker) + seconds)
 
     def is_outnumbered(self) -> bool:
         """Whether most workers have been missing for long enough to rule out that they are just slow to arrive."""

@@ -39,6 +39,7 @@ from unbroken.coordinator.effects import (
     FindCheckpoint,
     FindRival,
     MarkInDoubt,
+    Record,
     Resign,
     Send,
 )
@@ -252,6 +253,8 @@ class _Server:
                     self._saved = effect.event.step if isinstance(effect.event, events.Saved) else self._saved
                     if self._coordinator.ended:  # Before the workers are dismissed, or their hosts would restart them.
                         self._dispatcher.tell_hosts(now, at_once=True)
+                case Record():
+                    self._storage.record(effect.event)
                 case FindCheckpoint() | CommitCheckpoint() | MarkInDoubt():
                     self._storage.submit(effect)
                 case FindRival():

@@ -21,7 +21,7 @@ from unbroken.comm.settings import KEPT
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, FindRival, MarkInDoubt
 from unbroken.errors import Damaged, Refused, UnbrokenError, WentBack, vital
-from unbroken.events import Event, Failed, LaidOut, Stepped
+from unbroken.events import Event, Evicted, Failed, LaidOut, Stepped
 
 _FLUSH_SECONDS = 1.0
 _RETRY_SECONDS = 0.5
@@ -51,7 +51,7 @@ class StorageThread:
         self._events: list[Event] = []
         self._requests: list[_Request] = []
         self._find_rival: FindRival | None = None
-        self._logged = self._incomplete = 0
+        self._logged = self._evictions = self._incomplete = 0
         self._urgent = self._closing = self._in_doubt = self._has_read_status = False
         self._recorded: range | None = None
         """Once the history has been read: from the checkpoint's step to the last that must be reproduced."""
@@ -237,8 +237,9 @@ class StorageThread:
         for event in events:
             self._log.append(event)
             self._logged = max(self._logged, event.step if isinstance(event, Stepped) else 0)
+            self._evictions += isinstance(event, Evicted)
         self._log.flush()
-        self._post(partial(self._coordinator.recorded, self._logged))
+        self._post(partial(self._coordinator.recorded, self._logged, self._evictions))
 
     def _run_clean_ups(self) -> None:
         """Runs on its own thread, so that slow deletes delay neither the history nor a restore."""

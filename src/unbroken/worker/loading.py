@@ -76,7 +76,9 @@ class LayoutLoader:
         command, replica = self._command, self._replica
         held = self._keep_current_state()
         missing = [name for name in self._needed if name not in held and name not in self._outdated]
-        self._transport.connect(command.seq.generation, command.addresses, self.peers)
+        # Otherwise each new layout would start a cut's deadline anew.
+        former = self._transport.watched & command.addresses.keys() if self.layers else set()
+        self._transport.connect(command.seq.generation, command.addresses, self.peers | former)
         began = time.time()
         try:
             self._send_updates()

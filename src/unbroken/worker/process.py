@@ -211,7 +211,8 @@ class _NetworkThread:
                 has_news = True
             if coordinator.connection and (has_news or coordinator.report_requested or health != reported):
                 live_peers = transport.live_peers() if self._protocol.reports_live_peers else ()
-                coordinator.send(self._protocol.report(*health[:3], now - coordinator.last_heard, live_peers))
+                silence = now - coordinator.last_heard
+                coordinator.send(self._protocol.report(*health[:3], silence, live_peers, transport.silences()))
             reported = health
 
     def _handle_local_events(self, ready: dict[object, int]) -> bool:

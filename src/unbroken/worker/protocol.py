@@ -196,6 +196,7 @@ class WorkerProtocol:
         hung_call: str = "",
         coordinator_silence: float = 0.0,
         live_peers: tuple[str, ...] = (),
+        peer_silences: dict[str, float] | None = None,
     ) -> m.Report:
         """The worker's whole state, for the coordinator. `Report` describes the arguments."""
         self._serial += 1
@@ -215,6 +216,7 @@ class WorkerProtocol:
             live_peers,
             slow_call=self.slow_call,
             finding=self.finding,
+            peer_silences=peer_silences or {},
         )
 
     def _inventory(self, outcome: Outcome) -> m.Inventory:

@@ -59,6 +59,7 @@ class Summary:
 
     def __init__(self) -> None:
         self.totals = Totals()
+        self._evictions: dict[str, None] = {}
         self.overall: list[ChartPoint] = []
         self.recent: deque[ChartPoint] = deque(maxlen=_RECENT_STEPS)
         self.notes: deque[Note] = deque(maxlen=_MAX_NOTES)
@@ -73,6 +74,8 @@ class Summary:
         self._next = ChartPoint()  # Collects the marks of the step in progress.
 
     def add(self, event: events.Event) -> None:
+        if events.is_repeated(event, self._evictions):
+            return None
         failovers, workers = self.totals.failovers, self.totals.workers
         if not self.totals.add(event):
             return self._follow_repeat(event)
