@@ -104,7 +104,7 @@ def test_a_crash_counts_as_the_coordinator_s_though_the_injector_had_not_seen_it
 ) -> None:
     layout = events.LaidOut(9, 1, events.Process("host2", 2), (events.PlacedWorker("w", "host0", 1, (0,), 0),), "1f1b")
     faults = [InjectedFault(at, "crash", (crashed,), until=30), InjectedFault(10, "cut", (0,), 25, workers=("w",))]
-    (wait,) = waits([layout, events.Evicted(12, "w", "silent")], faults, deadline=1, hosts=4, named=True)
+    (wait,) = waits([layout, events.Evicted(11.5, "w", "silent")], faults, deadline=1, hosts=5, named=True)
     assert wait.late == late
 
 
@@ -135,13 +135,36 @@ def test_a_wait_ends_only_when_no_host_is_left_to_wait(hosts: int, late: bool) -
 
 
 @pytest.mark.parametrize(
-    ("deadline", "seconds", "late"), [(5, 5, False), (5, 5.2, True), (1, 3.5, False), (1, 4, True)]
+    ("deadline", "struck", "seconds", "late"),
+    [
+        *((5, 0, 5, False), (5, 0, 5.2, True), (5, 4, 5.2, True), (3, 0, 3.2, True)),
+        *((1, 0, 1.7, False), (1, 0, 1.9, True), (1, 0.5, 2.2, False), (1, 1.2, 1.5, True)),
+    ],
 )
-def test_only_a_short_deadline_gets_extra_time_for_an_election(deadline: float, seconds: float, late: bool) -> None:
-    layout = events.LaidOut(1, 1, events.Process("a", 2), (events.PlacedWorker("w", "a", 1, (0,), 0),), "1f1b")
-    fault = InjectedFault(10, "freeze", (0,), until=25, workers=("w",), coordinator=True)
-    (wait,) = waits([layout, events.Evicted(10 + seconds, "w", "silent")], [fault], deadline, hosts=2)
+def test_only_a_short_deadline_gets_extra_time_for_an_election(
+    deadline: float, struck: float, seconds: float, late: bool
+) -> None:
+    faults = [InjectedFault(10, "freeze", (0,), 25, ("w",)), InjectedFault(10 + struck, "freeze", (1,), 25, (), True)]
+    (wait,) = waits([_layout(1, 1, "host1"), events.Evicted(10 + seconds, "w", "silent")], faults, deadline, hosts=5)
     assert wait.late == late
+
+
+def test_neither_a_pause_nor_a_layout_without_the_worker_ends_its_wait_under_a_short_deadline() -> None:
+    without = events.LaidOut(10.3, 2, events.Process("host1", 2), (), "1f1b")
+    log = [_layout(1, 1, "host1"), without, events.Paused(10.4, 0, 1), events.Evicted(11.2, "w", "silent")]
+    (wait,) = waits(log, [InjectedFault(10, "freeze", (0,), 25, ("w",))], deadline=1, hosts=3)
+    assert wait.late
+
+
+@pytest.mark.parametrize(
+    ("stages", "seconds", "late"),
+    [((0, 0, 1), 0.9, False), ((0, 0, 1), 1.2, True), ((0, 1, 2), 1.2, True), ((0, 2, 1), 1.2, False)],
+)
+def test_a_cut_of_a_link_that_the_layout_needs_is_judged(stages: tuple[int, ...], seconds: float, late: bool) -> None:
+    placed = tuple(events.PlacedWorker(f"w{n}", f"host{n}", 1, (0,), stage) for n, stage in enumerate(stages))
+    log = [events.LaidOut(1, 1, events.Process("host2", 2), placed, "1f1b"), events.Evicted(10 + seconds, "w1", "cut")]
+    cut = InjectedFault(10, "cut", (0,), 25, ("w0",), peers=(1,))
+    assert any(wait.late for wait in waits(log, [cut], deadline=1, hosts=3, named=True)) == late
 
 
 @pytest.mark.parametrize("coordinator", [False, True])
@@ -164,6 +187,8 @@ def test_the_default_deadline_counts_from_the_worker_s_own_fault_until_its_evict
     ("host", "time", "healthy"), [(0, 14, False), (1, 14, False), (2, 14, True), (0, 9, True), (0, 31, True)]
 )
 def test_the_eviction_of_a_healthy_worker_is_found(host: int, time: float, healthy: bool) -> None:
+    unnamed, faults = [events.Evicted(time, f"m-a{host}-0-0", "silent")], [InjectedFault(10, "cut", (0, 1), 25)]
+    assert of_the_healthy(unnamed, faults, 4.5, False, {f"m-a{host}": host}) == unnamed * healthy
     log = [events.Evicted(time, f"host{host}-a1b2c3-0-0", "silent")]
     assert of_the_healthy(log, [InjectedFault(10, "cut", (0,), 25, peers=(1,))], 5, named=True) == log * healthy
 
@@ -225,3 +250,24 @@ def test_a_bad_list_is_refused_by_line(tmp_path: Path, fault: dict[str, object])
 
 def _injected_kinds(run: Path) -> list[str]:
     return [fault.kind for fault in msgspec.json.Decoder(InjectedFault).decode_lines((run / FAULT_LOG).read_bytes())]
+
+
+@pytest.mark.parametrize(
+    ("obstacle", "seconds", "late"),
+    [
+        (InjectedFault(9, "power", (2,), 12), 4, False),
+        (InjectedFault(9, "power", (2,), 12), 4.3, True),
+        (InjectedFault(9, "crash", (2,), 12), 1.2, True),
+        (InjectedFault(10.5, "freeze", (1,), 12), 4, False),
+        (InjectedFault(11.2, "freeze", (1,), 12), 1.5, True),
+    ],
+    ids=["half gone without etcd", "etcd is back", "half gone", "no member is up", "overdue before that"],
+)
+def test_an_obstacle_to_any_eviction_counts_only_while_it_lasts(
+    obstacle: InjectedFault, seconds: float, late: bool
+) -> None:
+    placed = tuple(events.PlacedWorker(f"h{n}-0-0", f"host{n}", 1, (0,), 0) for n in range(2))
+    log = [events.LaidOut(1, 1, events.Process("host1", 2), placed, "1f1b"), events.Evicted(10 + seconds, "h0-0-0", "")]
+    faults = [obstacle, InjectedFault(10, "freeze", (0,), 25, ("h0-0-0",))]
+    (wait,) = waits(log, faults, deadline=1, hosts=3, numbers={"h0": 0, "h1": 1})
+    assert wait.late == late

@@ -180,4 +180,4 @@ def main(flags: Namespace) -> int:
     if flags.out:
         with flags.out.open("a") as file:
             print(line, file=file)
-    return int(not result["passed"])
+    return int(not result["passed"] or result["healthy_evicted"] > 0)

@@ -12,6 +12,7 @@ from unbroken import events
 from unbroken.chaos.faults import Fault, InjectedFault
 from unbroken.chaos.fleet import Fleet
 from unbroken.chaos.injector import FaultInjector
+from unbroken.comm.messages import host_of
 from unbroken.errors import Refused
 
 Show = Callable[[events.Event | InjectedFault], None]
@@ -26,6 +27,9 @@ class Observations:
 
     run_events: list[events.Event] = field(default_factory=list)
     """Without duplicates. Membership events of a host that is cut off are dropped: it may have its own coordinator."""
+    isolated_evictions: list[events.Evicted] = field(default_factory=list)
+    """Those that such a host has shown. They end no wait, but must not be of healthy workers either."""
+    host_numbers: dict[str, int] = field(default_factory=dict)  # By id, for the hosts that have been in a layout.
     faults: list[InjectedFault] = field(default_factory=list)
     problems: list[str] = field(default_factory=list)  # Hangs, job failures and unexpected exits.
 
@@ -100,6 +104,8 @@ class Driver:
     def _receive(self, host: int, event: events.Event) -> None:
         line, cut = msgspec.json.encode(event), self._injector.isolation(host)
         if cut and isinstance(event, events.LaidOut | events.Evicted | events.Paused):
+            if isinstance(event, events.Evicted):
+                self.observed.isolated_evictions.append(event)
             if cut.coordinator and event.time > cut.time:
                 self._seen.add(line)  # Decided by an isolated coordinator, so ignore it after the cut heals too.
             return
@@ -117,6 +123,9 @@ class Driver:
                 self._started = True
             case events.LaidOut() if self._layout is None or event.time > self._layout.time:
                 self._layout, self._paused = event, None
+                for worker in (w for w in event.workers if host_of(w.id) not in self.observed.host_numbers):
+                    if (number := self._fleet.host_of(worker.pid)) is not None:
+                        self.observed.host_numbers[host_of(worker.id)] = number
             case events.Warned():  # Every host repeats some warnings when it starts.
                 new = event.message not in self._warnings
                 self._warnings.add(event.message)

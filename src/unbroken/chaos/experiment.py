@@ -114,11 +114,14 @@ def _report(config: ChaosConfig, observed: Observations, against: str, left_out:
     """Combines `verify` with the checks and measurements that need the fault log."""
     result = verify(config.settings.directory, against)
     deadline, named = config.settings.deadline, not left_out  # Cuts are left out only without the virtual network.
-    waits = list(evictions.waits(observed.run_events, observed.faults, deadline, config.hosts, named))
+    waits = list(
+        evictions.waits(observed.run_events, observed.faults, deadline, config.hosts, named, observed.host_numbers)
+    )
     steps = [event for event in observed.run_events if isinstance(event, events.Stepped)]
     broken = {promise: list(found) for promise, found in result.findings.items()}
     broken[Promise.MEMBERSHIP] += [_describe_late(wait) for wait in waits if wait.late]
-    healthy = evictions.of_the_healthy(observed.run_events, observed.faults, deadline, named)
+    shown = [*observed.run_events, *observed.isolated_evictions]
+    healthy = evictions.of_the_healthy(shown, observed.faults, deadline, named, observed.host_numbers)
     broken[Promise.MEMBERSHIP] += [f"no fault touched {e.worker}, which was evicted: {e.reason}" for e in healthy]
     broken[Promise.EXACT] += _conflicting_reports(steps)
     if not observed.problems and result.compared < (last := max((step.step for step in steps), default=0)):

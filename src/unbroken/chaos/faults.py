@@ -19,6 +19,7 @@ _Seconds = Annotated[float, msgspec.Meta(ge=0)]
 
 FAULT_LOG, EVENT_LOG, HOSTS_LOG = "chaos/faults.jsonl", "chaos/events.jsonl", "chaos/hosts.log"
 """Paths within the run's directory. HOSTS_LOG has what the hosts printed, other than events."""
+FATAL = ("crash", "coordinator", "eighth", "stage", "power", "leave")  # The kinds that end a host's processes.
 STORM: Mix = MappingProxyType({"crash": 40, "freeze": 20, "cut": 15, "slow": 15, "coordinator": 5, "eighth": 5})
 HARSH: Mix = MappingProxyType({**STORM, "leave": 10, "stage": 6, "power": 3})
 """In this mix, some network cuts also separate just two hosts."""

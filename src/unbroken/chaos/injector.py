@@ -8,11 +8,9 @@ from collections.abc import Sequence
 
 import msgspec
 
-from unbroken.chaos.faults import Fault, InjectedFault
+from unbroken.chaos.faults import FATAL, Fault, InjectedFault
 from unbroken.chaos.fleet import Fleet
 from unbroken.events import LaidOut
-
-_FATAL = ("crash", "coordinator", "eighth", "stage", "power", "leave")  # The kinds that end a host's processes.
 
 
 class FaultInjector:
@@ -65,7 +63,7 @@ class FaultInjector:
 
     def end_all(self) -> None:
         """Ends all freezes, cuts and slowdowns. Killed hosts are not restarted."""
-        for index in [index for index in self._ends if self.log[index].kind not in _FATAL]:
+        for index in [index for index in self._ends if self.log[index].kind not in FATAL]:
             self._end(index)
         self._ends.clear()
 
@@ -77,7 +75,7 @@ class FaultInjector:
         if fault.kind == "join":
             self._hosts += 1
             return (self._hosts - 1,)
-        eligible = [h for h in self._fleet.running if h >= self._spared or fault.kind not in _FATAL]
+        eligible = [h for h in self._fleet.running if h >= self._spared or fault.kind not in FATAL]
         implied = {"coordinator": [coordinator], "stage": stage, "power": eligible}.get(fault.kind)
         if implied is not None:
             return tuple(host for host in eligible if host in implied)
@@ -123,6 +121,6 @@ class FaultInjector:
                 for host in fault.hosts:
                     self._fleet.slowdowns.end(host)
             case _:
-                dead = {host for other in self._active() if other.kind in _FATAL for host in other.hosts}
+                dead = {host for other in self._active() if other.kind in FATAL for host in other.hosts}
                 for host in set(fault.hosts) - dead - set(self._fleet.running):
                     self._fleet.start(host)

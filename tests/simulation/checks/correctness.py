@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 from tests.simulation.arithmetic import reference
 from tests.simulation.checks.capacity import CapacityCheck
 from tests.simulation.checks.evictions import has_reason
+from tests.simulation.checks.promise import PromiseCheck
 from tests.simulation.checks.timelines import TimelineCheck
 from tests.simulation.checks.unreported import UnreportedCheck
 from tests.simulation.scenario import CORRUPTING
@@ -55,7 +56,7 @@ class Checks:
         self.placed: dict[int, set[str]] = {}
         """The workers of each generation's layout."""
         self.capacity, self.unreported = CapacityCheck(run), UnreportedCheck(run)
-        self.timelines = TimelineCheck(run)
+        self.timelines, self.promise = TimelineCheck(run), PromiseCheck(run)
         self._run, self._paths, self._files = run, run.world.paths, run.storage.files
         self._reference = reference(run.scenario.shape)
         self._furthest = 0
@@ -172,6 +173,7 @@ class Checks:
                     raise Violation("healthy", f"{event.worker} was evicted for errors that were only transient")
                 leader.eviction_check.evicted(event)
                 self.unreported.evicted(leader, event.worker)
+                self.promise.evicted(leader, event)
                 if self._run.faults.spared_workers():
                     raise Violation("healthy", f"{event.worker} was evicted, but no fault has touched a worker")
             case events.LaidOut():

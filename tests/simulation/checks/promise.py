@@ -1,0 +1,145 @@
+"""Checks evictions against the faults themselves, whatever any coordinator knows of them.
+
+A worker that is stopped or cut off is reported within a deadline of its own fault, and a worker that no fault touched
+is not reported. journal/deadline.md shows why the allowances cannot be avoided.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+from tests.simulation.checks.evictions import has_reason
+from tests.simulation.network import Cut
+from tests.simulation.world import DEADLINE, Process, Violation
+from unbroken.coordinator.liveness import SILENCES, Reason
+from unbroken.events import Evicted
+
+if TYPE_CHECKING:
+    from tests.simulation.coordinator import Leader
+    from tests.simulation.host import Host
+    from tests.simulation.run import Run
+    from tests.simulation.worker import Worker
+
+_LOOK = DEADLINE / 50
+_ELECTION = 0.7 * DEADLINE
+"""From the end of an obstacle: two doubt timeouts, and the time that hosts get to find the winner."""
+_TRIAL = 0.3 * DEADLINE
+"""How much longer that takes for a winner that half of the workers do not reach."""
+_AFTERMATH = DEADLINE
+"""For so long after a fault has ended, it may still be the cause of an eviction."""
+
+
+@dataclass
+class _Owed:
+    since: float
+    witnesses: list["Host"]
+    """The hosts that knew of the worker, and have run ever since."""
+
+
+class PromiseCheck:
+    def __init__(self, run: "Run") -> None:
+        self._run, self._world = run, run.world
+        self._touched_at: dict[str, float] = {}
+        self._cuts: dict[Cut, float] = {}
+        """When each cut was last in force."""
+        self._lossy_at = self._obstructed_at = self._failed_at = -math.inf
+        self._failed = 0
+        """How many coordinators have stopped or been replaced."""
+        self._owed: dict[str, _Owed] = {}
+        self._settled: set[str] = set()
+        """The workers whose present fault has been reported, or need not be."""
+        self._world.after(_LOOK, None, self._look)
+
+    def evicted(self, leader: "Leader", event: Evicted) -> None:
+        worker, recent = self._run.workers[event.worker], self._world.now - _AFTERMATH
+        self._owed.pop(worker.name, None)
+        self._settled.add(worker.name)
+        if not any(has_reason(event, r) for r in (*SILENCES, Reason.CUT_OFF, Reason.STUCK, Reason.RESTARTED)):
+            return  # Errors and corruption have checks of their own.
+        if self._is_touched(worker) or max(self._touched_at.get(worker.name, -math.inf), self._lossy_at) > recent:
+            return
+        if has_reason(event, Reason.NEVER_REPORTED) and self._had_a_rival_without_etcd(leader):
+            return
+        others: list[Process] = [leader]
+        if has_reason(event, Reason.CUT_OFF):
+            others = list(self._run.workers.values())
+        elif self._run.network.connects(leader, self._run.etcd):
+            others.append(self._run.etcd)  # Its host needs etcd to find this coordinator.
+        cuts = [cut for cut, time in self._cuts.items() if time > recent]
+        if not any(_separates(cut, worker, other) for cut in cuts for other in others):
+            raise Violation("healthy", f"no fault touched {worker.name}, which was evicted: {event.reason}")
+
+    def _look(self) -> None:
+        run, now, network = self._run, self._world.now, self._run.network
+        self._world.after(_LOOK, None, self._look)
+        self._cuts |= dict.fromkeys(network.cuts, now)
+        if network.loss or network.lateness or network.delays:
+            self._lossy_at = self._obstructed_at = now
+        self._touched_at |= {name: now for name, worker in run.workers.items() if self._is_touched(worker)}
+        if run.leaders and not run.checks.ending:
+            self._follow(leader := next(reversed(run.leaders.values())))
+            self._judge(leader)
+
+    def _follow(self, leader: "Leader") -> None:
+        """Notes what keeps any coordinator from evicting in time. One failover does not, unless the run is large."""
+        run, now = self._run, self._world.now
+        hosts = [host for host in run.hosts if host.running]
+        failed = sum(not other.running or other is not leader for other in run.leaders.values())
+        if failed > self._failed:
+            if now - self._failed_at < DEADLINE or failed > self._failed + 1 or leader.machine.membership.is_large_run:
+                self._obstructed_at = now
+            self._failed_at = now
+        self._failed = failed
+        is_new = not leader.running or now - self._failed_at < DEADLINE
+        if is_new and not all(run.network.connects(host, run.etcd) for host in hosts):
+            self._obstructed_at = now
+        # A coordinator that misses half of the workers must first rule out that it is cut off itself.
+        if now - self._failed_at < _TRIAL or not run.network.connects(leader, run.etcd):
+            expected = [worker for worker in run.workers.values() if worker.running or self._just_stopped(worker)]
+            if 2 * sum(worker.running and run.network.connects(worker, leader) for worker in expected) <= len(expected):
+                self._obstructed_at = now
+
+    def _judge(self, leader: "Leader") -> None:
+        run, now, membership = self._run, self._world.now, leader.machine.membership
+        gone = {name for name, worker in run.workers.items() if self._is_gone(worker)}
+        self._settled &= gone
+        self._owed = {name: owed for name, owed in self._owed.items() if name in gone}
+        for name in sorted(gone - self._settled - self._owed.keys()):
+            worker = run.workers[name]
+            if name in membership.live and name not in membership.evictions.announced and not worker.protocol.leaving:
+                witnesses = [h for h in run.hosts if h.running and name in h.roster._roster.responsive]
+                self._owed[name] = _Owed(now - _LOOK if worker.running else worker.stopped_at, witnesses)
+            else:
+                self._settled.add(name)
+        for name, owed in list(self._owed.items()):
+            owed.witnesses = [h for h in owed.witnesses if h.running and run.network.connects(h, leader)]
+            if not owed.witnesses or leader.machine.ended or leader.machine.commit.closing:
+                del self._owed[name]
+                self._settled.add(name)
+            elif now > max(owed.since + DEADLINE, self._obstructed_at + _ELECTION):
+                raise Violation("deadline", f"{name} has been gone for {now - owed.since:.2f} s, and is not evicted")
+
+    def _had_a_rival_without_etcd(self, leader: "Leader") -> bool:
+        """Its hosts do not look for this coordinator. That is a known issue, with a test in test_known_issues.py."""
+        run, cuts = self._run, [cut for cut, time in self._cuts.items() if time > self._world.now - _AFTERMATH]
+        rivals = (other for other in run.leaders.values() if other is not leader and other.running)
+        return any(_separates(cut, rival, run.etcd) for rival in rivals for cut in cuts)
+
+    def _just_stopped(self, process: Process) -> bool:
+        return self._world.now - process.stopped_at < 2 * DEADLINE
+
+    def _is_touched(self, worker: "Worker") -> bool:
+        return not worker.running or worker.hung_since is not None or worker.misses_commands
+
+    def _is_gone(self, worker: "Worker") -> bool:
+        """Whether it is stopped, or cut off from etcd and all other hosts."""
+        run = self._run
+        if not (worker.running and run.network.cuts):
+            return not worker.running
+        others = [host for host in run.hosts if host.name != worker.host and host.running]
+        return bool(others) and not any(run.network.connects(worker, other) for other in (run.etcd, *others))
+
+
+def _separates(cut: Cut, one: Process, other: Process) -> bool:
+    a, b = {one.name, one.host}, {other.name, other.host}
+    return bool((a & cut.sources and b & cut.targets) or (b & cut.sources and a & cut.targets))
