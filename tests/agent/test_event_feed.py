@@ -11,7 +11,8 @@ from unbroken.agent.event_feed import EventFeed
 from unbroken.checkpoint.records.logs import history_log, read_terms
 from unbroken.checkpoint.store import open_store
 from unbroken.checkpoint.store.s3 import S3Store
-from unbroken.events import Event, Restored, Saved
+from unbroken.events import Event, Evicted, Restored, Saved
+from unbroken.observe.dashboard.summary import Summary
 from unbroken.observe.history import history
 
 
@@ -59,3 +60,21 @@ def test_an_event_that_cannot_be_shown_hides_no_later_one(tmp_path: Path) -> Non
     feed.put(later := Saved(1, 20, "manifest"))
     feed.close()
     assert shown == [later]
+
+
+def test_an_eviction_that_two_coordinators_have_reported_or_recorded_is_shown_once(tmp_path: Path) -> None:
+    unbroken("reference", JOB, *sets(steps=1), "--dir", tmp_path)
+    first, later, old = Evicted(1, "w", "silent", "a.0"), Evicted(9, "w", "silent", "b.1"), Evicted(0, "w", "closed")
+    copy = Evicted(1, "w", "silent", "a.0", is_copy=True)
+    recorded = [old, old, first, copy, Evicted(2, "w", "it did not report", "a.0"), later]
+    shown: list[Event] = []
+    store, summary = open_store(str(tmp_path)), Summary()
+    feed, log = EventFeed(store, shown.append), history_log(store, 1 << 40)
+    for event in recorded:
+        feed.put(event)
+        log.append(event)
+        summary.add(event)
+    feed.close()
+    log.flush()
+    assert shown == [old, old, Evicted(1, "w", "silent"), Evicted(9, "w", "silent")] and summary.totals.evictions == 4
+    assert [event for event in history(str(tmp_path), False) if isinstance(event, Evicted)] == shown

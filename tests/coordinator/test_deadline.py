@@ -98,3 +98,14 @@ def test_a_coordinator_that_is_cut_off_reports_no_healthy_worker(tmp_path: Path,
     recorded = [event for event in unbroken("history", c.trial.directory).events if event["event"] == "evicted"]
     reported = {event["worker"] for event in (*recorded, *(e for host in c.hosts for e in host.all("evicted")))}
     assert reported == {worker["id"] for worker in c.layout["workers"] if worker["pid"] == c.pid(0)}
+
+
+def test_a_cut_between_two_workers_keeps_its_deadline_in_a_failover(tmp_path: Path) -> None:
+    with cluster(tmp_path, [0, 1, 1, 1], "--max-stages", 1, deadline=_LONG) as c:
+        c.network.cut([1], [2], False)
+        struck = time.time()
+        time.sleep(0.55 * _LONG)  # When the second fault comes.
+        os.kill(boss(c.layout), signal.SIGKILL)
+        assert c.hosts[3].wait_for("evicted")["time"] - struck < _LONG + LATENESS
+        assert set(evictions(c.hosts[3])) in ({c.pid(1)}, {c.pid(2)})
+        c.whole_again()

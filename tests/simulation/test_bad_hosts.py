@@ -164,6 +164,7 @@ def test_a_restore_does_not_wait_for_a_host_that_lacks_the_store(seed: int) -> N
 
 @jitters
 def test_a_worker_that_was_left_out_as_slow_writes_the_last_checkpoint_if_nobody_else_can(seed: int) -> None:
+    """Seed 5002001566."""
     script = training(seed, (0, 1, 1), step_seconds=0.03)
     script.declare("slow_worker", "lose_store")
     script.run.workers["h2-0-0"].speed = 0.05
@@ -504,4 +505,19 @@ def test_a_host_that_lacks_the_store_is_left_out_of_a_restore_although_it_was_th
     script.until(lambda: any("says" in warning.message for warning in script.events(events.Warned)))
     script.run.add_host(1)
     script.until(lambda: script.events(events.Restored), within=4 * DEADLINE)
+    script.finish()
+
+
+@jitters
+def test_a_host_without_its_mount_does_not_fail_the_job_although_the_other_has_two_transient_errors(seed: int) -> None:
+    """Seed 21001000388."""
+    script = training(seed, (0, 1, 1))
+    script.declare("lose_mount", "raise_once")
+    errors = script.run.errors
+    errors.bad_host = "h1"
+    for _ in range(2):
+        script.until_command(m.Assign)
+        script.until(lambda: all(worker.host == "h2" for group in script.dp_groups() for worker in group))
+        errors.once.append("a layer")
+        script.until(lambda: not errors.once)
     script.finish()

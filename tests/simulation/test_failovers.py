@@ -1,17 +1,23 @@
 """Evictions around a failover: each comes once, within the deadline, and only for a worker that a fault has struck."""
 
+from typing import Any
+
 import pytest
 
 from tests.simulation.arithmetic import Shape
 from tests.simulation.failovers import FAILURES, STALLS, Failover
+from tests.simulation.planted import Bug
 from tests.simulation.relayed.test_regressions import relay_and_leaf, with_relays
 from tests.simulation.run import simulate
-from tests.simulation.scenario import FAILOVERS
+from tests.simulation.scenario import FAILOVERS, workers_for
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.checkpoint.records.logs import read_terms
 from unbroken.comm import messages as m
+from unbroken.coordinator.liveness import Eviction, Reason
+from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.plan.layout import LayoutConfig
 
 _jittered = pytest.mark.parametrize("seed", JITTERS)
@@ -260,7 +266,10 @@ def test_a_dead_worker_is_reported_once_although_the_coordinator_dies_next(seed:
 
 @_jittered
 def test_a_worker_that_two_unfinished_layouts_left_out_is_reported_when_it_dies(seed: int) -> None:
-    """The last `layout` event lists it. The second coordinator takes the first's unfinished layout for the last."""
+    """The last `layout` event lists it. The second coordinator takes the first's unfinished layout for the last.
+
+    Seeds 20001001162, 20002000308, 22001000425 and 22001000489.
+    """
     script = _training(seed, (0, 1, 1, 1), steps=12)
     script.declare("lose_mount", "kill_worker", "kill_coordinator", "hiccup")
     left_out, laid_out = script.run.workers["h3-0-0"], len(script.events(events.LaidOut))
@@ -390,3 +399,42 @@ def test_an_eviction_that_hosts_have_shown_is_in_the_history_although_the_coordi
     script.leader.kill()
     script.finish()
     assert _evictions_in_the_history(script) == ["h3-0-0"] and not script.leader.machine.roster.unwritten
+
+
+def _evict_a_bystander(real: Any, membership: Membership, unread: float = 0.0) -> dict[str, Eviction]:
+    found = real(membership, unread)
+    others = sorted(membership.live.keys() - found.keys())
+    return found | dict.fromkeys(others[: bool(found)], Eviction(Reason.STUCK, "a layer"))
+
+
+@pytest.mark.parametrize(
+    ("bug", "words"),
+    [
+        (Bug(Membership, "stalled", _evict_a_bystander, "healthy"), "no fault touched"),
+        (Bug(Rendezvous, "_silent_since", lambda *_: 0.25 * DEADLINE, "deadline"), "has been gone for"),
+        (Bug(Membership, "cut_off", lambda *_: {}, "deadline"), "for a deadline, and both are in"),
+    ],
+    ids=["a bystander is evicted", "a successor begins the deadline anew", "a cut is ignored"],
+)
+def test_random_runs_are_judged_by_the_faults_themselves(bug: Bug, words: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    bug.plant(monkeypatch.setattr)
+    seeds = (seed for seed in range(4 * 10**9, 4 * 10**9 + 500) if workers_for(seed) < 12)
+    assert any(result.check == bug.caught_by and words in result.detail for result in map(simulate, seeds))
+
+
+@_jittered
+@pytest.mark.parametrize("stages", [1, 4], ids=["with replicas", "sole holder"])
+def test_a_second_successor_gives_time_to_a_worker_that_the_first_had_not_heard(
+    stages: int, seed: int
+) -> None:
+    """Seeds 3001000228 and 3002000047."""
+    script = _training(seed, (0, 1, 1, 1, 1), stages=stages)
+    script.declare("kill_coordinator", "hiccup")
+    (late := script.run.workers["h4-0-0"]).freeze()
+    script.world.after(0.45 * DEADLINE, None, late.thaw)
+    for winner in script.run.hosts[1:3]:
+        script.leader.kill()
+        script.elect(winner)
+        script.wait(0.18 * DEADLINE)
+    script.wait(2 * DEADLINE)
+    assert not script.evicted() and late.name in script.leader.machine.membership.live

@@ -249,7 +249,10 @@ def test_a_script_passes_only_with_its_fix(
 @pytest.mark.parametrize("seed", JITTERS)
 @pytest.mark.parametrize("checkpoint_every", [2, 50], ids=["seed 10000021989", "seed 10000022022"])
 def test_a_dead_worker_is_reported_although_only_a_frozen_one_knew_of_it(checkpoint_every: int, seed: int) -> None:
-    """The second coordinator meets only newcomers, and assigns them a layout from a checkpoint or from step 0."""
+    """The second coordinator meets only newcomers, and assigns them a layout from a checkpoint or from step 0.
+
+    So it did in seed 10000002218.
+    """
     script = Script(scenario((2, 1), _SHAPE, _TWO_STAGES, cadence=Cadence(checkpoint_every)), seed)
     script.until_event(events.Stepped, step=3)
     script.declare("freeze_before_failover", "kill_worker")

@@ -140,11 +140,12 @@ class EvictionCheck:
         self._lagging = {key: self._lagging.get(key, now) for key in latest if key[1] != machine.command.seq}
         for (worker, _), since in self._lagging.items():
             # A bad network can make it seem silent instead, and then the wait starts from its last report.
-            if now - since > 3 * DEADLINE:
+            if now - since > (3 if self._leader.run.faults.injected["bad_network"] else 1) * DEADLINE:
                 raise Violation("deadline", f"{worker} has long taken no command, and is still waited for")
 
     def evicted(self, event: Evicted) -> None:
         self._evicted.add(event.worker)
+        self._lagging = {key: since for key, since in self._lagging.items() if key[0] != event.worker}
         if has_reason(event, Reason.DEAF) and self._commanded[event.worker] < self._heard[event.worker][1]:
             raise Violation("healthy", f"{event.worker} was evicted as deaf, but its last report got no command")
         if has_reason(event, Reason.SILENT) and self._leader.awake - self._in_touch[event.worker] < DEADLINE / 3:

@@ -23,8 +23,10 @@ if TYPE_CHECKING:
 _LOOK = DEADLINE / 50
 _ELECTION = 0.7 * DEADLINE
 """From the end of an obstacle: two doubt timeouts, and the time that hosts get to find the winner."""
-_TRIAL = 0.3 * DEADLINE
-"""How much longer that takes for a winner that half of the workers do not reach."""
+_TRIAL, _LONG_TRIAL = 0.3 * DEADLINE, 0.55 * DEADLINE
+"""How much longer that takes for a winner that half of the workers do not reach, and for one after a long vacancy."""
+_FINDING = 0.25 * DEADLINE
+"""A winner that etcd has named for so long knows that every healthy host has found it."""
 _AFTERMATH = DEADLINE
 """For so long after a fault has ended, it may still be the cause of an eviction."""
 
@@ -43,6 +45,10 @@ class PromiseCheck:
         self._cuts: dict[Cut, float] = {}
         """When each cut was last in force."""
         self._lossy_at = self._obstructed_at = self._failed_at = -math.inf
+        self._hidden_at = self._long_vacancy_at = -math.inf
+        self.findable: Leader | None = None
+        """The last coordinator that all hosts have had the time to find."""
+        self._links: dict[tuple[str, str], float] = {}
         self._failed = 0
         """How many coordinators have stopped or been replaced."""
         self._owed: dict[str, _Owed] = {}
@@ -54,6 +60,7 @@ class PromiseCheck:
         worker, recent = self._run.workers[event.worker], self._world.now - _AFTERMATH
         self._owed.pop(worker.name, None)
         self._settled.add(worker.name)
+        self._links = {link: since for link, since in self._links.items() if worker.name not in link}
         if not any(has_reason(event, r) for r in (*SILENCES, Reason.CUT_OFF, Reason.STUCK, Reason.RESTARTED)):
             return  # Errors and corruption have checks of their own.
         if self._is_touched(worker) or max(self._touched_at.get(worker.name, -math.inf), self._lossy_at) > recent:
@@ -79,25 +86,43 @@ class PromiseCheck:
         if run.leaders and not run.checks.ending:
             self._follow(leader := next(reversed(run.leaders.values())))
             self._judge(leader)
+            self._judge_links(leader)
 
     def _follow(self, leader: "Leader") -> None:
         """Notes what keeps any coordinator from evicting in time. One failover does not, unless the run is large."""
-        run, now = self._run, self._world.now
-        hosts = [host for host in run.hosts if host.running]
+        run, now, is_large = self._run, self._world.now, leader.machine.membership.is_large_run
         failed = sum(not other.running or other is not leader for other in run.leaders.values())
         if failed > self._failed:
-            if now - self._failed_at < DEADLINE or failed > self._failed + 1 or leader.machine.membership.is_large_run:
-                self._obstructed_at = now
+            if now - self._failed_at < DEADLINE or failed > self._failed + 1 or is_large:
+                self._obstructed_at = self._long_vacancy_at = now
             self._failed_at = now
         self._failed = failed
-        is_new = not leader.running or now - self._failed_at < DEADLINE
-        if is_new and not all(run.network.connects(host, run.etcd) for host in hosts):
-            self._obstructed_at = now
+        has_etcd = not run.network.cuts or all(run.network.connects(h, run.etcd) for h in run.hosts if h.running)
+        if not (has_etcd and leader.running and run.network.connects(leader, run.etcd)):
+            self._hidden_at = now
+        elif min(now - self._hidden_at, leader.machine.membership.now) > _FINDING and not is_large:
+            self.findable = leader
+        if not has_etcd and not (leader.running and leader is self.findable):
+            self._obstructed_at = self._long_vacancy_at = now
         # A coordinator that misses half of the workers must first rule out that it is cut off itself.
-        if now - self._failed_at < _TRIAL or not run.network.connects(leader, run.etcd):
+        on_trial = now < max(self._failed_at + _TRIAL, self._long_vacancy_at + _LONG_TRIAL)
+        if on_trial or not run.network.connects(leader, run.etcd):
             expected = [worker for worker in run.workers.values() if worker.running or self._just_stopped(worker)]
             if 2 * sum(worker.running and run.network.connects(worker, leader) for worker in expected) <= len(expected):
                 self._obstructed_at = now
+
+    def _judge_links(self, leader: "Leader") -> None:
+        """A cut between two workers that need each other, and are otherwise well, must cost one of them its place."""
+        run, now = self._run, self._world.now
+        layouts = run.checks.placed if run.network.cuts and not leader.machine.ended else {}
+        placed = map(run.workers.__getitem__, layouts[max(layouts)] if layouts else ())
+        well = {w for w in placed if not self._is_touched(w) and run.network.connects(w, leader)}
+        well = {w for w in well if w.name not in leader.machine.membership.evictions.announced}
+        cut = ((w.name, p.name) for w in well for p in w.transport.peers if p in well and not run.network.reaches(p, w))
+        self._links = {link: self._links.get(link, now - _LOOK) for link in sorted(cut)}
+        for (worker, peer), since in self._links.items():
+            if now > max(since + DEADLINE, self._obstructed_at + _ELECTION):
+                raise Violation("deadline", f"{worker} has been cut off from {peer} for a deadline, and both are in")
 
     def _judge(self, leader: "Leader") -> None:
         run, now, membership = self._run, self._world.now, leader.machine.membership

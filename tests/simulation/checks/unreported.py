@@ -80,7 +80,7 @@ class UnreportedCheck:
         run, machine = self._run, leader.machine
         if run.network.connects(leader, run.etcd):
             return False
-        if reason is Reason.NEVER_REPORTED:
+        if reason is Reason.NEVER_REPORTED and leader is not run.checks.promise.findable:
             return True
         if not leader.storage_thread.reaches_the_store:
             present, missing = machine.membership.head_count(DEADLINE / 4)
