@@ -424,9 +424,7 @@ def test_random_runs_are_judged_by_the_faults_themselves(bug: Bug, words: str, m
 
 @_jittered
 @pytest.mark.parametrize("stages", [1, 4], ids=["with replicas", "sole holder"])
-def test_a_second_successor_gives_time_to_a_worker_that_the_first_had_not_heard(
-    stages: int, seed: int
-) -> None:
+def test_a_second_successor_gives_time_to_a_worker_that_the_first_had_not_heard(stages: int, seed: int) -> None:
     """Seeds 3001000228 and 3002000047."""
     script = _training(seed, (0, 1, 1, 1, 1), stages=stages)
     script.declare("kill_coordinator", "hiccup")

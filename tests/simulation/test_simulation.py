@@ -10,6 +10,7 @@ from typing import get_args
 
 import pytest
 
+from tests.simulation.checks.promise import PromiseCheck
 from tests.simulation.faults import OFFLOAD_POINTS
 from tests.simulation.planted import BUGS
 from tests.simulation.run import simulate
@@ -259,6 +260,8 @@ _TRIED_FIRST = {
 def test_a_planted_bug_is_caught(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
     bug = BUGS[name]
     bug.plant(monkeypatch.setattr)
+    if bug.caught_by == "unreported":
+        monkeypatch.setattr(PromiseCheck, "_judge", lambda *_: None)  # It would catch the bug first.
     targeted = bug.needs in ("hold_commit", "freeze_before_failover", "go_back_past_a_write")
     sample = VARYING_SPEEDS[:3000] if bug.needs in OFFLOADS else _targeted_at(bug.needs) if targeted else range(3000)
     seeds = (seed for seed in sorted(sample, key=lambda seed: seed != _TRIED_FIRST.get(name)) if workers_for(seed) < 12)

@@ -108,6 +108,8 @@ class Checks:
     def effect(self, leader: "Leader", effect: Effect) -> None:
         if isinstance(effect, Emit):
             self._event(leader, effect.event)
+            if isinstance(effect.event, events.Evicted) and leader.home.timeline == self.timelines.current:
+                self.promise.evicted(leader, effect.event)
         elif isinstance(effect, CleanUp):
             self.capacity.asked(leader, effect.seq)
         elif isinstance(effect, Send) and isinstance(command := effect.message, m.Quiesce | m.Work):
@@ -173,7 +175,6 @@ class Checks:
                     raise Violation("healthy", f"{event.worker} was evicted for errors that were only transient")
                 leader.eviction_check.evicted(event)
                 self.unreported.evicted(leader, event.worker)
-                self.promise.evicted(leader, event)
                 if self._run.faults.spared_workers():
                     raise Violation("healthy", f"{event.worker} was evicted, but no fault has touched a worker")
             case events.LaidOut():

@@ -107,7 +107,7 @@ class PromiseCheck:
         # A coordinator that misses half of the workers must first rule out that it is cut off itself.
         on_trial = now < max(self._failed_at + _TRIAL, self._long_vacancy_at + _LONG_TRIAL)
         if on_trial or not run.network.connects(leader, run.etcd):
-            expected = [worker for worker in run.workers.values() if worker.running or self._just_stopped(worker)]
+            expected = [w for w in run.workers.values() if w.running or self._just_stopped(w) or w.name in self._owed]
             if 2 * sum(worker.running and run.network.connects(worker, leader) for worker in expected) <= len(expected):
                 self._obstructed_at = now
 
