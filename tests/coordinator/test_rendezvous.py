@@ -45,3 +45,12 @@ def test_a_successor_that_finds_the_run_finished_does_not_report_the_workers_tha
 def test_a_large_run_elects_within_the_deadline_although_all_its_first_candidates_are_gone() -> None:
     delays = sorted(backoff(1000, host / 1000, True, 5).candidacy_delay for host in range(1000))
     assert delays[10] < 5
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["it comes last", "it comes first"])
+def test_the_roster_of_a_host_that_was_frozen_puts_off_no_eviction(order: int) -> None:
+    """Seed 4000000374. That host's clock has left out most of the roster's age."""
+    machine = CoordinatorHarness().machine
+    for time, age in [(2, 1.5), (2.01, 0.3)][::order]:
+        machine.hear_host("host", m.Roster(_EARLIER, frozenset(), {"dead-0-0": 1}, time=time, age=age))
+    assert machine.membership.awaited == {"dead-0-0": pytest.approx(-2.5)}

@@ -20,6 +20,8 @@ _VOUCHED = 0.9
 """Deadlines that a large run waits for a worker whose peers still hear it."""
 _UNNOTICED = 0.04
 """Deadlines for which a worker that a roster lists as responsive may have been silent already."""
+_ALIKE = 0.1
+"""Deadlines. No long pause of their coordinator lies between two copies of a roster that are closer in time."""
 _LAST_CALL = 0.9
 """Deadlines into a worker's silence after which its eviction waits only briefly for hosts to find the coordinator."""
 _LONG_SILENCE = 0.4
@@ -46,7 +48,8 @@ class Rendezvous:
         """When a former worker of the run last arrived. Only that suggests that more of them are about to."""
         self._in_a_hurry = doubt_seconds(config.deadline) < config.vacancy < config.deadline
         """The previous coordinator fell silent, so its workers' deadline is running. They may also just be slow."""
-        self._frozen_seconds = 0.0
+        self._frozen_seconds = self._began_at = 0.0
+        """The latter is when the clock of the inherited roster's coordinator showed 0."""
         self._inherited, self._finished, self._assigned = Roster(complete=False), False, False
 
     def expect(self, workers: int) -> None:
@@ -80,9 +83,15 @@ class Rendezvous:
         is_later = (known.complete, known.generation, known.time) < (roster.complete, roster.generation, roster.time)
         # A host that turns up long after the others knows only of workers whose fate has been settled.
         is_late = self._finished or (self.knows_the_run and membership.now > deadline)
-        if not is_later or is_late or roster.generation == self._config.generation:
+        began_at = membership.now - self._frozen_seconds - roster.age - roster.time
+        # A host that was frozen understates its copy's age, so the oldest of like copies tells the time.
+        is_alike = roster.generation == known.generation and abs(roster.time - known.time) < _ALIKE * deadline
+        is_older = is_alike and began_at < self._began_at - _UNNOTICED * deadline
+        if not (is_later or is_older) or is_late or roster.generation == self._config.generation:
             return False
-        self._inherited, heard_at = roster, membership.now - self._frozen_seconds - roster.age
+        self._began_at = min(began_at, self._began_at) if is_alike else began_at
+        self._inherited = roster = roster if is_later else known
+        heard_at = self._began_at + roster.time
         membership.world_size = max(membership.world_size, len(roster.responsive))
         silent = {worker: heard_at - (roster.time - since) for worker, since in roster.silent.items()}
         responsive = dict.fromkeys(roster.responsive, self._silent_since(heard_at) - _UNNOTICED * deadline)
