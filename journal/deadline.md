@@ -27,15 +27,27 @@ It reports them if etcd then confirms its claim for three doubt timeouts, in whi
 While etcd stays away, the store is the witness: hosts that had lost this coordinator and had etcd would have elected another, whose status the store would show.
 A winner that most workers never reach lets their hosts' doubt stand. Its successor does not do so again, or two small sides would depose each other for ever.
 
+## Once
+
+A coordinator cannot know that an event has reached both the hosts and the store. One that was cut off a moment ago reports an eviction that its successor must report too, and one that dies may not have written it.
+So we repeat, and drop the repeats. The roster carries the unwritten events, which a successor writes again, and the key of each worker's next event, which a successor uses if it never hears that worker.
+Readers show one event for each worker and key.
+
 ## What is left
 
-**An election takes time.** Two doubt timeouts of 0.25 s, a new process and its first connections take about 0.8 s. Under a deadline of 5 s, a coordinator that freezes or is cut off just before
-an eviction therefore makes it late. A large run does not hurry at all, as its hosts could not send heartbeats that often.
+**An election takes time.** A call may hold the GIL for half a deadline, and a hung call counts only at the end of its timeout, so no eviction can come much sooner than it does. The coordinator can fail a moment before that.
+Then someone must notice its silence, rule out a short pause, and take over: two doubt timeouts of 0.25 s, a new process and its first connections take about 0.8 s. Whatever that time is, a short enough deadline has no room for it,
+and no deadline has room for any number of failovers in a row. A run of over 250 workers does not hurry. We did not try that: its hosts alone take seconds to find a winner.
+
+The winner has then heard nobody since the vacancy began. It cannot tell a dead worker from one whose host has yet to find it, which takes up to 0.7 s. If half are missing, it cannot tell their fault from its own cut until their hosts have had time to doubt it.
+Under a short deadline it must choose between a late event and a false one, and it chooses late. ATTEMPT
 
 **Hosts cannot report in a coordinator's place.** We worked this through, as each host has the roster and a clock. Take a host that last heard of a silent worker, and now hears neither the coordinator nor etcd.
 In one history the coordinator has died, and the worker is still frozen. In another the host itself is cut off, and the worker is back and takes part in steps. The host sees the same in both.
 To be in time in the first it must report, and that report is false in the second. Telling them apart takes a majority of hosts, which is an election, or a second etcd.
 The same argument holds for a coordinator that misses half of its workers while it has neither etcd nor the store.
 
-**Once, or at least once.** A coordinator that was cut off a moment ago still hears most workers within its timeouts, and reports an eviction that only its own host and the store see.
-Its successor must report it too, or the other hosts would never hear of it. Conversely, an event that hosts have seen is missing from the history if its coordinator dies before it is written.
+The store could be that second etcd only for hosts that reach it. A coordinator whose status stops may be dead, or may have lost just the store, and train on.
+
+**What the checks allow** is these cases and no others: [in `chaos`](../docs/chaos.md#how-the-promises-are-checked) only under a deadline of 5 s, and in the simulation for 0.7 deadlines after the obstacle.
+The simulation also excuses [one open bug](bugs/winner-reports-a-rival-s-workers.md).

@@ -1,13 +1,15 @@
-# With a short deadline or with relays, an eviction is late if the coordinator freezes just before it
+# An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline
 
-Severity: broken promise. Status: open.
+Severity: broken promise. Status: cannot be fixed.
 
-**How it showed.** With relays, a coordinator that freezes 0.75 deadlines into a worker's silence delays the eviction by a whole election. So it does in any run with a deadline under 5 s.
+**How it showed.** With relays, a coordinator that froze 0.75 deadlines into a worker's silence delayed the eviction by a whole election. So it does with a deadline under 5 s, with over 250 workers, for a hung call, if the successor fails too, or if half of the hosts are lost with it.
+
+**Found by.** Its author, while fixing the evictions in a failover.
 
 **Cause.** Only a coordinator can evict, a fifth of the deadline is left, and an election takes 0.8 s at best.
 
-**Fix.** Hosts now hurry the election, which is enough for a run without relays at the default deadline. [Hosts cannot report by themselves](../deadline.md#what-is-left). A standby coordinator that is already connected to the hosts would halve the time.
+**Fix.** Hosts hurry the election, and now so do the relays of a run of up to 250 workers. That is enough for one failover at the default deadline. [The rest cannot be fixed](../deadline.md#what-is-left), which also has our attempt at shorter timeouts.
 
-**Test.** `tests/simulation/test_known_issues.py::test_an_eviction_is_in_time_with_relays_although_the_coordinator_freezes_just_before_it` is expected to fail.
+**Test.** `tests/simulation/test_failovers.py::test_an_eviction_is_in_time_with_relays_although_the_coordinator_freezes_just_before_it` passes. `tests/simulation/test_known_issues.py::test_a_hung_call_is_reported_within_its_timeout_although_the_coordinator_freezes_just_before` and the two tests after it are expected to fail.
 
-**Cost.** Only the event is late, unless the worker has no replica.
+**Cost.** Only the event is late, unless the worker has no replica. Relays send more heartbeats just before an eviction.
