@@ -40,7 +40,10 @@ Then someone must notice its silence, rule out a short pause, and take over: two
 and no deadline has room for any number of failovers in a row. A run of over 250 workers does not hurry. We did not try that: its hosts alone take seconds to find a winner.
 
 The winner has then heard nobody since the vacancy began. It cannot tell a dead worker from one whose host has yet to find it, which takes up to 0.7 s. If half are missing, it cannot tell their fault from its own cut until their hosts have had time to doubt it.
-Under a short deadline it must choose between a late event and a false one, and it chooses late. ATTEMPT
+Under a short deadline it must choose between a late event and a false one, and it chooses late.
+
+We tried doubt timeouts and a rendezvous of 0.05 s at a deadline of 1 s, on one machine. Ten freezes of the coordinator's host were each reported after 0.8 s, and a storm of 63 faults evicted no healthy worker, but one eviction still took 2.7 s.
+So shorter timeouts would shrink the delay there, and not end it. We did not keep them: any pause of 0.1 s in the coordinator or in etcd would replace it, and we had no real network to try that on.
 
 **Hosts cannot report in a coordinator's place.** We worked this through, as each host has the roster and a clock. Take a host that last heard of a silent worker, and now hears neither the coordinator nor etcd.
 In one history the coordinator has died, and the worker is still frozen. In another the host itself is cut off, and the worker is back and takes part in steps. The host sees the same in both.
@@ -49,5 +52,5 @@ The same argument holds for a coordinator that misses half of its workers while 
 
 The store could be that second etcd only for hosts that reach it. A coordinator whose status stops may be dead, or may have lost just the store, and train on.
 
-**What the checks allow** is these cases and no others: [in `chaos`](../docs/chaos.md#how-the-promises-are-checked) only under a deadline of 5 s, and in the simulation for 0.7 deadlines after the obstacle.
+**What the checks allow** is these cases, for as long as today's timeouts need: [in `chaos`](../docs/chaos.md#how-the-promises-are-checked) only under a deadline of 5 s, and in the simulation for 0.7 deadlines after the obstacle.
 The simulation also excuses [one open bug](bugs/winner-reports-a-rival-s-workers.md).

@@ -1,6 +1,6 @@
 # An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline
 
-Severity: broken promise. Status: cannot be fixed.
+Severity: broken promise. Status: open.
 
 **How it showed.** With relays, a coordinator that froze 0.75 deadlines into a worker's silence delayed the eviction by a whole election. So it does with a deadline under 5 s, with over 250 workers, for a hung call, if the successor fails too, or if half of the hosts are lost with it.
 
@@ -8,7 +8,8 @@ Severity: broken promise. Status: cannot be fixed.
 
 **Cause.** Only a coordinator can evict, a fifth of the deadline is left, and an election takes 0.8 s at best.
 
-**Fix.** Hosts hurry the election, and now so do the relays of a run of up to 250 workers. That is enough for one failover at the default deadline. [The rest cannot be fixed](../deadline.md#what-is-left), which also has our attempt at shorter timeouts.
+**Fix.** Hosts hurry the election, and now so do the relays of a run of up to 250 workers. That is enough for one failover at the default deadline. [Some delay cannot be avoided](../deadline.md#what-is-left).
+What is open is its length under a short deadline. Shorter timeouts reduced it on one machine, and need a trial on a real network.
 
 **Test.** `tests/simulation/test_failovers.py::test_an_eviction_is_in_time_with_relays_although_the_coordinator_freezes_just_before_it` passes. `tests/simulation/test_known_issues.py::test_a_hung_call_is_reported_within_its_timeout_although_the_coordinator_freezes_just_before` and the two tests after it are expected to fail.
 
