@@ -6,7 +6,7 @@ Severity: crash or hang. Status: fixed.
 
 **Cause.** Nothing remembered who had been in a tie, or had been outvoted.
 
-**Fix.** After a second tie both sides are left out. The others compute that step, which clears the side that had their hash, and the other side is barred. To leave out only one side might leave the faulty one unchecked. For the same reason, a worker that was wrong twice never has a stage to itself, its host never has a group's majority, and an update of its own that no replica has checked is dropped. If the third result matches neither side, the job is blamed.
+**Fix.** After a second tie both sides are left out. The others compute that step, which clears the side that had their hash, and the other side is barred. To leave out only one side might leave the faulty one unchecked. For the same reason, a worker that was wrong twice never has a stage to itself, its host never has a group to itself, and an update of its own that no replica has checked is dropped. If the third result matches neither side, the job is blamed.
 
 **Test.** `tests/simulation/test_bad_hosts.py::test_the_sound_side_of_a_tie_is_cleared_and_trains_on`, `tests/simulation/test_bad_hosts.py::test_a_host_with_wrong_updates_never_trains_without_a_replica`
 

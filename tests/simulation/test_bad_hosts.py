@@ -243,19 +243,47 @@ def test_a_job_whose_update_differs_on_every_worker_fails_although_the_last_has_
     assert script.events(events.Stepped)[-1].step <= 5 and "again and again" in script.events(events.Failed)[0].message
 
 
-@jitters
-def test_the_workers_of_a_host_with_wrong_updates_never_outvote_the_others(seed: int) -> None:
-    """They might all make the same mistake."""
-    script = training(seed, (0, 3, 1, 1), steps=100)
+def back_after_a_bar(seed: int, hosts: tuple[int, ...]) -> Script:
+    """The host h1 has been barred for wrong updates, and all its workers train again."""
+    script = training(seed, hosts, steps=100)
     script.run.bad_host.spoil("h1", "miscomputes")
     script.until(lambda: any("keep recurring on h1," in warning.message for warning in script.events(events.Warned)))
     script.run.bad_host.mend()
-    since = len(script.events(events.LaidOut))
-    script.wait(12 * DEADLINE)
-    shares = [
-        [worker.host for worker in layout.workers].count("h1") for layout in script.events(events.LaidOut)[since:]
-    ]
-    assert max(shares) == 2
+    script.until(lambda: len(script.events(events.LaidOut)[-1].workers) == sum(hosts), within=12 * DEADLINE)
+    script.until_event(events.Stepped)
+    return script
+
+
+@jitters
+def test_the_workers_of_a_host_with_wrong_updates_never_outvote_the_others(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Seed 5004925 showed that they need not be fewer than the others for that."""
+    script = back_after_a_bar(seed, (0, 3, 1, 1))
+    since = len(script.events(events.Evicted))
+    script.declare("miscompute")
+    make_the_same_mistake("h1", monkeypatch)
+    script.until(lambda: script.leader.machine.ended, within=100 * DEADLINE)
+    assert script.events(events.Finished)
+    assert {m.host_of(event.worker) for event in script.events(events.Evicted)[since:]} == {"h1"}
+
+
+@jitters
+def test_the_workers_of_a_host_with_wrong_updates_are_no_witnesses_for_each_other(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The other hosts die between their votes and the update."""
+    script = back_after_a_bar(seed, (0, 3, 1, 1))
+    script.declare("miscompute", "kill_host")
+    make_the_same_mistake("h1", monkeypatch)
+    script.until_command(m.Work)
+    for host in script.run.hosts[2:]:
+        host.kill()
+    since = len(script.events(events.Stepped))
+    script.wait(4 * DEADLINE)
+    assert len(script.events(events.Stepped)) == since
+    script.run.add_host(1)
+    script.until_event(events.Stepped)
 
 
 def make_the_same_mistake(host: str, monkeypatch: pytest.MonkeyPatch) -> None:

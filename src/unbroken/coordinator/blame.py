@@ -149,16 +149,17 @@ class Blame:
         slots = {m.slot_of(fault.worker) for fault in self.faults if (fault.kind, fault.status) == ("wrong", m.OPEN)}
         return {worker for worker in workers if m.slot_of(worker) in slots}
 
-    def unwitnessed(self, dp_groups: Iterable[Collection[str]]) -> list[str]:
-        """The fewest doubted workers to leave out, so that none is alone and no barred host has a group's majority."""
+    def on_doubted_hosts(self, workers: Collection[str]) -> set[str]:
+        """The `workers` whose host was barred for wrong results. Only a replica on another host can check them."""
+        scopes = [scope for scope, bar in self._bars.items() if bar.kind == "wrong" and scope[0] == m.HOST]
+        return {worker for scope in scopes for worker in within(scope, workers)}
+
+    def unwitnessed(self, dp_groups: Iterable[Collection[str]]) -> set[str]:
+        """The doubted workers that no replica would check. A host has one vote, however many of a group it has."""
         groups = list(dp_groups)
-        alone = self.doubted([worker for group in groups if len(group) == 1 for worker in group])
-        found = sorted(alone)
-        for scope in (scope for scope, bar in self._bars.items() if bar.kind == "wrong" and scope[0] == m.HOST):
-            for group in groups:
-                own = sorted(within(scope, group) - alone)
-                found += own[len(group) - len(own) :]
-        return found
+        alone = [worker for group in groups if len(group) == 1 for worker in group]
+        on_one_host = [worker for group in groups if len(set(map(m.host_of, group))) == 1 for worker in group]
+        return self.doubted(alone) | self.on_doubted_hosts(on_one_host)
 
     def cuts(self, present: Iterable[tuple[str, str]]) -> Callable[[str], list[int]]:
         """Counts how many hosts a worker's host is or was lately cut off from, and how many workers it itself."""

@@ -146,6 +146,8 @@ class Ties:
         """The `workers` that need a replica for their update to `step`, and have had none to check it."""
         found = self._blame.doubted(workers)
         found = found and found & _lone(results(), m.slot_of)
+        if on_doubted_hosts := self._blame.on_doubted_hosts(workers):
+            found |= on_doubted_hosts & _lone(results(), m.host_of)
         for party, slots in self._early(step).items():
             found |= {worker for worker in _lone(results(), party) if m.slot_of(worker) in slots}
         return tuple(sorted(found))
@@ -154,7 +156,7 @@ class Ties:
 
     def risk(self, groups: Sequence[Sequence[str]], names: Callable[[int], Collection[str]], step: int) -> Risk:
         """Of computing `step` in these data-parallel groups. `names` gives a stage's layer states."""
-        unchecked, deadlocked, on_trial = set(self._blame.unwitnessed(groups)), set[str](), set[str]()
+        unchecked, deadlocked, on_trial = self._blame.unwitnessed(groups), set[str](), set[str]()
         if not self._disputes:
             return Risk(unchecked, deadlocked, on_trial)
 
