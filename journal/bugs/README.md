@@ -252,6 +252,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Most of a gradient was lost in the integer sum, and the run gave no warning](dropped-gradients-without-warning.md) | fixed |
 | [One worker's hiccups make the run wait for any frozen worker until its eviction](hiccups-switch-off-suspicion.md) | fixed |
 | [Processes that a job started outlived the run](job-processes-outlive-the-run.md) | fixed |
+| [Some workers of a host stay out long after its bar has ended](barred-host-returns-only-in-part.md) | fixed |
 | [The coordinator sometimes stepped down just as the store came back for everyone](needless-failover-when-an-outage-ends.md) | fixed |
 | [The coordinator stepped down if the whole store vanished just as a checkpoint began](needless-failover-when-an-outage-begins.md) | fixed |
 | [The coordinator stepped down if the whole store vanished while it wrote a manifest](needless-failover-during-a-commit.md) | fixed |

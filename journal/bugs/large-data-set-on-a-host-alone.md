@@ -20,8 +20,24 @@ What is left is a data set that takes longer than that, and an edit while the ru
 
 - Reading all of it at each start, however long that takes. A run that is preempted more often than that would never train again.
 - Reading it in the background. A difference could then show hours after the step that used it, when every checkpoint from before is deleted. That would cost the whole run, and not prevent the wrong step.
-- Left to try: record a hash of each example in the first epoch, and compare it when a later epoch reads that example. The history has only each step's sum, so this needs a new record that survives failovers,
-  an index of it in memory, and a second load of each example that draws at random.
+- Recording a hash of each example in the first epoch, and comparing it when a later epoch reads that example. This was tried, and is not in use.
+
+**The attempt.** A prototype kept those hashes in memory, around the real loader. It ran three epochs of 200 shuffled examples, in steps of 20, with and without an edit after the first epoch.
+Another hash alone proves nothing, since each epoch has other seeds. So it then loaded (a) the example again with its first seed, (b) its whole first step again, to compare with that step's sum,
+or (c) both in turn, and gave up comparing after one false alarm. The factors are the numbers of loads.
+
+| data set | (a) | (b) | (c) |
+|---|---|---|---|
+| plain tensors | finds the edit | finds it | finds it |
+| random augmentation | finds it, 1.7× | finds it, 14× | finds it, 1.7× |
+| examples have a time that `collate` drops | **stops the sound job** | finds it, 14× | misses it |
+| examples are indices, and `collate` reads the data | misses it | misses it | misses it |
+| returns its own objects, with new noise | **changes the batch** | **changes the batch** | **changes the batch** |
+
+So only (c) is safe, and only for examples without objects. With random crops it also misses an edit of a part that only the second epoch had read, unless every epoch loads all earlier epochs again.
+
+That narrower check is possible, but the rest of it was not built. Its record takes 4 GB for a billion examples, so it must stay in the store to fit `--memory`, and follow `--retract`.
+A step would then have to wait for the store, which none does today, or go unchecked while the store is away.
 
 A job can check its files' checksums in `job()`.
 

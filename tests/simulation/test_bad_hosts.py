@@ -249,8 +249,11 @@ def back_after_a_bar(seed: int, hosts: tuple[int, ...]) -> Script:
     script.run.bad_host.spoil("h1", "miscomputes")
     script.until(lambda: any("keep recurring on h1," in warning.message for warning in script.events(events.Warned)))
     script.run.bad_host.mend()
-    script.until(lambda: len(script.events(events.LaidOut)[-1].workers) == sum(hosts), within=12 * DEADLINE)
+    for worker in script.run.workers.values():
+        worker.trainer.miscomputes = False
+    script.wait(12 * DEADLINE)
     script.until_event(events.Stepped)
+    assert len(script.dp_groups()[0]) == sum(hosts)
     return script
 
 
@@ -275,8 +278,8 @@ def test_the_workers_of_a_host_with_wrong_updates_are_no_witnesses_for_each_othe
     """The other hosts die between their votes and the update."""
     script = back_after_a_bar(seed, (0, 3, 1, 1))
     script.declare("miscompute", "kill_host")
-    make_the_same_mistake("h1", monkeypatch)
     script.until_command(m.Work)
+    make_the_same_mistake("h1", monkeypatch)
     for host in script.run.hosts[2:]:
         host.kill()
     since = len(script.events(events.Stepped))
