@@ -24,6 +24,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A quiesce while full workers traded layers sent the run back to its checkpoint, though no worker had died](quiesce-in-a-move-loses-the-state.md) | fixed |
 | [A resume believed a listing that lacked the newest checkpoint](short-listing-restores-an-older-save.md) | fixed |
 | [A run from before commit eed2d49 was refused by later versions](runs-of-early-commits.md) | fixed |
+| [A spent --retract was obeyed again after a refused going back](spent-retract-acts-again.md) | fixed |
 | [A spot check that failed late left no checkpoint to go back to, or named one that was in doubt](late-finding-has-no-checkpoint.md) | fixed |
 | [A stop saved nothing if one forward or backward pass outlasted --stop-timeout](stop-in-a-long-pass-saves-nothing.md) | fixed |
 | [A stop saved nothing if the coordinator was gone and etcd was away](stop-with-no-coordinator-saves-nothing.md) | fixed |
@@ -58,6 +59,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A layer that acts on the clock or on a changing file, rarely or only later, is not exact and may go unnoticed](layer-reads-the-clock.md) | **cannot be fixed** |
 | [A wrong update is kept if everyone who saw the replicas' hashes differ dies before the store has that](tie-dies-with-all-who-knew.md) | **cannot be fixed** |
 | [An optimizer's count that the preflight cannot set is left to spot checks](optimizer-counts-out-of-reach.md) | **cannot be fixed** |
+| [Another constant is accepted if the job raises with the run's, or if its object cannot be copied](constant-that-only-its-host-can-use.md) | **cannot be fixed** |
 | [Extra state that a checkpoint cannot hold was assumed constant, even if the optimizer changed it](extra-state-that-cannot-be-saved.md) | **cannot be fixed** |
 | [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **cannot be fixed** |
 | [A batch lost its `requires_grad`, so layers with reentrant checkpointing were never trained](batch-loses-requires-grad.md) | fixed |
@@ -92,6 +94,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [After a tie, its faulty side can compute the steps since the checkpoint alone](side-of-a-tie-alone-before-the-tie.md) | fixed |
 | [An auxiliary loss that an autograd function injects was divided by the batch's count](injected-auxiliary-loss.md) | fixed |
 | [An evaluation depended on which micro-batches a worker had seen](evaluation-depends-on-the-layout.md) | fixed |
+| [Another constant went unnoticed within a read-only mapping](constant-in-a-read-only-mapping.md) | fixed |
 | [Beyond the table of rates, a resume compared only samples of the rates](rates-beyond-the-table.md) | fixed |
 | [Gradients of float64 parameters near 1e-316 became 0](tiny-float64-gradients-become-0.md) | fixed |
 | [Layer-wise decay gave every layer the full rate](layer-wise-decay-flat.md) | fixed |
@@ -187,6 +190,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Saving one large tensor got its healthy worker evicted, again and again](large-tensor-evicts-its-writer.md) | fixed |
 | [Some bad input gave a traceback and status 1, or a run that only paused](bad-input-gives-a-traceback.md) | fixed |
 | [The preflight never ended if a layer's inputs took a sixteenth of `--memory`](preflight-loops-on-large-inputs.md) | fixed |
+| [The wait after five kills lasted six times an earlier pause](wait-after-kills-counts-a-pause.md) | fixed |
 | [Two transient wrong sums in one step can fail a sound job](two-wrong-sums-fail-the-job.md) | fixed |
 | [ZeroMQ could abort a worker that had closed a connection in mid-message](zeromq-aborts-after-a-hang-up.md) | fixed |
 | [`export` of a live run began again for ever if checkpoints were cleaned up faster than it read them](export-outpaced-by-the-run.md) | fixed |

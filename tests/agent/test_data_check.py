@@ -7,7 +7,8 @@ import threading
 import time
 import uuid
 from collections import UserDict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from datetime import datetime
 from functools import cached_property, partial
@@ -661,12 +662,27 @@ class Weighted(NamedTuple):
     weight: int
 
 
+class ReadOnly(Mapping[str, int]):
+    def __init__(self, items: dict[str, int]) -> None:
+        self.held = dict(items)
+
+    def __getitem__(self, key: str) -> int:
+        return self.held[key]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self.held)
+
+    def __len__(self) -> int:
+        return len(self.held)
+
+
 HOLDERS: dict[str, tuple[Callable[[int], object], Callable[[Any], int]]] = {
     "number": (int, int),
     "text": (str, int),
     "tensor": (partial(torch.full, (3,)), lambda held: held[0]),
     "named tuple": (Weighted, lambda held: held.weight),
     "mapping": (lambda n: UserDict(weight=n), lambda held: held.data["weight"]),
+    "read-only mapping": (lambda n: ReadOnly({"weight": n}), lambda held: held["weight"]),
     "object": (lambda n: Graph({"weights": (0.5, n)}), lambda held: held.features["weights"][1]),
     "cyclic object": (lambda n: Graph(cyclic(torch.tensor(n))), lambda held: held.features.features),
     "path in an object": (lambda n: Graph(Path(f"/scratch/{n}")), lambda held: int(held.features.name)),
@@ -743,6 +759,14 @@ def test_another_constant_is_refused_if_only_the_examples_are_hashed() -> None:
 def test_a_mark_may_name_what_only_its_own_process_has() -> None:
     first, other = (weighted(folder, {folder: 2}.__getitem__) for folder in ("/scratch0", "/scratch1"))
     assert losses(in_run_of(first, other), 3) == losses(in_run_of(first, first), 3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/constant-that-only-its-host-can-use.md")
+@pytest.mark.usefixtures("store")
+def test_another_constant_is_refused_although_the_job_raises_with_the_run_s() -> None:
+    first, other = (weighted(weight, {weight: weight}.__getitem__) for weight in (2, 3))
+    with suppress(Refused):
+        assert losses(in_run_of(first, other), 3) == losses(in_run_of(first, first), 3)
 
 
 @pytest.mark.usefixtures("store")

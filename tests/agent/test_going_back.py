@@ -195,6 +195,15 @@ def test_retract_is_obeyed_once_even_after_a_plain_going_back_and_vouches_for_no
     assert catalog.saved_steps(files) == [10, 20] and advice(files, 5, 25) == 0
 
 
+def test_retract_stays_spent_after_a_going_back_to_its_step_was_refused() -> None:
+    save(files := Files(), 0, 10, 20, 30)
+    assert going_back.go_back(files, events.Started(0, "", 20, None, 99, retract=True), None)
+    save(files, 1, 30)
+    assert obeys(files, 20, 2)
+    catalog.reinstate(files)
+    assert catalog.saved_steps(files)[-1] == 30 and not going_back.is_due(files, 20, None, retract=True)
+
+
 def test_the_marker_alone_retracts_the_steps_in_doubt() -> None:
     """The coordinator died before its `failed` event reached the history."""
     log = logs.history_log(files := Files(), 1)

@@ -157,6 +157,16 @@ def test_a_worker_s_death_is_put_down_to_memory_only_if_the_kernel_s_count_has_r
     assert workers.setbacks.current == (Setback(kind, slot.name, "a layer", 7, 3, seconds=1.0),)
 
 
+def test_a_pause_before_a_layout_is_no_part_of_the_attempt_that_ends_in_a_kill(workers: WorkerProcesses) -> None:
+    (child,), (slot,) = workers.children, workers._slots
+    slot.watchdog.tick(0, 0)
+    workers.tend(3600.0)
+    slot.watchdog.write(3, "a builder")
+    child.status = child.poll.return_value = -signal.SIGKILL
+    workers.tend(3601.0)
+    assert [setback.seconds for setback in workers.setbacks.current] == [1.0]
+
+
 def test_a_worker_that_has_loaded_the_job_has_started_although_no_coordinator_has_a_task_for_it(
     workers: WorkerProcesses,
 ) -> None:

@@ -50,8 +50,8 @@ def go_back(store: Store, start: Started, timeline: int | None) -> Started | Non
     return None
 
 
-def describe_spent(store: Store, step: int) -> str:
-    again = f"--from-save {step} --timeline {timelines.current(store) + 1}"
+def describe_spent(store: Store, step: int, retract: bool = False) -> str:
+    again = f"--from-save {step}{' --retract' * retract} --timeline {timelines.current(store) + 1}"
     return f"--from-save {step} has been obeyed already, so it is ignored. To go back there again, use {again}."
 
 
@@ -87,8 +87,8 @@ def _is_due(store: Store, known: timelines.Timelines, step: int, timeline: int |
         spent = any(s.from_step == step for s in known) or step in _obeyed_by_older_versions(store)
     else:
         spent = timeline <= len(known)
-    if not spent:
-        return True
+    if not spent or retract:  # A retraction is never undone, since its checkpoints cannot come back.
+        return not spent
     if (undone := _was_undone(store, known, step)) and [s.from_step for s in known[-_TRIES:]] == [step] * _TRIES:
         again = f"--from-save {step} --timeline {len(known) + 1}"
         raise Refused(f"--from-save {step} has failed {_TRIES} times. Resume without it, or try again with {again}.")

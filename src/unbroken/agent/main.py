@@ -153,7 +153,7 @@ def run_agent(
             register = partial(checks.register, store, registration, Registered(run.id, provisional=is_new), settings)
             retry(lambda: finish.run_unless_finished(register))
             if finish.event:
-                retry(lambda: _announce(started, flag, store, feed))
+                retry(lambda: _announce(started, flag, settings.retract, store, feed))
                 feed.put(finish.event)
                 return 0
             settings = retry(lambda: with_addresses(settings))
@@ -171,7 +171,7 @@ def run_agent(
         settings = replace(settings, from_save=None)
         timeline = start.timeline if start else retry(lambda: timelines.current(store))
         started = start or retry(lambda: _started_event(settings, preflight.profile.steps, store, dashboard))
-        retry(lambda: _announce(started, flag, store, feed))
+        retry(lambda: _announce(started, flag, settings.retract, store, feed))
         if failure := None if local else retry(lambda: last_failure.shared_failure(store, launched)):
             feed.put(failure)
             raise error_for(failure.status, failure.message)
@@ -264,9 +264,10 @@ def _started_event(settings: Settings, steps: int, store: Store, dashboard: str 
     return events.Started(now, settings.etcd, from_step, dashboard, steps)
 
 
-def _announce(started: events.Started, from_save: int | None, store: Store, feed: EventFeed) -> None:
+def _announce(started: events.Started, from_save: int | None, retract: bool, store: Store, feed: EventFeed) -> None:
     """Shows `started`, and says so if it does not start where --from-save asks."""
-    warning = "" if from_save in (None, started.from_step) else going_back.describe_spent(store, from_save or 0)
+    is_spent = from_save not in (None, started.from_step)
+    warning = going_back.describe_spent(store, from_save or 0, retract) if is_spent else ""
     feed.put(replace(started, from_save=from_save == started.from_step))
     if warning:
         feed.warn(warning)

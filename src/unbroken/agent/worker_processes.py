@@ -39,6 +39,9 @@ class _Slot:
     watchdog: CallWatchdog | None = None
     starts: int = 0
     started: float = 0.0
+    generation: int = 0  # The one that the worker was last seen in.
+    generation_began: float = 0.0  # When the worker was last seen in an earlier one.
+    seen: float = 0.0
     due: float = 0.0
     backoff: float = _FIRST_BACKOFF
     overrun: int = 0  # How many whole timeouts the worker's current call had taken at the last check.
@@ -123,7 +126,7 @@ class WorkerProcesses:
         lacked_memory = child.status == -signal.SIGKILL and self.setbacks.memory_kills.has_risen()
         if call.generation and child.status in _EXTERNAL_EXITS:
             kind: Literal["memory", "killed"] = "memory" if lacked_memory else "killed"
-            seconds = max(now - max(slot.started, self.setbacks.attempt_began), 0.0)
+            seconds = max(now - max(slot.started, slot.generation_began, self.setbacks.attempt_began), 0.0)
             self.setbacks.note(Setback(kind, slot.name, call.name, step, call.generation, seconds=seconds))
         elif not call.generation and (cause := self.setbacks.cause_of_death(child)):
             error = child.error or JobFailed(f"While it was loading the job, {cause}.")
@@ -131,6 +134,9 @@ class WorkerProcesses:
 
     def _watch(self, slot: _Slot, child: Child, watchdog: CallWatchdog, now: float) -> list[Incident]:
         status, call = child.poll(), watchdog.read()
+        if call.generation != slot.generation:
+            slot.generation, slot.generation_began = call.generation, slot.seen
+        slot.seen = now
         if status == DataNotReproducible.worker_status and slot.starts == 1 and not call.name:
             raise DataNotReproducible
         if call.generation or (watchdog.has_started and now - slot.started > _SHORT_LIFE):

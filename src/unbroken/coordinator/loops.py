@@ -128,7 +128,7 @@ class LoopDetector:
             since = {kill.attempt for kill in in_that_call if kill.attempt > max(experiment.waited, default=0)}
             return experiment.is_over and len(since) >= _KILLS_AFTER and self._repeats(in_that_call, _KILLS)
         if latest.attempt >= self._first_generation:  # Or frequent failovers would keep the workers waiting for ever.
-            seconds = max(_LEAST_WAIT * self._deadline, *(_WAIT * kill.seconds for kill in at_that_step))
+            seconds = max(_LEAST_WAIT * self._deadline, *(_WAIT * kill.seconds for kill in in_that_call))
             self._experiment = _Experiment(latest.step, latest.what, seconds)
         return False
 

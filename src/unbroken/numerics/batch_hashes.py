@@ -5,11 +5,11 @@ import operator
 import os
 import re
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping, Set
+from collections.abc import Callable, Iterator, Mapping, MutableMapping, Set
 from contextlib import suppress
 from functools import partial
-from types import BuiltinFunctionType, FunctionType, MappingProxyType, MethodType, ModuleType
-from typing import Any
+from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
+from typing import Any, cast
 
 import numpy
 import torch
@@ -146,7 +146,14 @@ def _with_items(container: Any, items: list[Any]) -> object:
     if isinstance(container, tuple | Set):
         kind: Any = type(container)
         return getattr(kind, "_make", kind)(items)
-    changed = dict(container) if isinstance(container, MappingProxyType) else copy.copy(container)
+    if isinstance(container, Mapping) and not isinstance(container, MutableMapping):
+        plain = dict(zip(container, items, strict=True))
+        with suppress(Exception):  # Its class may have any constructor.
+            rebuilt = cast(Any, type(container))(plain)
+            if len(rebuilt) == len(plain) and all(rebuilt[key] is item for key, item in plain.items()):
+                return rebuilt
+        return plain
+    changed = copy.copy(container)
     for key, item in zip(container, items, strict=True) if isinstance(container, Mapping) else enumerate(items):
         changed[key] = item
     return changed
