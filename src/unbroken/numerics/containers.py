@@ -125,6 +125,11 @@ def _is_harmless(kind: type) -> bool:
     """Whether a stranger may choose an instance's contents. A library's dictionary may import what it is asked for."""
     if issubclass(kind, tuple) and (hasattr(kind, "_fields") or kind.__module__ == "torch.return_types"):
         return True
+    return is_users_class(kind)
+
+
+def is_users_class(kind: type) -> bool:
+    """Whether it is neither from the standard library nor from an installed package."""
     package = kind.__module__.partition(".")[0]
     file = getattr(sys.modules.get(package), "__file__", None) or ""
     return package not in sys.stdlib_module_names and not _INSTALLED & set(Path(file).parts)

@@ -3,8 +3,8 @@
 Layer states are the same in every layout, so no optimizer can tell how the model was cut into stages.
 """
 
-from collections.abc import Callable, Collection, Container
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Callable, Collection, Container, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -23,6 +23,7 @@ from unbroken.numerics.tensors import is_block
 
 _SCALES = "grids"
 """The key of the scales in a checkpoint. It is part of the state hash, so it cannot be renamed."""
+_SWITCHED = ".@requires_grad"
 
 
 @dataclass(eq=False)
@@ -65,6 +66,8 @@ class LayerState:
     unsaved_attributes: Container[str] = frozenset()
     """See `OptimizerPlan`."""
     optimizer_state: OptimizerState | None = field(init=False)
+    _switched: dict[int, bool] = field(init=False, default_factory=dict)
+    """By place, the `requires_grad` of each trainable that updates have frozen or thawed."""
 
     def __post_init__(self) -> None:
         self.use_optimizer(self.optimizer)
@@ -76,9 +79,38 @@ class LayerState:
             trained, revision = {t.name: t.parameter for t in self.trainables}, self.device.revision
             self.optimizer_state = OptimizerState(self.name, optimizer, trained, self.unsaved_attributes, revision)
 
-    def updating(self) -> AbstractContextManager[None]:
+    @contextmanager
+    def updating(self) -> Iterator[None]:
         """Wraps an update, to learn what it changes in the optimizer."""
-        return self.optimizer_state.updating() if self.optimizer_state else nullcontext()
+        with self.switching(), self.optimizer_state.updating() if self.optimizer_state else nullcontext():
+            yield
+
+    @contextmanager
+    def switching(self) -> Iterator[None]:
+        """Wraps code between two steps, to learn which parameters it freezes or thaws."""
+        before = [trainable.parameter.requires_grad for trainable in self.trainables]
+        yield
+        for place, trainable in enumerate(self.trainables):
+            if trainable.parameter.requires_grad != before[place] and self._switched.pop(place, None) is None:
+                self._switched[place] = not before[place]
+
+    @contextmanager
+    def as_built(self) -> Iterator[None]:
+        """Undoes the freezing and thawing for a while."""
+        switched = self._switched
+        self._switch({})
+        try:
+            yield
+        finally:
+            self._switch(switched)
+
+    def _switch(self, switched: dict[int, bool]) -> None:
+        for place, flag in ({place: not flag for place, flag in self._switched.items()} | switched).items():
+            self.trainables[place].parameter.requires_grad_(flag)
+        self._switched = switched
+
+    def _switches(self) -> State:
+        return {self._json_name + _SWITCHED: write_json(sorted(self._switched.items()))} if self._switched else {}
 
     def making_state(self) -> AbstractContextManager[None]:
         """Wraps an update once the gradients are set. A parameter's first update creates state that stays."""
@@ -99,17 +131,17 @@ class LayerState:
 
     def state(self, notes: bool = True) -> State:
         """The state as named tensors, live and not copied. To hash it, pass `notes=False`, which leaves those empty."""
-        tensors = self.extra_state.state() if self.extra_state else {}
+        tensors = self.weights()
         record: dict[str, Any] = {_SCALES: [trainable.scale for trainable in self.trainables]}
         record |= self.optimizer_state.record(tensors, notes) if self.optimizer_state else {"optimizers": []}
         if self.scheduler:
             record["scheduler"] = self.scheduler.record(f"{self._json_name}.scheduler", tensors)
         tensors[self._json_name] = write_json(record)
-        return self._weights() | tensors
+        return tensors
 
     def weights(self) -> State:
         """All of the state that a forward pass can read."""
-        return self._weights() | (self.extra_state.state() if self.extra_state else {})
+        return self._weights() | self._switches() | (self.extra_state.state() if self.extra_state else {})
 
     def constants(self) -> State:
         """The frozen parameters and buffers that may be filled byte by byte, and then be passed to `load` as they are.
@@ -126,6 +158,8 @@ class LayerState:
                 tensor.copy_(state[name])
             else:
                 overwrite(tensor, state[name])
+        switched = state.get(self._json_name + _SWITCHED)
+        self._switch({} if switched is None else dict(read_json(switched)))
         if self.extra_state:
             self.extra_state.load(state)
 
@@ -145,6 +179,16 @@ class LayerState:
 
     def _weights(self) -> State:
         return {name: storable(tensor, name) for name, tensor in (*self.parameters.items(), *self.buffers().items())}
+
+
+@contextmanager
+def ties_as_built(layer_states: Collection[LayerState]) -> Iterator[None]:
+    """Wraps the build of a layer, whose builder must agree with each tied weight on whether that is frozen."""
+    with ExitStack() as stack:
+        for layer_state in layer_states:
+            if layer_state.uses > 1:
+                stack.enter_context(layer_state.as_built())
+        yield
 
 
 def hash_states(layer_states: Collection[LayerState], device: Device) -> list[Digests]:

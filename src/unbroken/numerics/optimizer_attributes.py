@@ -1,55 +1,82 @@
 """The plain attributes that an optimizer's updates change, such as a count of steps or a projection's basis.
 
 They are found by comparing fingerprints around each real update, so neither a long period nor a large size hides one.
-An attribute that no update has changed is a constant, which the job makes again.
+An attribute that no update has changed is a constant, which the job makes again. optimizer_owners.py says where they
+are looked for, and aliases.py brings them back in place.
 
 Any of them may be a timer, which differs by worker. So only tensors are hashed, and counts: integers that the first
 update changed by 1. The rest are the layer state's notes, which any replica may save. If a note acts on an update, the
 weights show any difference.
+
+An attribute is far if an earlier version of Unbroken did not save it. Those stay out of the job's fingerprint,
+and their small tensors are notes too.
 """
 
 import random
 import re
-from collections import UserDict
-from collections.abc import Container, Iterable, Iterator, Mapping, MutableMapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, MutableMapping, Sequence
 from contextlib import contextmanager
-from enum import Enum
-from types import CellType, FunctionType, SimpleNamespace
-from typing import Any, NamedTuple
+from functools import partial
+from types import CellType, FunctionType
+from typing import Any
 
 import numpy
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler
 
-from unbroken.device.host import tensor_digest
+from unbroken.device.host import memory_of, tensor_digest
 from unbroken.errors import Refused
-from unbroken.numerics.containers import Unsavable, from_plain, references_to, to_plain
+from unbroken.numerics.aliases import Alias, Aliases, contents, memory_address
+from unbroken.numerics.containers import Unsavable, from_plain, is_users_class, references_to, to_plain
+from unbroken.numerics.optimizer_owners import far_owners, near_owners, own_items, within
 from unbroken.numerics.state import SCALARS, State, can_flatten, flatten, unflatten
-from unbroken.torch_private import OPTIMIZER_FLAGS
 
 Key = tuple[int, str]
 """The place of an attribute's owner, and the attribute's name."""
+FAR = ".@far"
+"""Is in the name of each tensor of a far attribute. After a label in `unsaved`, it makes that attribute a far one."""
+EVERYTHING = "*"
 _MISSING = Unsavable()
 _PATH = re.compile(r"^[/~.]|\.\./|\.(py|pyc|pth|sh|so)$")
 """Such a string is never saved or restored. A writer of the store could choose the file that an optimizer logs to."""
-_NO_HELPERS = (type, Enum, Optimizer, nn.Module, Tensor, dict, list, tuple)
+_GENERATORS = (torch.Generator, numpy.random.Generator, numpy.random.RandomState, random.Random)
+_SMALL, _LONG, _LOOKED_AT = 64, 10_000, 200
+"""The elements of a small tensor and of a long list, and how much of a library's object a fingerprint looks at."""
 
 
 class OptimizerAttributes:
-    """The attributes of one layer state's optimizers and of their helper objects, and their hooks' variables."""
+    """The attributes of one layer state's optimizers and parameters, and of all that those hold."""
 
     def __init__(self, optimizers: Sequence[Optimizer], parameters: Sequence[Tensor], unsaved: Container[str]) -> None:
         """`unsaved` has the labels of attributes that the preflight found to change to no effect, as a timer does."""
         self.changed: set[Key] = set()
         """Those that an update has changed so far, even if a later one changed them back."""
+        self.restores_copies = False
+        """For the preflight: restore near attributes as the earlier version did, without their aliases."""
         self._counts: set[Key] | None = None
         """None before the first update."""
+        self._is_complete = True
+        """False if the state comes from a checkpoint of the earlier version."""
         self._optimizers, self._parameters, self._unsaved = optimizers, parameters, unsaved
-        self._owners = _owners(optimizers)
-        stand_ins = self._stand_ins()
-        self._initial = {key: (value, to_plain(value, stand_ins)) for key, value in self.current().items()}
+        sizes = [parameter.numel() for parameter in parameters]
+        self._sizes = {*sizes, sum(sizes)} - {1}
+        near = near_owners(optimizers)
+        self._owners, self._near = dict(enumerate(near)) | far_owners(near, parameters), len(near)
+        self._watched = [place for place in self._owners if not self._is_left_out(place)]
+        self._referable = {
+            f"owner {place}": self._owners[place].itself
+            for place in self._watched
+            if not isinstance(self._owners[place].itself, FunctionType | partial | CellType)
+        }
+        """No checkpoint may choose a function."""
+        values = self._values(self._watched)
+        values = {k: v for k, v in values.items() if self.label(k) not in unsaved and not self._data_sets(k, v)}
+        kept = {id(one): one for one in (*self._fixed().values(), *self._state_roots().values())}
+        kept = {key: one for key, one in kept.items() if type(one) not in SCALARS} | references_to(parameters)
+        self._initial = {key: (value, to_plain(value, kept)) for key, value in values.items()}
+        self._aliases = Aliases(self._roots(values), self._fixed())
+        self._take_stock()
 
     def label(self, key: Key) -> str:
         return f"{self._owners[key[0]].name}.{key[1]}"
@@ -60,68 +87,157 @@ class OptimizerAttributes:
     def has_same_owner(self, other: "OptimizerAttributes", key: Key) -> bool:
         return self._owners[key[0]].itself is other._owners[key[0]].itself
 
+    def knows(self, held: object) -> bool:
+        """Whether the job made it together with the optimizer."""
+        return any(owner.itself is held for owner in self._owners.values())
+
     def saved(self) -> list[Key]:
         return sorted(key for key in self.changed if self.label(key) not in self._unsaved)
 
     def can_save(self, key: Key) -> bool:
         return can_flatten(_without_path(to_plain(self.namespace(key).get(key[1]), self._stand_ins())))
 
+    def weight_copies(self, value: object, most: int = 2000) -> list[Tensor]:
+        """The tensors within `value` that have the size of a weight, or of all, and memory of their own."""
+        if not (tensors := [one for one in within(value, most=most) if isinstance(one, Tensor)]):
+            return []
+        saved = {0, *map(memory_address, within([*self._parameters, *self._state_roots().values()]))}
+        return [t for t in tensors if t.numel() in self._sizes and memory_address(t) not in saved]
+
     def fingerprints(self, skipped: Container[Key] = ()) -> dict[Key, object]:
+        def look_into(unknown: object) -> object:
+            return [tensor_digest(tensor) for tensor in self.weight_copies(unknown, _LOOKED_AT)]
+
         stand_ins = self._stand_ins()
-        return {key: _fingerprint(to_plain(v, stand_ins)) for key, v in self.current().items() if key not in skipped}
+        return {
+            key: self._data_sets(key, value) or _fingerprint(to_plain(value, stand_ins), look_into)
+            for key, value in self._values(self._watched).items()
+            if key not in skipped
+        }
+
+    def _is_left_out(self, place: int) -> bool:
+        """Whether it is far, and all layers share it. The preflight says so with the label of `EVERYTHING`."""
+        labels = map(self.label, [(place, EVERYTHING), *self._values([place])])
+        return place >= self._near and all(label in self._unsaved for label in labels)
+
+    def _data_sets(self, key: Key, value: object) -> list[int]:
+        """The lengths of the very long lists of objects in a far attribute. They are too slow to compare."""
+        if key[0] < self._near or not isinstance(value, list | tuple | dict):
+            return []
+        long = [
+            one for one in within(value, False, _SMALL) if isinstance(one, list | tuple | dict) and len(one) > _LONG
+        ]
+        return [len(one) for one in long if type(contents(one)[-1]) not in SCALARS]
 
     @contextmanager
     def watching(self) -> Iterator[None]:
         """Wraps an update."""
         # What is left out may be large, such as a data set in a closure. The preflight still asks about counts.
-        unsaved = {k for k, v in self.current().items() if self.label(k) in self._unsaved and type(v) is not int}
+        values = self._values(self._watched)
+        unsaved = {k for k, v in values.items() if self.label(k) in self._unsaved and type(v) is not int}
         before = self.fingerprints(skipped := self.changed | unsaved)
         yield
         after = self.fingerprints(skipped)
         self.changed |= {key for key in {*before, *after} if before.get(key, _MISSING) != after.get(key, _MISSING)}
         if self._counts is None:
-            self._counts = set(filter(self._has_changed_by_one, self.changed))
+            self._counts = {key for key in self.changed if key[0] < self._near and self._has_changed_by_one(key)}
+        self._take_stock()
 
     def _has_changed_by_one(self, key: Key) -> bool:
         initial, now = self._initial[key][0] if key in self._initial else 0, self.namespace(key).get(key[1])
         return type(initial) is int and type(now) is int and abs(now - initial) == 1
 
-    def record(self, name: str, tensors: State, owner: str) -> tuple[list[Any] | None, list[Any]]:
+    def _take_stock(self) -> None:
+        """Notes the aliases and the far attributes as an update leaves them. A pass may keep a cache on a parameter."""
+        keys, fixed = self.saved(), self._fixed()
+        values = {key: self.namespace(key)[key[1]] for key in keys if key[1] in self.namespace(key)}
+        found = self._aliases.find(self._roots(values), fixed)
+        self._found = [alias for alias, _ in found]
+        self._far: dict[Key, Any] = {}
+        stand_ins, shared = self._stand_ins() if keys else {}, dict[str, dict[int, object]]()
+        for alias, one in found if keys else ():
+            if alias.kind == "view" or (alias.kind == "same" and alias.source[0] != alias.path[0]):
+                shared.setdefault(alias.path[0], {})[id(one)] = stand_ins.get(id(one), f"@{alias.path}")
+        for key in keys:
+            own = shared.get(_root(key), {})
+            refers = any(isinstance(stand_ins.get(one), str) for one in own)
+            if key[0] >= self._near or refers or self.label(key) + FAR in self._unsaved:
+                self._far[key] = _with_small_copies(to_plain([values[key]] if key in values else [], stand_ins | own))
+
+    def record(self, name: str, tensors: State, owner: str) -> tuple[list[Any] | None, dict[str, Any]]:
         """The counts, if it has updated, and the notes, as JSON. Tensors go into `tensors`. `owner` is for messages."""
-        keys, record = self.saved(), list[Any]()
+        keys, record, small = self.saved(), list[Any](), dict[str, Any]()
         stand_ins = self._stand_ins() if keys else {}
         for key in keys:
             held = [self.namespace(key)[key[1]]] if key[1] in self.namespace(key) else []  # It may have been deleted.
+            plain, own = self._far[key] if key in self._far else to_plain(held, stand_ins), State()
             try:
-                plain = _without_path(to_plain(held, stand_ins))
-                record.append([*key, flatten(plain, f"{name}.{key[0]}.{key[1]}", tensors)])
+                flat = flatten(_without_path(plain), f"{name}{FAR * (key in self._far)}.{key[0]}.{key[1]}", own)
             except Refused:
+                if key[0] >= self._near and not _may_act(plain):
+                    continue  # A file, a path, a progress bar or a log.
                 raise Refused(
                     f"The optimizer of {owner} cannot be made exact: its update changes the attribute "
                     f"{self.label(key)}, which cannot be saved, so a checkpoint would lose it. Keep only tensors, "
-                    "numbers, strings other than paths, and lists or dictionaries of them there, and draw from the "
-                    "global generators."
+                    "numbers, strings other than paths, and lists or dictionaries of them there, make helper objects "
+                    "together with the optimizer, and draw from the global generators."
                 ) from None
-        if (counts := self._counts) is None:
-            return None, record
-        return [one for one in record if tuple(one[:2]) in counts], [n for n in record if tuple(n[:2]) not in counts]
+            if key in self._far and not self._is_complete and self.weight_copies(plain):
+                elsewhere = set(map(memory_address, tensors.values()))  # A parameter may refer to its layer's buffer.
+                if any(memory_address(copy) not in elsewhere for copy in self.weight_copies(held)):
+                    raise self._lost(key)
+            record.append([*key, flat])
+            for part, tensor in own.items():
+                if key in self._far and 0 < tensor.numel() <= _SMALL and tensor.numel() not in self._sizes:
+                    small[part] = _as_text(tensor)
+                else:
+                    tensors[part] = tensor
+        counts = self._counts or ()
+        notes = [one for one in record if tuple(one[:2]) not in counts]
+        hashed = None if self._counts is None else [one for one in record if tuple(one[:2]) in counts]
+        far = [_root(key) for key in self._far]
+        rest = {"aliases": self._found, "far": far, "small": small, "complete": self._is_complete}
+        return hashed, {"attributes": notes} | rest
 
-    def restore(self, counts: list[Any] | None, notes: list[Any], tensors: State, device: torch.device) -> None:
-        record = [*(counts or ()), *notes]
+    def restore(self, counts: list[Any] | None, notes: Any, tensors: State, device: torch.device) -> None:
+        """Call it once `state` has been restored."""
+        if isinstance(notes, list):  # The earlier version's.
+            notes = {"attributes": notes, "aliases": [], "far": [], "small": {}, "complete": counts is None}
+        tensors = tensors | {name: _from_text(*text) for name, text in notes["small"].items()}
+        record, self._is_complete = [*(counts or ()), *notes["attributes"]], notes["complete"]
+        record = [one for one in record if one[0] in self._owners]  # A hook that only logs may have been removed.
         self._counts = None if counts is None else {(place, name) for place, name, _ in counts}
-        for key in set(self.saved()) - {(place, name) for place, name, _ in record}:  # The record is an earlier state.
-            self.namespace(key).pop(key[1], None)
-            if key in self._initial:
-                original, plain = self._initial[key]
-                self._set(key, from_plain(plain, self._parameters), like=original)
-        self.changed = set()
+        keys = {(place, name) for place, name, _ in record}
+        for key in () if self._is_complete else keys & self._initial.keys():
+            stepped = {id(one) for optimizer in self._optimizers for g in optimizer.param_groups for one in g["params"]}
+            if any(id(copy) in stepped for copy in self.weight_copies(self._initial[key][0])):
+                raise self._lost(key)  # A held optimizer has stepped them, and its state is gone.
+        undone = set(self.saved()) - keys  # The record is an earlier state.
+        values = {key: from_plain(self._initial[key][1], self._parameters) for key in undone if key in self._initial}
+        initial = set(map(_root, values))
+        aliases = [alias for alias in self._aliases.initial if alias.path[0] in initial]
+        aliases += [Alias(*one) for one in notes["aliases"] if not self.restores_copies or one[0][0] in notes["far"]]
         for place, name, held in record:
             if _holds_path(plain := unflatten(held, tensors, device)):
                 raise Refused(f"The checkpoint sets an optimizer's {name!r} to a path, which Unbroken never saves.")
-            self.changed.add(key := (place, name))
-            present = self.namespace(key).pop(name, None)
             for value in from_plain(plain, self._parameters):
-                self._set(key, value, like=present)
+                values[place, name] = value
+        self._aliases.restore(roots := self._roots(values), self._fixed(), aliases)
+        for name, (state, entry) in self._state_entries().items():
+            state[entry] = roots[name]
+        for key in sorted(keys | undone):
+            present = self.namespace(key).pop(key[1], None)
+            if key in values:
+                self._set(key, roots[_root(key)], like=present)
+        self.changed = keys
+        self._take_stock()
+
+    def _lost(self, key: Key) -> Refused:
+        return Refused(
+            f"The run cannot go on exactly: its optimizer keeps tensors in {self.label(key)}, and the checkpoint that "
+            "it resumed from was written by an earlier version of Unbroken, which did not save all of their state. "
+            "Export the weights, and begin a new run."
+        )
 
     def _set(self, key: Key, value: Any, like: Any) -> None:
         if isinstance(like, dict) and type(value) is dict and type(like) is not dict:
@@ -131,72 +247,79 @@ class OptimizerAttributes:
         self.namespace(key)[key[1]] = value
 
     def current(self) -> dict[Key, Any]:
-        return {(place, name): value for place, owner in enumerate(self._owners) for name, value in _own_items(owner)}
+        return self._values(self._owners)
+
+    def _values(self, places: Iterable[int]) -> dict[Key, Any]:
+        return {(place, name): value for place in places for name, value in own_items(self._owners[place])}
+
+    def _state_entries(self) -> dict[str, tuple[dict[Any, Any], Any]]:
+        """Each entry that optimizer_state.py saves of a `state`, as the dictionary and the key, by a name."""
+        places = {id(parameter): place for place, parameter in enumerate(self._parameters)}
+        entries = {
+            f"state {number} {places.get(id(key), key)!r}{'p' * (id(key) in places)}": (optimizer.state, key)
+            for number, optimizer in enumerate(self._optimizers)
+            for key in optimizer.state
+            if id(key) in places or not isinstance(key, Tensor)
+        }
+        return dict(sorted(entries.items()))
+
+    def _state_roots(self) -> dict[str, Any]:
+        return {name: state[key] for name, (state, key) in self._state_entries().items()}
+
+    def _roots(self, values: Mapping[Key, object]) -> dict[str, Any]:
+        return self._state_roots() | {_root(key): values[key] for key in sorted(values)}
+
+    def _fixed(self) -> dict[str, object]:
+        """The objects that are saved elsewhere, and that an attribute may refer to."""
+        fixed: dict[str, object] = {f"parameter {place}": one for place, one in enumerate(self._parameters)}
+        fixed |= self._referable
+        for number, optimizer in enumerate(self._optimizers):
+            fixed |= {f"states {number}": optimizer.state, f"groups {number}": optimizer.param_groups}
+            for place, group in enumerate(optimizer.param_groups):
+                fixed |= {f"group {number} {place}": group, f"members {number} {place}": group["params"]}
+        return fixed
 
     def _stand_ins(self) -> dict[int, object]:
-        """What is saved elsewhere is not looked into. Saved here too, it would come back as a separate copy."""
-        elsewhere: list[object] = [owner.itself for owner in self._owners]
-        for optimizer in self._optimizers:
-            elsewhere += [optimizer.state, *optimizer.param_groups, *(g["params"] for g in optimizer.param_groups)]
-            elsewhere += [value for value in optimizer.state.values() if isinstance(value, dict)]
-        return dict.fromkeys(map(id, elsewhere), _MISSING) | references_to(self._parameters)
+        """What is saved elsewhere is not looked into. Its name stands for it, until the aliases are restored."""
+        states = {name: value for name, value in self._state_roots().items() if isinstance(value, dict)}
+        names: dict[int, object] = {id(one): f"@{name}" for name, one in (states | self._fixed()).items()}
+        return names | references_to(self._parameters)
 
 
-class _Owner(NamedTuple):
-    """An optimizer, an object that it holds, or a variable in the closure of a function that it holds."""
-
-    name: str
-    itself: object
-    attributes: MutableMapping[str, Any]
+def _root(key: Key) -> str:
+    return f"{key[0]}.{key[1]}"
 
 
-class _Variable(UserDict[str, Any]):
-    """A closure's variable, as a mapping with one key."""
-
-    def __init__(self, name: str, cell: CellType) -> None:
-        self._name, self._cell = name, cell
-
-    @property
-    def data(self) -> dict[str, Any]:  # type: ignore[override]
-        try:
-            return {self._name: self._cell.cell_contents}
-        except ValueError:  # It has no value yet.
-            return {}
-
-    def __setitem__(self, name: str, value: Any) -> None:
-        self._cell.cell_contents = value
-
-    def __delitem__(self, name: str) -> None:
-        del self._cell.cell_contents
+def _may_act(plain: list[object]) -> bool:
+    """Whether an attribute's value is a helper, or holds a tensor or a generator."""
+    is_helper = any(is_users_class(type(value)) and type(value) is not Unsavable for value in plain)
+    return is_helper or any(isinstance(found, (Tensor, *_GENERATORS)) for found in within(plain))
 
 
-def _owners(optimizers: Sequence[Optimizer]) -> list[_Owner]:
-    """An object counts if it is a scheduler or from the package of an optimizer or a hook. A logger does not."""
-    owners = {id(one): _Owner(type(one).__name__, one, vars(one)) for one in optimizers}
-    packages = {_package(type(one)) for one in optimizers} - {"torch"}
-    for owner in (queue := list(owners.values())):
-        groups = owner.itself.param_groups if isinstance(owner.itself, Optimizer) else []
-        for held in (held for value in (*dict(_own_items(owner)).values(), *groups) for held in _contents(value)):
-            found = []
-            if isinstance(held, FunctionType) and _package(held) != "torch":
-                packages.add(_package(held))
-                cells = zip(held.__code__.co_freevars, held.__closure__ or (), strict=True)
-                found = [_Owner(held.__name__, cell, _Variable(name, cell)) for name, cell in cells]
-            elif isinstance(held, SimpleNamespace | LRScheduler) or _package(type(held)) in packages:
-                is_helper = hasattr(held, "__dict__") and not isinstance(held, _NO_HELPERS)
-                found = [_Owner(type(held).__name__, held, vars(held))] if is_helper else []
-            queue += [owners.setdefault(id(one.itself), one) for one in found if id(one.itself) not in owners]
-    return queue
+def _as_text(tensor: Tensor) -> list[Any]:
+    return [flatten(tensor.dtype, "", {}), tensor.shape, bytes(memory_of(tensor.cpu().contiguous())).hex()]
 
 
-def _own_items(owner: _Owner) -> list[tuple[str, Any]]:
-    elsewhere = ("state", "param_groups", *OPTIMIZER_FLAGS) if isinstance(owner.itself, Optimizer) else ()
-    return [item for item in owner.attributes.items() if item[0] not in elsewhere]
+def _from_text(dtype: Any, shape: list[int], text: str) -> Tensor:
+    data = torch.frombuffer(bytearray.fromhex(text), dtype=torch.uint8)
+    return data.view(unflatten(dtype, {}, data.device)).reshape(shape)
+
+
+def _with_small_copies(plain: Any) -> Any:
+    """A pass may go on to change a small tensor, such as a count of tokens."""
+    match plain:
+        case Tensor() if plain.numel() <= _SMALL:
+            return plain.detach().clone()
+        case list() | tuple() if not set(map(type, plain)) <= SCALARS:
+            return type(plain)(map(_with_small_copies, plain))
+        case dict():
+            return {key: _with_small_copies(item) for key, item in plain.items()}
+    return plain
 
 
 def _holds_path(plain: object) -> bool:
     if isinstance(plain, dict | list | tuple):
-        items = _contents(plain)
+        items = plain.values() if isinstance(plain, dict) else plain
         return not set(map(type, items)) <= {int, float} and any(map(_holds_path, items))
     return isinstance(plain, str) and _PATH.search(plain) is not None
 
@@ -205,23 +328,15 @@ def _without_path(plain: object) -> object:
     return Unsavable() if _holds_path(plain) else plain
 
 
-def _contents(value: Any) -> Iterable[object]:
-    return value.values() if isinstance(value, dict) else value if isinstance(value, list | tuple) else [value]
-
-
-def _package(definition: Any) -> str:
-    return str(definition.__module__).partition(".")[0]
-
-
-def _fingerprint(plain: Any) -> object:
-    """Equal for equal values. An object that cannot be looked into counts only by its class."""
+def _fingerprint(plain: Any, look_into: Callable[[object], object]) -> object:
+    """Equal for equal values. Any other object counts by its class and by `look_into`."""
     match plain:
         case _ if type(plain) in SCALARS or isinstance(plain, int | float | str | torch.dtype):
             return repr(plain)  # As text, NaN equals itself, and 1 differs from 1.0.
         case list() | tuple():
-            return [_fingerprint(item) for item in plain]
+            return [_fingerprint(item, look_into) for item in plain]
         case Mapping():
-            return [(_fingerprint(key), _fingerprint(item)) for key, item in plain.items()]
+            return [(_fingerprint(key, look_into), _fingerprint(item, look_into)) for key, item in plain.items()]
         case Tensor() if can_flatten(plain):
             tensors: State = {}
             flatten(plain, "", tensors)
@@ -231,7 +346,7 @@ def _fingerprint(plain: Any) -> object:
         case numpy.random.Generator():
             return repr(plain.bit_generator.state)
         case numpy.random.RandomState():
-            return _fingerprint(to_plain(plain.get_state(), {}))
+            return _fingerprint(to_plain(plain.get_state(), {}), look_into)
         case random.Random() if not isinstance(plain, random.SystemRandom):
             return plain.getstate()
-    return type(plain).__qualname__
+    return type(plain).__qualname__, look_into(plain)

@@ -22,4 +22,7 @@ class OptimizerPlan(msgspec.Struct, frozen=True):
     whole_model: tuple[ParameterSpec, ...] = ()
     """The model's parameters, if `optimizer` has to see them all to treat one layer's as the plain loop does."""
     unsaved_attributes: frozenset[str] = frozenset()
-    """Attributes that updates change to no effect, and that cannot be saved or differ by worker, as a timer does."""
+    """Attributes that updates change to no effect, and that cannot be saved or differ by worker, as a timer does.
+
+    A label that ends in `FAR` is of one that is saved, but that an earlier version left out.
+    """

@@ -72,7 +72,7 @@ class OptimizerState:
 
     def record(self, tensors: State, notes: bool) -> dict[str, Any]:
         """The state as JSON, with its tensors moved into `tensors`. `notes` is as in `LayerState.state`."""
-        if self.attributes and optimizers_within(self._optimizers[0]) != self._optimizers:
+        if self._holds_a_new_optimizer():
             raise self._unsavable("it replaces or adds an optimizer that it holds", "Make them all in its constructor")
         record: dict[str, Any] = {"optimizers": [self._record(n, tensors) for n in range(len(self._optimizers))]}
         if (members := self._members()) != self._initial_members:
@@ -95,6 +95,12 @@ class OptimizerState:
         if self.attributes and self._complete:
             notes = read_json(tensors[NOTES + self._name])
             self.attributes.restore(record.get("attributes"), notes, tensors, self._parameters[0].device)
+
+    def _holds_a_new_optimizer(self) -> bool:
+        if self.attributes is None:
+            return False
+        held = optimizers_within(self._optimizers[0])
+        return not all(map(self.attributes.knows, held)) if self._complete else held != self._optimizers
 
     def _record(self, place: int, tensors: State) -> dict[str, Any]:
         optimizer, suffix = self._optimizers[place], "#" * place
@@ -140,7 +146,9 @@ class OptimizerState:
 
         # Optimizer.load_state_dict would cast the state to the parameter's type, which loses bits.
         optimizer, device = self._optimizers[place], self._parameters[0].device
-        optimizer.state.clear()
+        for key in list(optimizer.state):  # The state of other tensors is among the attributes.
+            if not self._complete or not isinstance(key, Tensor) or id(key) in self._places:
+                del optimizer.state[key]
         optimizer.state.update(common := value_of(record.get("common", {})))
         for parameter, value in zip(self._parameters, record["state"], strict=True):
             if value is not None:

@@ -222,7 +222,8 @@ class Step:
                         group["lr"] = rate
                     with layer_state.making_state(), layer_state.updating():
                         layer_state.optimizer.step()
-                model.step_scheduler(layer_state, self.number)
+                with layer_state.switching() if layer_state.scheduler else nullcontext():
+                    model.step_scheduler(layer_state, self.number)
             for trainable in layer_state.trainables:
                 trainable.parameter.grad = None
 

@@ -14,6 +14,7 @@ import torch
 from unbroken.comm import messages as m
 from unbroken.comm.transport import Message, Transport
 from unbroken.errors import UnbrokenError
+from unbroken.numerics.layer_state import ties_as_built
 from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import StepResult
 from unbroken.worker import snapshots
@@ -82,9 +83,11 @@ def become_learner(command: m.Learn, replica: Replica, transport: Transport) -> 
     model = replica.model
     replica.attempt, replica.state_hashes = None, m.StateHashes()
     model.keep(replica.profile.layer_states(command.layers))  # Their state is outdated, but they need no rebuilding.
+    if any(state.has_own_optimizer for state in model.layer_states.values()):
+        model.keep(())  # A snapshot lacks the attributes that no update has changed, but a discarded one may have.
     for index in command.layers:
         if index not in model.layers:
-            with model.device.lasting_memory():
+            with model.device.lasting_memory(), ties_as_built(model.layer_states.values()):
                 model.build(index, at_start=False)
     # On a virtual machine the first use of a page is so slow that the learner's first step would hold up everyone.
     blocks = []

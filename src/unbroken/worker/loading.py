@@ -14,6 +14,7 @@ from unbroken.comm import messages as m
 from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.comm.transport import Transport
 from unbroken.errors import Damaged
+from unbroken.numerics.layer_state import ties_as_built
 from unbroken.numerics.state import State
 from unbroken.plan.costs import Costs
 from unbroken.worker.catch_up import StateTransfer
@@ -157,7 +158,7 @@ class LayoutLoader:
     def _build(self, index: int) -> None:
         model = self._replica.model
         if index not in model.layers:
-            with model.device.lasting_memory():
+            with model.device.lasting_memory(), ties_as_built(model.layer_states.values()):
                 model.build(index, at_start=not self._agreed.digests)
 
     def _may_add(self, name: str) -> bool:

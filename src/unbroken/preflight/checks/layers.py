@@ -13,6 +13,7 @@ from unbroken.device.host import tensor_digest
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.batches import data_order, load_batch
 from unbroken.numerics.model import Model
+from unbroken.numerics.optimizer_attributes import FAR
 from unbroken.numerics.outputs import checked_loss
 from unbroken.numerics.state import EXTRA
 from unbroken.numerics.tensors import Tensors
@@ -24,8 +25,9 @@ _LOSS_CALLS, _LOSS_SECONDS = 1024, 0.1
 
 
 def state_hashes(model: Model) -> dict[str, str]:
+    """They are part of the fingerprint, so they leave out what an earlier version did not save."""
     states = [state.state(notes=False) for state in model.layer_states.values()]
-    return {name: tensor_digest(tensor) for state in states for name, tensor in state.items()}
+    return {name: tensor_digest(tensor) for state in states for name, tensor in state.items() if FAR not in name}
 
 
 def check_rebuild(model: Model, index: int, second_inputs: Tensors) -> str:

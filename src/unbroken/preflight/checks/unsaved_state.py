@@ -14,16 +14,16 @@ from unbroken.preflight.profiling.passes import LayerRunner, build_layer
 
 
 def check_unsaved_state(model: Model, index: int) -> None:
-    """Makes an update, and undoes it as a checkpoint would. What is computed from the weights then is as before."""
+    """Makes an update, and loads the earlier weights as a checker would. What is computed from them is as before."""
     states = [state for state in model.layer_states.values() if state.has_own_optimizer]
     before = _contents(model, index) if states else {}
     if not before or before != _contents(model, index):  # It may hold the time of day.
         return
     for state in states:
-        saved = {name: tensor.clone() for name, tensor in state.state().items()}
+        saved = {name: tensor.clone() for name, tensor in state.weights().items()}
         with suppress(JobFailed):
             trial_update(model, state, 1, sparse=state.uses == 1)
-        state.load(saved)
+        state.load_weights(saved)
     for name, after in _contents(model, index).items():
         if before.get(name, after) != after:
             raise _refusal(model, index, name)
@@ -39,13 +39,16 @@ def check_unsaved_effect(model: Model, index: int, inputs: Tensors) -> None:
         for step in takewhile(lambda step: not step or time.process_time() < end, range(LONG_TRIAL_STEPS)):
             for name in names:
                 trial_update(model, model.layer_states[name], step, sparse=model.layer_states[name].uses == 1)
-        saved = {name: t.clone() for state in model.layer_states.values() for name, t in state.state().items()}
+        saved = {name: t.clone() for state in model.layer_states.values() for name, t in state.weights().items()}
+        scales = {t.name: t.scale for state in model.layer_states.values() for t in state.trainables}
         expected = LayerRunner(model, index, inputs).first().digest
         model.keep(())
         gc.collect()
         build_layer(model, index)
         for state in model.layer_states.values():
-            state.load(saved)
+            state.load_weights(saved)  # A checker does not get the optimizer's state.
+            for trainable in state.trainables:
+                trainable.scale = scales[trainable.name]
         if LayerRunner(model, index, inputs).first().digest != expected:
             raise _refusal(model, index, " or ".join(unsaved))
 

@@ -16,7 +16,7 @@ from unbroken.errors import JobFailed, UnbrokenError
 from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.digests import combine
 from unbroken.numerics.evaluation import Evaluation
-from unbroken.numerics.layer_state import LayerState
+from unbroken.numerics.layer_state import LayerState, ties_as_built
 from unbroken.numerics.model import Model, describe_state
 from unbroken.numerics.samples import Named, PassSample, Sample, Sampler, UpdateSample, tensors_of
 from unbroken.numerics.state import State
@@ -253,7 +253,8 @@ class Recomputer:
         others = self._model.layers.keys() - {index}
         fits = sum(self._profile.layers[i].cost.gradient for i in (*others, index)) <= self._memory
         self._model.keep([str(i) for i in others if fits or i in beside])
-        self._model.build(index, at_start=False)
+        with ties_as_built(self._model.layer_states.values()):
+            self._model.build(index, at_start=False)
         self._shared[index] = SharedState(self._model.layers[index], self._model.job.layers[index])
 
 
