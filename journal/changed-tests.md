@@ -1029,6 +1029,22 @@ By the author of the fixes. Someone else has yet to check these.
 | `test_another_constant_that_only_later_batches_use_is_refused` | It expected a refusal at the start, which would also refuse a rank. It now expects one at the first micro-batch that uses the constant, and at no earlier one. |
 | `test_a_hosts_first_load_of_the_job_has_a_time_limit` | It expected a limit, which would refuse sound jobs. Its replacement requires repeated explanations, and that a signal ends the wait. |
 
+Checked by someone who did not write them:
+
+- **The rates: stricter.** The old test guarded against a hash that a resume would refuse. The new one has the same jobs, and requires the resume's hash at all 15 steps.
+- **The constant: rightly replaced.** It requires the refusal before the first update that the constant could change, and the run's loss at the micro-batch before. It has 20 cases instead of one. It no longer goes through the host's start, so the constants' way from the store to a worker is left to other tests.
+- **The first load: rightly replaced, but not as strict.** The old test never passed, so nothing that held is lost. The new one requires explanations and a clean end, not a limit: a load that hangs still waits for an operator.
+- `test_what_the_data_set_puts_into_its_own_objects_is_no_cache`, which is not listed above, lost its mark of an expected failure and gained a fixture. Its assertion is the same.
+
+## Schedulers beyond step 256
+
+By the author of the fixes. Someone else has yet to check these.
+
+| Test | Change |
+|---|---|
+| `test_what_is_refused_and_what_is_not`, "by position" | It required a refusal. The job now trains, and `test_a_scheduler_may_go_by_the_positions_of_the_whole_model_s_groups` requires the plain loop's weights. `test_positions_among_too_many_groups_are_refused` has the refusal. |
+| The same test, "counting" | A count in a closure is now restored, so that job is among the sound ones, as "counting by itself". The same refusal is required of a count in a global. |
+
 ## Disputes between hosts
 
 By the author of the change. Not yet checked by anyone else.

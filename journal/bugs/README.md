@@ -54,6 +54,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | bug | status |
 |---|---|
 | [A resume loses an optimizer's tensors in a global](optimizer-state-in-a-global.md) | **open** |
+| [A scheduler may first go wrong beyond the steps that are tried](scheduler-beyond-its-trials.md) | **open** |
 | [An edit of a large data set goes unnoticed on a host that trains alone](large-data-set-on-a-host-alone.md) | **open** |
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | **cannot be fixed** |
 | [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | **cannot be fixed** |
@@ -81,6 +82,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A layer that kept a value in an attribute for its backward pass got wrong steps in a pipeline](value-kept-for-the-backward-pass.md) | fixed |
 | [A layer that refills the buffer it returns got wrong held-out losses, or ended the run on Gloo](reused-output-buffer.md) | fixed |
 | [A model with `is_causal: false` was trained with causal attention](huggingface-is-causal-ignored.md) | fixed |
+| [A restore lost a scheduler's attributes that could not be flattened](scheduler-state-dropped-in-silence.md) | fixed |
 | [A resume lost an optimizer's own tensors, and those of a hook that is a method or an object](own-attributes-left-out.md) | fixed |
 | [A resume lost the state of a held optimizer, or of a helper from another file](held-state-lost-at-resume.md) | fixed |
 | [A resume lost what an optimizer kept in plain attributes](optimizer-attributes-lost.md) | fixed |
@@ -90,6 +92,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A run exited after a failed spot check without marking the store, so a plain resume was accepted](finding-never-reaches-the-store.md) | fixed |
 | [A run of revision 1 went on with a weakened auxiliary loss, or with held-out losses that depend on the layout](older-run-goes-on-with-a-warning.md) | fixed |
 | [A run whose directory was moved away saved into a new run at that path, which then loaded its weights](old-run-writes-into-a-new-run.md) | fixed |
+| [A scheduler that went by its groups' positions after step 256 trained otherwise than the plain loop](scheduler-goes-by-position-late.md) | fixed |
 | [A sparse gradient that came from no `nn.Embedding` reached the optimizer dense, or as whole rows](sparse-gradient-made-dense.md) | fixed |
 | [A state that the replicas' hashes had rejected was adopted by the next coordinator](rejected-state-adopted-after-failover.md) | fixed |
 | [A stop saved and exited without waiting for the spot checks](stop-skips-spot-checks.md) | fixed |
@@ -111,6 +114,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [TensorBoard and the dashboard showed the losses of retracted steps for good](reports-keep-retracted-steps.md) | fixed |
 | [The first and the last stage loaded different batches, and the run trained on the mixture](last-stage-on-other-targets.md) | fixed |
 | [The last evaluation used a cached copy of the weights of the step before](last-evaluation-used-stale-weights.md) | fixed |
+| [The layers' schedulers took milestones out of one list](schedulers-share-their-milestones.md) | fixed |
 | [The preflight missed a fault in the fourth of like layers, and a gradient between two ranges of layers](preflight-skips-layers-and-ranges.md) | fixed |
 | [Two hosts with different schedules trained one model together](hosts-with-other-rates.md) | fixed |
 | [Whole layers were never trained if one share of their parameters was empty](layers-never-trained.md) | fixed |

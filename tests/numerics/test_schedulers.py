@@ -8,23 +8,28 @@ import pytest
 
 from tests.numerics.test_meaning import assert_plain
 from tests.support.harness import sets, unbroken
-from tests.support.inprocess import load, path
+from tests.support.inprocess import load, path, planned
 from tests.support.preflight import outcomes
-from unbroken.numerics import reference
+from unbroken.errors import Refused
+from unbroken.numerics import planned_optimizer, reference
+from unbroken.numerics.digests import SCHEDULER_NOTES
 from unbroken.numerics.model import Model, empty_model
+from unbroken.numerics.planned_optimizer import plan_of
+from unbroken.numerics.scheduler_state import SchedulerState
 from unbroken.numerics.state import State
+from unbroken.preflight.checks import all_rates, whole_scheduler
 
 SCHEDULED = path("scheduled")
 SOUND = [
     *("lambda", "a lambda for each group", "NumPy", "sequential", "chained", "milestones", "one cycle", "restarts"),
-    *("cyclic", "one's own"),
+    *("cyclic", "one's own", "counting by itself", "a shared list", "a deque", "phases"),
 ]
 DIFFERENT_RATES = "they start with different ones: .* of layer 0 .* use `lr_scheduler`"
 REFUSALS = {
     "cannot be ReduceLROnPlateau": {"scheduler": "plateau"},
     "lr_scheduler of .* a lambda that counts its calls": {"scheduler": "counting"},
+    "a second one beside it gave other rates at step 270": {"scheduler": "a shared closure", "at": 270, "steps": 300},
     "must return one scheduler": {"scheduler": "a list"},
-    "lr_scheduler of layer 0 .* with one optimizer": {"scheduler": "by position", "optimizer": "no empty groups"},
     "ValueError.* even empty ones": {"scheduler": "a lambda for each group", "optimizer": "no empty groups"},
     "would both set the rates": {"scheduler": "lambda", "learning_rate": True},
     DIFFERENT_RATES: {"learning_rate": True},
@@ -62,6 +67,64 @@ def test_a_scheduler_resumes_from_a_later_or_an_earlier_state(scheduler: str) ->
         for name, layer_state in other.layer_states.items():
             layer_state.load(states[start][name])
         assert [after for _, _, after, _ in islice(reference.train(other, start), 5)] == hashes[start : start + 5]
+
+
+def trained(scheduler: str, steps: int) -> Model:
+    model = empty_model(load("scheduled", scheduler=scheduler, steps=steps))
+    list(reference.train(model))
+    return model
+
+
+def resumed_without_notes(scheduler: str, model: Model) -> Model:
+    """As from a checkpoint of a version that wrote none."""
+    reference.build_whole(other := empty_model(load("scheduled", scheduler=scheduler)))
+    for name, state in copy_of_state(model).items():
+        other.layer_states[name].load({key: t for key, t in state.items() if not key.startswith(SCHEDULER_NOTES)})
+    return other
+
+
+@pytest.mark.parametrize("scheduler", SOUND)
+def test_a_checkpoint_without_notes_resumes(scheduler: str) -> None:
+    list(reference.train(model := resumed_without_notes(scheduler, trained(scheduler, 3)), 3))
+    assert model.digests() == trained(scheduler, 12).digests()
+
+
+def test_a_run_whose_schedulers_took_each_other_s_milestones_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
+    with monkeypatch.context() as earlier_version:
+        earlier_version.setattr(SchedulerState, "_give_back_items", lambda _: None)
+        model = trained("a shared list", 3)
+    with pytest.raises(Refused, match="that version trained with wrong rates"):
+        resumed_without_notes("a shared list", model)
+
+
+def test_a_scheduler_may_go_by_the_positions_of_the_whole_model_s_groups() -> None:
+    assert_plain(load("scheduled", scheduler="by position", optimizer="no empty groups"))
+    assert_plain(load("scheduled", scheduler="freezing", optimizer="a group each"))
+
+
+@pytest.mark.parametrize(
+    ("scheduler", "at", "needs_all"),
+    [("freezing", 270, True), ("freezing", 900, True), ("freezing", 1000, False), ("a deque", 270, False)],
+)
+def test_layers_get_all_groups_only_if_a_rate_depends_on_them(
+    monkeypatch: pytest.MonkeyPatch, scheduler: str, at: int, needs_all: bool
+) -> None:
+    monkeypatch.setattr(whole_scheduler, "_BUDGET", 8000)  # From about step 500 on there are only samples.
+    job = load("scheduled", scheduler=scheduler, optimizer="a group each", at=at, steps=1000)
+    assert bool(plan_of(planned(job)).whole_model) == needs_all
+
+
+def test_positions_among_too_many_groups_are_refused(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(planned_optimizer, "_MAX_KEPT_GROUPS", 2)
+    with pytest.raises(Refused, match=r"lr_scheduler of .* at step 5\d\d than with one optimizer"):
+        planned(load("scheduled", scheduler="freezing", optimizer="a group each", at=270, steps=600))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/scheduler-beyond-its-trials.md")
+def test_a_closure_that_schedulers_change_beyond_the_table_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(all_rates, "_MAX_STEPS", 256)
+    with pytest.raises(Refused):
+        planned(load("scheduled", scheduler="a shared closure", at=270, steps=300))
 
 
 def test_what_is_refused_and_what_is_not() -> None:

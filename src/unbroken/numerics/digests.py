@@ -8,6 +8,8 @@ import xxhash
 
 NOTES = "@notes."
 """How the name of the one tensor begins that a layer state saves but does not hash. See optimizer_attributes.py."""
+SCHEDULER_NOTES = f"{NOTES}scheduler."
+"""Likewise, but not even the name is hashed, since earlier checkpoints lack it. See scheduler_state.py."""
 
 
 class Digests(msgspec.Struct, frozen=True, array_like=True):
@@ -36,7 +38,8 @@ def combine(named: Mapping[str, str]) -> str:
 
 def state_hash(tensors: Mapping[str, str]) -> str:
     """`Digests.state`, from the hashes of a layer state's tensors. The notes must be there, but may hold anything."""
-    return combine({name: "" if name.startswith(NOTES) else hashed for name, hashed in tensors.items()})
+    names = (name for name in tensors if not name.startswith(SCHEDULER_NOTES))
+    return combine({name: "" if name.startswith(NOTES) else tensors[name] for name in names})
 
 
 def model_hash(layer_states: Mapping[str, Digests]) -> str:

@@ -14,7 +14,7 @@ from torch.optim import Optimizer
 from unbroken.device.host import overwrite
 from unbroken.device.interface import Device, default_device
 from unbroken.numerics import fixed_point
-from unbroken.numerics.digests import Digests, combine, state_hash
+from unbroken.numerics.digests import SCHEDULER_NOTES, Digests, combine, state_hash
 from unbroken.numerics.extra_state import ExtraState
 from unbroken.numerics.optimizer_state import OptimizerState
 from unbroken.numerics.scheduler_state import SchedulerState
@@ -136,6 +136,8 @@ class LayerState:
         record |= self.optimizer_state.record(tensors, notes) if self.optimizer_state else {"optimizers": []}
         if self.scheduler:
             record["scheduler"] = self.scheduler.record(f"{self._json_name}.scheduler", tensors)
+            if notes:
+                tensors[SCHEDULER_NOTES + self.name] = write_json(self.scheduler.notes())
         tensors[self._json_name] = write_json(record)
         return tensors
 
@@ -172,7 +174,9 @@ class LayerState:
             with self.device.lasting_memory():
                 self.optimizer_state.restore(record, state)
         if self.scheduler:
-            self.scheduler.restore(record["scheduler"], state, self.trainables[0].parameter.device)
+            notes = read_json(state[key]) if (key := SCHEDULER_NOTES + self.name) in state else None
+            device = self.trainables[0].parameter.device
+            self.scheduler.restore(record["scheduler"], notes, state, device, not self.has_own_optimizer)
 
     def digests(self) -> Digests:
         return hash_states([self], self.device)[0]

@@ -2,7 +2,7 @@
 
 from array import array
 from collections.abc import Callable, Collection, Mapping
-from functools import cached_property
+from functools import cached_property, partial
 
 import torch
 from torch import Tensor, nn
@@ -135,13 +135,19 @@ class Model:
     def make_scheduler(self, name: str, optimizer: Optimizer | None) -> SchedulerState | None:
         if optimizer is None or self.job.lr_scheduler is None:
             return None
+        make = partial(self._scheduler, self.job, self.calls, name, optimizer)
+        return SchedulerState(name, make, optimizer, self.calls)
+
+    @staticmethod
+    def _scheduler(job: Job, calls: Calls, name: str, optimizer: Optimizer) -> LRScheduler:
+        assert job.lr_scheduler is not None
         for group in optimizer.param_groups:
             if isinstance(group.get("lr"), Tensor):  # A scheduler changes it in place, and other layers may share it.
                 group["lr"] = group["lr"].clone()
         try:
             # The seed is the same for all layer states, whose schedulers stand for one scheduler of the whole model.
-            with self.calls(f"{BUILDING} the lr_scheduler for {describe_state(name)}", "at set-up", "scheduler"):
-                scheduler = self.job.lr_scheduler(optimizer)
+            with calls(f"{BUILDING} the lr_scheduler for {describe_state(name)}", "at set-up", "scheduler"):
+                scheduler = job.lr_scheduler(optimizer)
         except JobFailed as error:
             raise JobFailed(
                 f"{error}\nEach layer has an optimizer and a scheduler of its own, and this optimizer has "
@@ -158,7 +164,7 @@ class Model:
                 "lr_scheduler cannot be ReduceLROnPlateau, whose `step` needs a metric: it is called with no "
                 "arguments after each update. Use a scheduler that depends only on the step."
             )
-        return SchedulerState(scheduler, optimizer)
+        return scheduler
 
     def layer_state_of(
         self,
@@ -177,9 +183,7 @@ class Model:
     def step_scheduler(self, layer_state: LayerState, step: int) -> None:
         """Call it after the update of this step."""
         if scheduler := layer_state.scheduler:
-            name = f"the lr_scheduler of {describe_state(layer_state.name)}"
-            with self.calls(name, f"at step {step}", "scheduler", step):
-                scheduler.step()
+            scheduler.step_after(step)
 
     def _module(self, index: int) -> nn.Module:
         with self.calls(f"{BUILDING} layer {index}", "at set-up", "build", index):

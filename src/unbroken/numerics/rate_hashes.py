@@ -101,15 +101,14 @@ class CarriedRates:
             self._hashes[start : start + WIDTH] = (hashed % _MODULUS).to_bytes(WIDTH, "little")
 
 
-def settings_hash(groups: Iterable[Mapping[str, Any]]) -> int:
+def scheduled_settings(groups: Iterable[Mapping[str, Any]]) -> list[list[Any]]:
     """Of an optimizer's parameter groups. Some schedulers also change the momentum or the weight decay."""
     values = [map(group.get, ("lr", "momentum", "betas", "weight_decay")) for group in groups]
-    return (
-        keyed(
-            repr([[v.tolist() if v is not None and type(v).__name__ == "Tensor" else v for v in own] for own in values])
-        )
-        >> 32
-    )
+    return [[v.tolist() if v is not None and type(v).__name__ == "Tensor" else v for v in own] for own in values]
+
+
+def settings_hash(groups: Iterable[Mapping[str, Any]]) -> int:
+    return keyed(repr(scheduled_settings(groups))) >> 32
 
 
 def rate_hash(rate: float) -> int:

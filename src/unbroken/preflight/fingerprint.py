@@ -19,6 +19,10 @@ K = TypeVar("K")
 V = TypeVar("V")
 UPGRADED = " with a later version of Unbroken"
 """Ends a run's `library` once hosts from before the salted keys cannot connect to it. They then exit, and say so."""
+_BY_POSITION = (
+    " (if only `steps` or Unbroken's version has changed: the scheduler goes by the positions of the whole model's "
+    "groups, which the run's layers do not have, so it would not train as the plain loop does; begin a new run)"
+)
 
 
 class JobIdentity(msgspec.Struct, frozen=True, rename={"revision": "format"}):
@@ -82,13 +86,18 @@ def job_differences(run: JobIdentity, here: JobIdentity) -> Iterator[str]:
         for name, was, now in _unequal(msgspec.structs.asdict(in_run), msgspec.structs.asdict(on_host)):
             yield f"{flags.get(name, name)} is {was} in the run and {now} here"
     for name, was, now in _unequal(run.settings, here.settings):
-        yield f"{name} is {was} in the run and {now} here"
+        has_more_groups = "lr_scheduler" in name and 0 < _scheduled_groups(was) < _scheduled_groups(now)
+        yield f"{name} is {was} in the run and {now} here{_BY_POSITION if has_more_groups else ''}"
     if run.held_out != here.held_out:
         yield f"the evaluation is of {run.held_out or 'nothing'} in the run and of {here.held_out or 'nothing'} here"
     for step, was, now in _unequal(run.rates, here.rates)[:1]:
         scheduled = any("lr_scheduler" in name for name in here.settings)
         rate = f"the sum of lr_scheduler's rates at step {step}" if scheduled else f"learning_rate({step})"
         yield f"{rate} is {was} in the run and {now} here (a schedule must not depend on steps)"
+
+
+def _scheduled_groups(description: str) -> int:
+    return len(description.partition("base_lrs=[")[2].partition("]")[0].split())
 
 
 def bits_differences(run: BitsIdentity, here: BitsIdentity) -> Iterator[str]:

@@ -1,6 +1,7 @@
 """A small job with two parameter groups, under each kind of learning-rate scheduler."""
 
 import itertools
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -30,9 +31,73 @@ class Halving(schedulers.LRScheduler):
         return [rate * self.shape(getattr(self, "count", 0)) for rate in self.base_lrs]
 
 
+class Drops(schedulers.LRScheduler):
+    """Takes each milestone out of the container that it was given."""
+
+    def __init__(self, optimizer: Optimizer, milestones: Any) -> None:
+        self.milestones = milestones
+        super().__init__(optimizer)
+
+    def get_lr(self) -> list[float]:
+        if due := any(self.last_epoch == milestone for milestone in self.milestones):
+            self.milestones.remove(self.last_epoch)
+            self.factor = 0.5 ** (1 + len(self.milestones))
+        return [group["lr"] * (self.factor if due else 1) for group in self.optimizer.param_groups]
+
+
+class Phases(schedulers.LRScheduler):
+    """Keeps its state where no checkpoint can hold it."""
+
+    def __init__(self, optimizer: Optimizer, at: int) -> None:
+        self.at, self.factors, self.scale, self.later = at, iter([0.5, 0.9, 0.7]), numpy.ones(1), None
+        super().__init__(optimizer)
+
+    def step(self) -> None:
+        super().step()
+        if self.later:
+            self.later.step()
+        elif self.last_epoch == self.at:
+            self.later = schedulers.StepLR(self.optimizer, 2, 0.9)
+
+    def get_lr(self) -> list[float]:
+        if self.last_epoch >= self.at:
+            self.scale *= next(self.factors, 1)
+        return [rate * self.scale.item() for rate in self.base_lrs]
+
+
+def freezing(optimizer: Optimizer, at: int) -> schedulers.LRScheduler:
+    groups = range(len(optimizer.param_groups))
+    return schedulers.LambdaLR(optimizer, [lambda step, i=i: float(step < at * (i + 1)) for i in groups])
+
+
+def late(at: int) -> dict[str, Callable[[Optimizer], Any]]:
+    """Schedulers that do nothing before step `at`."""
+    shared, popped = [at, at + 6], [at]
+
+    def pops(step: int) -> float:
+        return popped.pop() / at / 2 if popped and step >= at else 1
+
+    return {
+        "freezing": partial(freezing, at=at),
+        "a shared list": lambda o: Drops(o, shared),
+        "a deque": lambda o: Drops(o, deque(shared)),
+        "phases": partial(Phases, at=at),
+        "a shared closure": lambda o: schedulers.MultiplicativeLR(o, pops),
+    }
+
+
 def counting(optimizer: Optimizer) -> schedulers.LRScheduler:
     calls = itertools.count(1)
     return schedulers.LambdaLR(optimizer, lambda _: 1 / next(calls))
+
+
+COUNTERS: list[Any] = []
+
+
+def counting_in_a_global(optimizer: Optimizer) -> schedulers.LRScheduler:
+    place = len(COUNTERS)
+    COUNTERS.append(itertools.count(1))
+    return schedulers.LambdaLR(optimizer, lambda _: 1 / next(COUNTERS[place]))
 
 
 SOUND: dict[str, Callable[[Optimizer], Any]] = {
@@ -49,10 +114,11 @@ SOUND: dict[str, Callable[[Optimizer], Any]] = {
     "restarts": partial(schedulers.CosineAnnealingWarmRestarts, T_0=2, T_mult=2),
     "cyclic": partial(schedulers.CyclicLR, base_lr=0.001, max_lr=0.05, step_size_up=2, mode="triangular2"),
     "one's own": Halving,
+    "counting by itself": counting,
 }
 FAULTY: dict[str, Callable[[Optimizer], Any]] = {
     "plateau": schedulers.ReduceLROnPlateau,
-    "counting": counting,
+    "counting": counting_in_a_global,
     "by position": lambda o: schedulers.LambdaLR(o, [lambda _, i=i: 0.5**i for i in range(len(o.param_groups))]),
     "a list": lambda o: [schedulers.StepLR(o, 1)],
 }
@@ -80,12 +146,15 @@ OPTIMIZERS: dict[str, Callable[[Named], Optimizer]] = {
     "two groups": two_groups,
     "no empty groups": partial(two_groups, keep_empty=False),
     "by layer": lambda named: torch.optim.SGD(named, lr=0.01 if named[0][0].startswith("0.") else 0.0),
+    "a group each": lambda named: torch.optim.SGD([{"params": [p]} for _, p in named], lr=0.01),
     "nested": Nested,
     "one tensor as the rate": partial(torch.optim.Adam, lr=torch.tensor(0.01)),
 }
 
 
-def job(scheduler: str = "", optimizer: str = "two groups", learning_rate: bool = False, steps: int = 12) -> Job:
+def job(
+    scheduler: str = "", optimizer: str = "two groups", learning_rate: bool = False, steps: int = 12, at: int = 2
+) -> Job:
     rows = torch.randn(9, 2, 3, generator=torch.Generator().manual_seed(0))
     return Job(
         layers=seeded([partial(nn.Linear, 3, 3), nn.Tanh, partial(nn.LayerNorm, 3), partial(nn.Linear, 3, 3)]),
@@ -93,7 +162,7 @@ def job(scheduler: str = "", optimizer: str = "two groups", learning_rate: bool 
         loss=lambda output, target: ((output - target).square().sum(), len(target)),
         optimizer=OPTIMIZERS[optimizer],
         learning_rate=(lambda _: 0.01) if learning_rate else None,
-        lr_scheduler=(SOUND | FAULTY).get(scheduler),
+        lr_scheduler=(SOUND | FAULTY | late(at)).get(scheduler),
         global_batch=4,
         micro_batch=2,
         steps=steps,

@@ -7,11 +7,11 @@ from contextlib import contextmanager, suppress
 
 import numpy
 
-from unbroken.errors import JobFailed
+from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.layer_state import LayerState
-from unbroken.numerics.model import Model
+from unbroken.numerics.model import Model, describe_state
 from unbroken.numerics.planned_optimizer import plan_of
-from unbroken.numerics.rate_hashes import RateHashes, settings_hash
+from unbroken.numerics.rate_hashes import RateHashes, scheduled_settings, settings_hash
 from unbroken.preflight.checks.backward import next_draws
 from unbroken.preflight.checks.optimizers import miniature
 
@@ -86,25 +86,40 @@ def _kind(state: LayerState) -> str:
 
 
 def scheduler_hashes(model: Model, state: LayerState) -> bytes:
-    """The hash of each step's settings."""
+    """The hash of each step's settings. A second scheduler is stepped beside the first, as another layer's would be."""
     trial, hashes = miniature(model, state, scheduled=True), list[int]()
     if trial.optimizer is None or trial.scheduler is None:
         return b""
-    was_random, done = model.has_random_rates, 0
+    twin = miniature(model, state, scheduled=True) if trial.scheduler.runs_job_code else None
+    was_random, done, differing = model.has_random_rates, 0, list[int]()
     for steps in _blocks(model):
         # PyTorch warns that no update was made.
         with warnings.catch_warnings(action="ignore"), _block(model, "the trial of lr_scheduler"):
             for step in steps:
                 hashes.append(settings_hash(trial.optimizer.param_groups))
-                if was_random:
-                    model.calls.reseed("scheduler", step + 1)
-                trial.scheduler.step()
+                if twin and twin.optimizer and _differ(twin.optimizer.param_groups, trial.optimizer.param_groups):
+                    differing.append(step)
+                for scheduler in filter(None, (trial.scheduler, twin.scheduler if twin else None)):
+                    if was_random:
+                        model.calls.reseed("scheduler", step + 1)
+                    scheduler.step()
                 done += 1
         if model.has_random_rates != was_random:
             return scheduler_hashes(model, state)
+        if differing:
+            raise Refused(
+                f"The lr_scheduler of {describe_state(state.name)} cannot be made exact: a second one beside it gave "
+                f"other rates at step {differing[0]}. Each layer has a scheduler of its own, and they change something "
+                "that they share. Compute the rate from the step, or keep the state in the scheduler's own attributes."
+            )
         if done < steps.stop:
             break
     return numpy.array(hashes, _HASH).tobytes()
+
+
+def _differ(*groups: list[dict[str, object]]) -> bool:
+    ours, theirs = map(scheduled_settings, groups)
+    return ours != theirs and repr(ours) != repr(theirs)  # As text, NaN equals itself.
 
 
 def _blocks(model: Model) -> Iterator[range]:

@@ -27,6 +27,7 @@ from unbroken.numerics.optimizer_state import optimizers_within
 from unbroken.numerics.planned_optimizer import stand_in, with_plan
 from unbroken.numerics.state import SCALARS
 from unbroken.preflight.checks import optimizers as trials
+from unbroken.preflight.checks.whole_scheduler import scheduled_difference
 
 Specs = Sequence[ParameterSpec]
 _Settings = dict[str, dict[str, str]]
@@ -76,12 +77,18 @@ def check_whole_optimizer(model: Model, by_layer: Sequence[Specs]) -> tuple[Para
     if whole is None or (_loses_a_setting(specs, own, whole) and _chooses_by_layer(model, specs, make, own)):
         _check_none_is_forgotten(specs, whole)
         return ()
+    difference = difference or _scheduled_difference(model, specs, make, ())
     if difference and model.device.revision < 2:
         raise _trained_wrongly(difference)
     if difference and make is not stand_in:
         raise Refused(
             f"Each layer has an optimizer of its own, and that differs from the plain loop's: {difference}. Make "
             "`optimizer` choose by each parameter's name and shape, and not by the values of parameters."
+        )
+    if difference and (left := _scheduled_difference(model, specs, make, specs)):
+        raise Refused(
+            f"Each layer has an optimizer and a scheduler of its own, and {left}. There are too many groups for each "
+            "layer to keep them all. Choose each group's schedule by a key that you put in the group."
         )
     for sparse in (False, True) if any(spec.may_be_sparse for spec in specs) else (False,):
         with suppress(JobFailed):  # As in `kinds_of_gradient`.
@@ -170,6 +177,13 @@ def _first_difference(own: _Settings, whole: _Settings) -> str | None:
             if (alone := own[name].get(key, _NO_OPTIMIZER)) != value:
                 return f"for {name}, {key} is {alone} if `optimizer` gets only its layer, and {value} if it gets all"
     return None
+
+
+def _scheduled_difference(model: Model, specs: Specs, make: _Make, whole_model: Specs) -> str:
+    if model.job.lr_scheduler is None:
+        return ""
+    cut = _planned(model, whole_model)
+    return scheduled_difference(model, _state(model, "0", specs, make), _parts(cut, specs, make), cut)
 
 
 def _loses_a_setting(specs: Specs, own: _Settings, whole: _Settings) -> bool:

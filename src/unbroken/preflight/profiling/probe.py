@@ -194,6 +194,8 @@ def _probe(
     )
     hashes = {"initial": combine(initial), "pass": first.digest, "next": combine(checks.state_hashes(model))}
     scheduled = scheduled_kinds(model, states, known={kind for probe in earlier for kind in probe.schedules})
+    # Before the samples of the rates, which would use up whatever the schedulers share.
+    schedules = {kind: scheduler_hashes(model, state) for kind, state in scheduled.items()}
     probe = LayerProbe(
         profile=profile,
         signature=signature,
@@ -210,7 +212,7 @@ def _probe(
         unreached_by_rate=unreached,
         parameters=parameter_specs(model, index),
         unsaved_attributes=frozenset(model.unsaved_attributes),
-        schedules={kind: scheduler_hashes(model, state) for kind, state in scheduled.items()},
+        schedules=schedules,
         schedule_owners={state.name: corner_values(state) for state in scheduled.values()},
         has_random_rates=model.has_random_rates,
         sparse_dims=dict(model.sparse_dims),

@@ -1,0 +1,16 @@
+# A restore lost a scheduler's attributes that could not be flattened
+
+Severity: wrong answer. Status: fixed.
+
+**How it showed.** A scheduler took its milestones from a `deque`, the first at step 270. After a resume from step 290 it missed the second.
+
+**Found by.** An independent tester of jobs and connectors.
+
+**Cause.** A deque, a set, an array, an iterator, a helper object and a closure were all taken for constants. The trial of a resume ends at step 256.
+
+**Fix.** Whenever the state is saved or sent, these are compared with what they were at first. Those that changed go into notes, which are not hashed, so a run keeps its hashes.
+If one cannot be written down, a restore builds a new scheduler and steps it through all earlier steps. It is refused if that gives other rates than were saved.
+
+**Test.** In `tests/numerics/test_schedulers.py`: the cases "a deque", "phases" and "counting by itself", and `test_a_checkpoint_without_notes_resumes`.
+
+**Cost.** One more small tensor for each scheduler. Stepping again takes some 40 s for each layer and million steps, in a spot check too, and repeats what the scheduler logs. The first resume of an earlier run with a scheduler class of its own does it too.
