@@ -13,7 +13,7 @@ from tests.support.harness import ROOT
 _PLANTED = """
 import sys
 if any(name in " ".join(sys.orig_argv) for name in ("agent.fork_server", "chaos.launcher")):
-    from unbroken.coordinator import liveness, membership
+    from unbroken.coordinator import liveness, membership, rendezvous
     real, done = membership.Membership.stalled, []
 
     def stalled(self, unread=0.0):
@@ -23,7 +23,7 @@ if any(name in " ".join(sys.orig_argv) for name in ("agent.fork_server", "chaos.
             found[done[0]] = liveness.Eviction(liveness.Reason.STUCK, "a planted bug")
         return found
 
-    membership.Membership.stalled = stalled
+    membership.Membership.stalled, rendezvous.SILENCE = stalled, 1.5
 """
 _JOB = """
 import dataclasses, os, sys, time
@@ -58,7 +58,7 @@ _SCALE = ["scale", "--workers=4", "--per-host=1", "--deadline=2", "--steps=60", 
 
 @pytest.mark.parametrize("arguments", [_STORM, _SCALE], ids=["storm", "scale"])
 def test_a_late_and_a_false_eviction_each_fail_the_long_tests(arguments: list[str], tmp_path: Path) -> None:
-    """Both run `unbroken chaos`, and show its verdict. Two hosts freeze in turn, since one may be the coordinator's."""
+    """Both run `unbroken chaos`, and show its verdict. A successor is late too, since the coordinator may freeze."""
     (tmp_path / "sitecustomize.py").write_text(_PLANTED)
     (job := tmp_path / "paced.py").write_text(_JOB.format(folder=str(ROOT / "benchmarks" / "jobs")))
     freezes = [{"at": 2 + 3 * host, "kind": "freeze", "hosts": [host], "seconds": 2.8} for host in (0, 1)]
