@@ -58,6 +58,8 @@ class LayerState:
     name: str
     weights: int
     moment: int = 0
+    uses = 1  # No simulated weight is ever frozen, so a tie needs no care when a layer is built.
+    has_own_optimizer = False
 
     def state(self) -> State:
         return {f"{self.name}.weights": _tensor(self.weights), f"{self.name}.moment": _tensor(self.moment)}
