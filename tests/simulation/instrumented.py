@@ -304,8 +304,6 @@ class _Device:
 
 class _LayerState(arithmetic.LayerState):
     worker: "Worker"
-    uses = 1  # No simulated weight is ever frozen, so a tie needs no care when a layer is built.
-    has_own_optimizer = False
 
     def load(self, state: Any) -> None:
         super().load(state)
