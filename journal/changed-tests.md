@@ -1069,3 +1069,7 @@ Not yet checked by a second reader.
 | The expected failure of a repeated eviction | It required one event from all coordinators. Its replacement requires one in what readers show. |
 | The expected failure of etcd's loss just after an election | etcd now goes 0.3 s after the election, and not at the first layout. A passing test has the later loss. |
 | `test_the_workers_of_a_host_with_wrong_updates_never_outvote_the_others` | It required that only two of the host's three workers return, which contradicts the simulation's liveness check. Now all three return and make the same mistake, and the run must evict only them and end with the right bits. |
+
+## `Model._module` is now `Model.new_module`
+
+`test_the_plain_loop_does_not_share_a_mistake_in_building_a_layer` patches that method, and follows its new name. Its assertions are unchanged.

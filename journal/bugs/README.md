@@ -81,6 +81,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A layer that acted on every 256th call trained on, with other bits after a resume](layer-acts-on-a-count.md) | fixed |
 | [A layer that kept a value in an attribute for its backward pass got wrong steps in a pipeline](value-kept-for-the-backward-pass.md) | fixed |
 | [A layer that refills the buffer it returns got wrong held-out losses, or ended the run on Gloo](reused-output-buffer.md) | fixed |
+| [A layer was never trained if `optimizer` told its parameters by a dictionary attribute or by their class](marked-layer-never-trained.md) | fixed |
 | [A model with `is_causal: false` was trained with causal attention](huggingface-is-causal-ignored.md) | fixed |
 | [A restore lost a scheduler's attributes that could not be flattened](scheduler-state-dropped-in-silence.md) | fixed |
 | [A resume lost an optimizer's own tensors, and those of a hook that is a method or an object](own-attributes-left-out.md) | fixed |
@@ -99,6 +100,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A tied weight reached `optimizer` under another name than in the plain loop](tied-weight-has-another-name.md) | fixed |
 | [After a restore under the same coordinator, recomputed steps were not compared with what it had reported](own-steps-do-not-bind.md) | fixed |
 | [After a tie, its faulty side can compute the steps since the checkpoint alone](side-of-a-tie-alone-before-the-tie.md) | fixed |
+| [An `optimizer` that froze, hooked or scaled parameters by the whole model was applied layer by layer](whole-model-optimizer-missed.md) | fixed |
 | [An auxiliary loss that an autograd function injects was divided by the batch's count](injected-auxiliary-loss.md) | fixed |
 | [An evaluation depended on which micro-batches a worker had seen](evaluation-depends-on-the-layout.md) | fixed |
 | [Another constant went unnoticed within a read-only mapping](constant-in-a-read-only-mapping.md) | fixed |
@@ -239,6 +241,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A rank, a folder or a random id that collate put into a batch's own dictionary was taken for other data](other-mark-of-a-process-in-a-batch.md) | fixed |
 | [A run whose `steps` was lowered to its saved step finished without evaluating it](lowering-steps-skips-the-last-evaluation.md) | fixed |
 | [A silent name server got the workers that dialled a name evicted](silent-name-server-evicts-the-healthy.md) | fixed |
+| [A sound job was refused, since `optimizer` registered its hook twice on a tied weight](tied-weight-hooked-twice.md) | fixed |
 | [A sound run of one host gives way to a host that has another run's checkpoints at the same path](lone-run-gives-way-to-a-leftover.md) | fixed |
 | [A stalled newcomer, or a worker that died with the coordinator, was never evicted](worker-forgotten-in-a-failover.md) | fixed |
 | [A stray file among the logs made `verify` and `history` fail on a sound run](stray-file-damages-the-history.md) | fixed |

@@ -61,6 +61,24 @@ def has_hook(weight: Tensor) -> bool:
     return bool(weight._backward_hooks or weight._post_accumulate_grad_hooks)
 
 
+def hook_numbers(weight: Tensor) -> set[int]:
+    """A number for each of a weight's gradient hooks. No other hook ever has it."""
+    return {*(weight._backward_hooks or ()), *(weight._post_accumulate_grad_hooks or ())}
+
+
+def through_hooks(weight: Tensor, gradient: Tensor) -> Tensor:
+    """What the hooks from `register_hook` make of a gradient, which need not have the weight's shape or device."""
+    for hook in (weight._backward_hooks or {}).values():
+        gradient = gradient if (result := hook(gradient)) is None else result
+    return gradient
+
+
+def remove_hooks(weight: Tensor, numbers: set[int]) -> None:
+    for registered in filter(None, (weight._backward_hooks, weight._post_accumulate_grad_hooks)):
+        for number in numbers:
+            registered.pop(number, None)
+
+
 def hooks_registered() -> int:
     """A count that rises whenever a hook is registered, on a tensor, a node or anything else."""
     return hooks.RemovableHandle.next_id

@@ -59,8 +59,8 @@ def test_the_plain_loop_does_not_share_a_mistake_in_loading_a_batch(monkeypatch:
 
 
 def test_the_plain_loop_does_not_share_a_mistake_in_building_a_layer(monkeypatch: pytest.MonkeyPatch) -> None:
-    build = Model._module
-    monkeypatch.setattr(Model, "_module", lambda model, index: build(model, index).eval())
+    build = Model.new_module
+    monkeypatch.setattr(Model, "new_module", lambda model, index: build(model, index).eval())
     job, layers = load("subtle", case="sparse rows"), range(2)
     job = dataclasses.replace(job, layers=[job.layers[0], nn.Dropout])
     ((plain, inputs),) = run_plain_loop(empty_model(job), [layers], Variant())

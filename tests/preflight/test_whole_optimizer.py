@@ -2,6 +2,7 @@
 
 import dataclasses
 import re
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +19,7 @@ from unbroken.errors import Refused
 from unbroken.numerics import planned_optimizer, reference
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.planned_optimizer import plan_of
+from unbroken.preflight.checks import real_parameters
 
 NEED_THE_WHOLE_MODEL = [
     {"optimizer": "two optimizers"},
@@ -33,6 +35,15 @@ NEED_THE_WHOLE_MODEL = [
     {"optimizer": "adapters, if there are any"},
     {"optimizer": "a rate from the last name"},
     {"optimizer": "a rate from the first size"},
+    *({"optimizer": "marked last", "mark": mark} for mark in ("dict", "enum", "class", "object", "table")),
+    {"optimizer": "decay times a mark", "mark": "numpy", "marked_layers": (0, 1, 2, 3)},
+    {"optimizer": "betas in a list"},
+    {"optimizer": "freezes all but the head"},
+    {"optimizer": "freezes all but the head", "tied": True},
+    {"optimizer": "decay by hooks", "schedule": "scheduler"},
+    {"optimizer": "decay upwards by hooks"},
+    {"optimizer": "hooks by the first size", "width": 12},
+    {"optimizer": "scales the weights", "tied": True},
 ]
 REFUSALS = [
     ({"optimizer": "clipping at a rate of 0", "schedule": "function"}, "SGD of layer 0 .* depends on the others"),
@@ -42,6 +53,9 @@ REFUSALS = [
     ({"optimizer": "dithering and averaging"}, r"Dithering of layer \d .* their number or order"),
     ({"optimizer": "layer-wise decay with a list"}, "ByPosition of layer 1 .* not in a list by position"),
     ({"optimizer": "an empty list, and no whole model"}, "0.weight would never be trained"),
+    ({"optimizer": "decay times a table", "mark": "table", "marked_layers": (0, 1, 2, 3)}, "for 0.weight, lr is 0.025"),
+    ({"optimizer": "blockwise, with a table", "mark": "table", "marked_layers": (0, 1, 2, 3)}, "their number or order"),
+    ({"optimizer": "a rate from the largest value"}, "not by the values of other parameters"),
 ]
 
 
@@ -67,6 +81,44 @@ def test_muon_beside_adamw_trains_the_layers_that_have_nothing_for_muon() -> Non
 def test_other_jobs_keep_their_optimizers_and_their_earlier_runs(optimizer: str, monkeypatch: Any) -> None:
     monkeypatch.setattr(default_device(), "revision", 1)
     assert plan_of(planned(load("recipes", optimizer=optimizer, tied=optimizer == "plain"))).whole_model == ()
+
+
+@pytest.mark.parametrize("optimizer", ["hooks", "hooks by layer", "a random mask", "draws the weights"])
+def test_a_job_that_treats_each_layer_s_parameters_by_themselves_keeps_its_optimizers(optimizer: str) -> None:
+    assert plan_of(planned(load("recipes", optimizer=optimizer, width=64))).whole_model == ()
+
+
+@pytest.mark.parametrize("kind", [optim.SGD, optim.Adagrad, partial(optim.AdamW, fused=True)], ids=str)
+def test_an_ordinary_optimizer_needs_no_real_parameters(kind: Any, monkeypatch: Any) -> None:
+    monkeypatch.setattr(real_parameters.RealParameters, "__call__", None)
+    planned(dataclasses.replace(load("recipes", schedule="scheduler", tied=True), optimizer=kind))
+
+
+@pytest.mark.parametrize(("optimizer", "warns"), [("scales wide ones", True), ("draws the weights", False)])
+def test_a_comparison_that_cannot_be_made_is_announced(
+    optimizer: str, warns: bool, monkeypatch: Any, capsys: Any
+) -> None:
+    monkeypatch.setattr(real_parameters, "_MAX_ELEMENTS", 100)
+    planned(load("recipes", optimizer=optimizer, width=64))
+    assert ("could not be compared" in capsys.readouterr().err) == warns
+
+
+def test_a_large_model_is_compared_on_corners_of_its_parameters(monkeypatch: Any) -> None:
+    monkeypatch.setattr(real_parameters, "_MAX_ELEMENTS", 100)
+    for optimizer in ("decay by hooks", "wide ones by hooks", "scales by the largest size"):
+        assert_plain(load("recipes", optimizer=optimizer, width=64))
+    assert_plain(job := load("recipes", optimizer="a rate from a table", mark="table", marked_layers=(0, 1, 2, 3)))
+    assert plan_of(planned(job)).whole_model == ()
+
+
+@pytest.mark.parametrize("optimizer", ["hooks", "hooks, and constants", "a mask from the values"])
+def test_a_tied_weight_has_the_optimizer_s_hook_once_on_every_stage(optimizer: str) -> None:
+    assert_plain(job := load("recipes", optimizer=optimizer, tied=True))
+    reference.build_whole(whole := empty_model(job))
+    (stage := empty_model(job)).build(0, at_start=False)
+    for model in (whole, stage):
+        model.layers[0].weight.sum().backward()
+    assert whole.layers[0].weight.grad.equal(stage.layers[0].weight.grad)
 
 
 def test_an_optimizer_may_choose_by_its_layer() -> None:
@@ -130,6 +182,9 @@ def test_learning_rate_must_reach_the_optimizers_that_one_holds() -> None:
         ({"optimizer": "two optimizers"}, "for 0.weight, the optimizer is none"),
         ({"optimizer": "layer-wise decay"}, "for 0.weight, lr is 0.05"),
         ({"optimizer": "by name", "tied": True}, "the tied weight 0.weight as 3.weight"),
+        ({"optimizer": "marked last", "mark": "dict"}, "for 2.weight, the optimizer is none"),
+        ({"optimizer": "freezes all but the head"}, "for 0.weight, requires_grad is True"),
+        ({"optimizer": "draws the weights by depth", "width": 256}, "for 2.weight, its norm is"),
     ],
 )
 def test_an_earlier_run_that_trained_wrongly_is_refused(arguments: Any, reason: str, monkeypatch: Any) -> None:

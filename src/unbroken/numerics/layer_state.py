@@ -16,7 +16,7 @@ from unbroken.device.interface import Device, default_device
 from unbroken.numerics import fixed_point
 from unbroken.numerics.digests import SCHEDULER_NOTES, Digests, combine, state_hash
 from unbroken.numerics.extra_state import ExtraState
-from unbroken.numerics.optimizer_state import OptimizerState
+from unbroken.numerics.optimizer_state import OptimizerState, optimizers_within
 from unbroken.numerics.scheduler_state import SchedulerState
 from unbroken.numerics.state import EXTRA, State, read_json, storable, write_json
 from unbroken.numerics.tensors import is_block
@@ -65,9 +65,13 @@ class LayerState:
     device: Device = field(default_factory=default_device)
     unsaved_attributes: Container[str] = frozenset()
     """See `OptimizerPlan`."""
+    optimizer_hooks: set[int] = field(default_factory=set)
+    """For a tied weight: the `hook_numbers` of the hooks that the job's `optimizer` has registered on it."""
     optimizer_state: OptimizerState | None = field(init=False)
     _switched: dict[int, bool] = field(init=False, default_factory=dict)
     """By place, the `requires_grad` of each trainable that updates have frozen or thawed."""
+    initial_groups: list[dict[str, Any]] = field(init=False)
+    """The parameter groups as the job's `optimizer` made them, before any scheduler or update."""
 
     def __post_init__(self) -> None:
         self.use_optimizer(self.optimizer)
@@ -75,6 +79,7 @@ class LayerState:
     def use_optimizer(self, optimizer: Optimizer | None) -> None:
         """Takes an optimizer that has made no update yet."""
         self.optimizer, self.optimizer_state = optimizer, None
+        self.initial_groups = [dict(group) for one in optimizers_within(optimizer) for group in one.param_groups]
         if optimizer is not None:
             trained, revision = {t.name: t.parameter for t in self.trainables}, self.device.revision
             self.optimizer_state = OptimizerState(self.name, optimizer, trained, self.unsaved_attributes, revision)

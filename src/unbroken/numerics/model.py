@@ -26,7 +26,7 @@ from unbroken.numerics.planned_optimizer import NO_PARAMETERS, plan_of
 from unbroken.numerics.rate_hashes import CarriedRates, RateHashes
 from unbroken.numerics.scheduler_state import SchedulerState
 from unbroken.numerics.state import State
-from unbroken.torch_private import is_persistent, restart_variant_count
+from unbroken.torch_private import hook_numbers, is_persistent, remove_hooks, restart_variant_count
 
 
 def tie_names(job: Job) -> dict[tuple[int, str], str]:
@@ -95,7 +95,7 @@ class Model:
 
     def build(self, index: int, at_start: bool) -> None:
         """Adds a layer as it is before step 1. A tied weight that is already held is reset only if `at_start`."""
-        module = self._module(index)
+        module = self.new_module(index)
         restart_variant_count()
         self.evaluated_at.pop(index, None)
         shared: set[Tensor] = set()
@@ -185,7 +185,8 @@ class Model:
         if scheduler := layer_state.scheduler:
             scheduler.step_after(step)
 
-    def _module(self, index: int) -> nn.Module:
+    def new_module(self, index: int) -> nn.Module:
+        """A layer as its builder makes it, with no ties and no optimizer. The model does not hold it."""
         with self.calls(f"{BUILDING} layer {index}", "at set-up", "build", index):
             module = self.job.layers[index]()
         if not isinstance(module, nn.Module):
@@ -212,12 +213,13 @@ class Model:
         if tie not in self.layer_states:
             built.data = built.data.contiguous()
             self._add_tie(tie, built)
-            if self.layer_states[tie].has_own_optimizer:
+            if self.layer_states[tie].has_own_optimizer or self.layer_states[tie].optimizer_hooks:
                 self._start_from_first_use(tie, built, index)
         kept = self.layer_states[tie].parameters[tie]
         if (kept.shape, kept.dtype) != (built.shape, built.dtype):
             raise Refused(f"The tied weights {tie} and {index}.{name} differ in shape or type.")
-        if kept.requires_grad != built.requires_grad:
+        # `optimizer` may have frozen the one that it got.
+        if kept is not built and bool(self.layer_states[tie].trainables) != built.requires_grad:
             raise Refused(f"Of the tied weights {tie} and {index}.{name}, only one is frozen. Freeze both or neither.")
         if overwrite and kept is not built:
             kept.data.copy_(built.data)
@@ -232,15 +234,23 @@ class Model:
         """An optimizer may keep the initial value as a constant, as L2-SP does, which no later load would correct."""
         first, _, name = tie.partition(".")
         if int(first) != built_in:
-            initial = dict(self._module(int(first)).named_parameters(remove_duplicate=False)).get(name)
+            initial = dict(self.new_module(int(first)).named_parameters(remove_duplicate=False)).get(name)
             if initial is not None and initial.shape == weight.shape:  # If not, the preflight refuses the job.
                 weight.data.copy_(initial.data)
                 self._add_tie(tie, weight)
 
     def _add_tie(self, tie: str, weight: nn.Parameter) -> None:
+        """If the weight has had an optimizer, what the job's function did to it then must not count twice."""
+        old, hooks = self.layer_states.get(tie), hook_numbers(weight)
+        if old and old.trainables:
+            weight.requires_grad_()
         # Its other uses may be on other workers, so any matrix may turn out to get only sparse gradients.
-        self.layer_states[tie] = self._layer_state(tie, {tie: weight}, sparse={weight} if weight.ndim == 2 else ())
-        self.layer_states[tie].uses = sum(other == tie for other in self._ties.values())
+        state = self._layer_state(tie, {tie: weight}, sparse={weight} if weight.ndim == 2 else ())
+        state.uses = sum(other == tie for other in self._ties.values())
+        earlier, added = old.optimizer_hooks if old else set(), hook_numbers(weight) - hooks
+        if added:  # If not, the function may have seen that the weight has its hooks.
+            remove_hooks(weight, earlier)
+        state.optimizer_hooks, self.layer_states[tie] = added or earlier, state
 
     def _layer_state(self, name: str, parameters: dict[str, nn.Parameter], sparse: Collection[Tensor]) -> LayerState:
         """`sparse` has the parameters whose gradients may be sparse."""

@@ -1,5 +1,7 @@
 """What the preflight has learnt about making the job's optimizers. planned_optimizer.py acts on it."""
 
+from typing import Any
+
 import msgspec
 
 
@@ -11,11 +13,15 @@ class ParameterSpec(msgspec.Struct, frozen=True):
     layer_state: str
     shape: tuple[int, ...]
     dtype: str
-    attributes: dict[str, bool | int | float | str | None]
+    kind: tuple[str, str]
+    """Its class. This and the attributes are as marks.py describes them."""
+    attributes: dict[str, Any]
     may_be_sparse: bool
     """Whether its gradient may be sparse."""
     has_optimizer: bool
     """False if `optimizer`, given only this layer state, gave some optimizer an empty list."""
+    settings: str
+    """Those that the real parameter got, if `optimizer` was given only this layer state."""
 
 
 class OptimizerPlan(msgspec.Struct, frozen=True):

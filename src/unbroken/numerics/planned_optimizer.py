@@ -13,6 +13,7 @@ from torch import nn
 from torch.optim import Optimizer
 
 from unbroken.job import Job
+from unbroken.numerics.marks import marked
 from unbroken.numerics.optimizer_plan import OptimizerPlan, ParameterSpec
 from unbroken.numerics.optimizer_state import optimizers_within
 
@@ -57,9 +58,7 @@ def plan_of(job: Job) -> OptimizerPlan:
 
 def stand_in(spec: ParameterSpec) -> nn.Parameter:
     """A parameter with no memory. Neither has any state that an optimizer makes in its likeness."""
-    parameter = nn.Parameter(torch.empty(spec.shape, dtype=getattr(torch, spec.dtype), device="meta"))
-    vars(parameter).update(spec.attributes)
-    return parameter
+    return marked(spec, torch.empty(spec.shape, dtype=getattr(torch, spec.dtype), device="meta"))
 
 
 def _remove(others: set[nn.Parameter], optimizers: list[Optimizer]) -> None:

@@ -12,6 +12,7 @@ import numpy
 import torch
 from seeding import seeded
 from torch import nn, optim
+from torch.utils.weak import WeakIdKeyDictionary
 
 from unbroken import Job
 
@@ -328,6 +329,53 @@ def only_the_head(named: Named) -> optim.Optimizer:
     return optim.SGD(unnamed(named, lambda name: depth(name) == 3))
 
 
+class Special(nn.Parameter):
+    pass
+
+
+Role = enum.Enum("Role", "SPECIAL")
+TABLE = WeakIdKeyDictionary()
+MARKS = {"dict": {"lr": 0.02}, "enum": Role.SPECIAL, "numpy": numpy.float64(0.5), "object": Timer()}
+
+
+def marked(builder: Callable[[], nn.Module], mark: str) -> nn.Module:
+    for name, parameter in list((layer := builder()).named_parameters()):
+        if mark == "class":
+            setattr(layer, name, Special(parameter.data))
+        elif mark == "table":
+            TABLE[parameter] = 0.5
+        else:
+            parameter.mark = MARKS[mark]
+    return layer
+
+
+def marked_last(named: Named) -> optim.Optimizer:
+    """As S4's."""
+    special = {name for name, p in named if hasattr(p, "mark") or isinstance(p, Special) or p in TABLE}
+    optimizer = optim.AdamW(unnamed(named, lambda name: name not in special), lr=0.01)
+    optimizer.add_param_group({"params": unnamed(named, special.__contains__), "lr": 0.02})
+    return optimizer
+
+
+def by_height(named: Named, act: Callable[[nn.Parameter, float], Any], kind: Any = optim.SGD) -> optim.Optimizer:
+    """`act` gets each parameter and its layer-wise decay. It may return settings."""
+    top = max(depth(name) for name, _ in named)
+    results = [(p, act(p, 0.5 ** (top - depth(name)))) for name, p in named]
+    return kind([{"params": [p], **(own if isinstance(own, dict) else {})} for p, own in results], lr=0.02)
+
+
+def hook(parameter: nn.Parameter, factor: float) -> None:
+    parameter.register_hook(lambda gradient: gradient * factor)
+
+
+def hooks_if_first(named: Named) -> optim.Optimizer:
+    return by_height(named, lambda p, _: hook(p, 0.5) if depth(named[0][0]) == 1 else None)
+
+
+def by_largest_value(named: Named) -> optim.Optimizer:
+    return optim.SGD(named, lr=0.01 / max(p.abs().max().item() for _, p in named))
+
+
 OPTIMIZERS: dict[str, Callable[[Named], optim.Optimizer]] = {
     "plain": partial(optim.SGD, lr=0.01),
     "two optimizers": two_optimizers,
@@ -375,6 +423,32 @@ OPTIMIZERS: dict[str, Callable[[Named], optim.Optimizer]] = {
     "a basis": LowRank,
     "a basis in a library's object": partial(LowRank, keep=collections.UserDict),
     "unfreezing": Unfreezing,
+    "marked last": marked_last,
+    "decay times a mark": partial(by_height, act=lambda p, decay: {"lr": 0.05 * decay * p.mark}),
+    "decay times a table": partial(by_height, act=lambda p, decay: {"lr": 0.05 * decay * TABLE[p]}),
+    "a rate from a table": partial(by_height, act=lambda p, _: {"lr": 0.05 * TABLE[p]}),
+    "a rate from the largest value": by_largest_value,
+    "betas in a list": partial(by_height, act=lambda _, decay: {"betas": [0.9 * decay, 0.99]}, kind=optim.AdamW),
+    "freezes all but the head": partial(by_height, act=lambda p, decay: p.requires_grad_(decay == 1)),
+    "decay by hooks": partial(by_height, act=hook),
+    "decay upwards by hooks": lambda named: by_height(
+        named, lambda p, decay: hook(p, 0.5 ** (depth(named[-1][0]) - depth(named[0][0])) / decay)
+    ),
+    "blockwise, with a table": lambda named: Blockwise(named, lr=0.05 * TABLE[named[0][1]]),
+    "hooks by the first size": lambda named: by_height(named, lambda p, _: hook(p, 6 / len(named[0][1]))),
+    "wide ones by hooks": partial(by_height, act=lambda p, decay: hook(p, decay) if len(p) == 64 else None),
+    "scales by the largest size": lambda named: by_height(
+        named, lambda p, _: p.data.div_(max(max(other.shape) for _, other in named))
+    ),
+    "scales wide ones": partial(by_height, act=lambda p, decay: p.data.mul_(decay) if len(p) == 64 else None),
+    "hooks": partial(by_height, act=lambda p, _: hook(p, 0.1)),
+    "hooks, and constants": partial(by_height, act=lambda p, _: hook(p, 0.1), kind=lambda groups, lr: Anchored(groups)),
+    "hooks by layer": hooks_if_first,
+    "a mask from the values": partial(by_height, act=lambda p, _: hook(p, p.detach() > 0)),
+    "a random mask": partial(by_height, act=lambda p, _: hook(p, torch.rand_like(p) > 0.5)),
+    "scales the weights": partial(by_height, act=lambda p, decay: p.data.mul_(decay)),
+    "draws the weights": partial(by_height, act=lambda p, _: nn.init.normal_(p, std=0.1)),
+    "draws the weights by depth": partial(by_height, act=lambda p, decay: nn.init.normal_(p, std=0.1 / decay)),
 }
 
 
@@ -387,12 +461,21 @@ def with_buffer(dtype: str) -> nn.Module:
 
 
 def job(
-    optimizer: str = "plain", steps: int = 8, schedule: str = "", tied: bool = False, buffer: str = "float32"
+    optimizer: str = "plain",
+    steps: int = 8,
+    schedule: str = "",
+    tied: bool = False,
+    buffer: str = "float32",
+    mark: str = "",
+    marked_layers: tuple[int, ...] = (2,),
+    width: int = 6,
 ) -> Job:
     rows = torch.randn(9, 2, 6, generator=torch.Generator().manual_seed(0))
     matrix = partial(nn.Linear, 6, 6, bias=False)
+    layers = [matrix, partial(with_buffer, buffer), partial(nn.Linear, 6, width), partial(nn.Linear, width, 6, False)]
+    layers = [partial(marked, one, mark) if mark and i in marked_layers else one for i, one in enumerate(layers)]
     return Job(
-        layers=seeded([matrix, partial(with_buffer, buffer), partial(nn.Linear, 6, 6), matrix]),
+        layers=seeded(layers),
         dataset=[(x, y) for x, y in rows],
         loss=lambda output, target: ((output - target).square().sum(), len(target)),
         optimizer=OPTIMIZERS[optimizer],

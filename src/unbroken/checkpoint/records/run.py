@@ -88,9 +88,10 @@ def register_run(
     """
     proposed = RunRecord(secrets.token_hex(8), preflight.job, tuple(preflight.profile.layer_states()), preflight.file)
     run = _write_once(store, _RUN, proposed)
-    _refuse(list(job_differences(run.job, preflight.job)))
+    _refuse(_explained(list(job_differences(run.job, preflight.job)), preflight))
     if computes:
-        _refuse(list(bits_differences(_write_once(store, _BITS, preflight.bits), preflight.bits)))
+        bits = _write_once(store, _BITS, preflight.bits)
+        _refuse(_explained(list(bits_differences(bits, preflight.bits)), preflight))
         if difference := changed_inputs(run.id == proposed.id):
             _refuse([difference])
     if not preflight.job.rates.keys() <= run.job.rates.keys():  # `steps` was raised.
@@ -204,6 +205,16 @@ def _write_once(store: Store, path: str, proposed: T) -> T:
             raise Damaged(f"The run's record is damaged: {path} is missing. Put it back, or use a new --dir.")
         store.create(path, _encode(proposed))
     return found
+
+
+def _explained(differences: list[str], preflight: PreflightResult) -> list[str]:
+    if not (differences and preflight.optimizers.whole_model):
+        return differences
+    return [
+        *differences[:4],
+        "if you changed nothing, an earlier version of Unbroken missed that `optimizer` needs the whole model, and did "
+        "not train this run as the plain loop does",
+    ]
 
 
 def _refuse(differences: list[str]) -> None:

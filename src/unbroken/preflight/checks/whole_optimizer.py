@@ -1,17 +1,19 @@
 """Compares the optimizers of the layer states with the one optimizer that the plain loop has for the whole model.
 
-First their settings, on stand-ins with no memory. If those differ, each layer state is to get its part of the whole
-model's optimizer: see numerics/planned_optimizer.py. Then their updates, on miniatures. If those differ, the job is
-refused. A job is not compared if its `optimizer` goes by the first name in its list, or fails on the whole model.
+First their settings, on stand-ins with no memory, and if those do not show everything, on real parameters. If the
+settings differ, each layer state is to get its part of the whole model's optimizer: see numerics/planned_optimizer.py.
+Then their updates, on miniatures. If those differ, the job is refused. A job is not compared if its `optimizer` goes
+by the first name in its list, or fails on the whole model.
 """
 
 import math
 import random
+import sys
 import time
 from collections.abc import Callable, Container, Mapping, Sequence
 from contextlib import suppress
 from itertools import product
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy
@@ -20,13 +22,14 @@ from torch import Tensor, nn
 
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.layer_state import LayerState, Trainable
+from unbroken.numerics.marks import class_name, describe_attributes, marked
 from unbroken.numerics.miniatures import MINIATURE_SIZE, with_new_optimizer
 from unbroken.numerics.model import Model, describe_state, plain_names
 from unbroken.numerics.optimizer_plan import OptimizerPlan, ParameterSpec
 from unbroken.numerics.optimizer_state import optimizers_within
 from unbroken.numerics.planned_optimizer import stand_in, with_plan
-from unbroken.numerics.state import SCALARS
 from unbroken.preflight.checks import optimizers as trials
+from unbroken.preflight.checks.real_parameters import EFFECTS, NORM, TRAINED, RealParameters, WriteWatcher, effects
 from unbroken.preflight.checks.whole_scheduler import scheduled_difference
 
 Specs = Sequence[ParameterSpec]
@@ -40,6 +43,20 @@ _TRIALS = ((1.0, trials.LONG_TRIAL_STEPS), (trials.HUGE / 10, 5), (1e-6, 5))
 _NOISE, _NOISE_FACTOR, _LEAST_DIFFERENCE = 1e-4, 10, 0.02
 """Updating tensors together may round differently. So a difference counts only if it is `_NOISE_FACTOR` times that
 which changing the gradients by the share `_NOISE` makes, and more than `_LEAST_DIFFERENCE` of the distance moved."""
+_ABOUT = "about"
+_NOT_COMPARED = (
+    "Warning: `optimizer` could not be compared with one for the whole model, which is too large for one process. "
+    "It is called for each layer by itself, so it must treat a parameter alike whichever others it gets."
+)
+
+
+class _Comparison(NamedTuple):
+    whole: _Settings | None = None
+    """None if the job has no optimizer for the whole model."""
+    difference: str | None = None
+    is_by_layer: bool = False
+    writes_differ: bool = False
+    """Whether `optimizer` made other calls on the whole model's stand-ins than on the layers'."""
 
 
 def parameter_specs(model: Model, index: int) -> list[ParameterSpec]:
@@ -53,9 +70,11 @@ def parameter_specs(model: Model, index: int) -> list[ParameterSpec]:
             layer_state=state.name,
             shape=tuple(parameter.shape),
             dtype=str(parameter.dtype).removeprefix("torch."),
-            attributes={key: value for key, value in vars(parameter).items() if type(value) in SCALARS},
+            kind=class_name(parameter),
+            attributes=describe_attributes(parameter),
             may_be_sparse=trainable.rows > 0,
             has_optimizer=state.optimizer is not None,
+            settings=_initial_settings(state, parameter),
         )
         specs.append(spec)
     return specs
@@ -65,26 +84,19 @@ def check_whole_optimizer(model: Model, by_layer: Sequence[Specs]) -> tuple[Para
     """Takes an empty model. Returns `OptimizerPlan.whole_model`, or refuses the job."""
     specs = tuple({spec.name: spec for own in by_layer for spec in own}.values())
     model = _planned(model, ())
-    for make in (stand_in, _miniature):  # `optimizer` may read the values, which a stand-in lacks.
-        with suppress(JobFailed):
-            own, whole = _settings(model, _parts(model, specs, make)), _whole_settings(model, specs, make)
-            break
-    else:
-        _check_none_is_forgotten(specs, None)
+    found, is_conclusive = _on_stand_ins(model, specs)
+    takes_stand_ins = found.whole is not None
+    if not is_conclusive:
+        found = _on_real_parameters(model, specs, found)
+    if found.whole is None or found.is_by_layer:
+        _check_none_is_forgotten(specs, found.whole)
         return ()
-    _check_old_names(model, specs, make, own)
-    difference = None if whole is None else _first_difference(own, whole)
-    if whole is None or (_loses_a_setting(specs, own, whole) and _chooses_by_layer(model, specs, make, own)):
-        _check_none_is_forgotten(specs, whole)
-        return ()
-    difference = difference or _scheduled_difference(model, specs, make, ())
+    make = stand_in if takes_stand_ins else RealParameters(model, specs)
+    difference = found.difference or _scheduled_difference(model, specs, make, ())
     if difference and model.device.revision < 2:
         raise _trained_wrongly(difference)
-    if difference and make is not stand_in:
-        raise Refused(
-            f"Each layer has an optimizer of its own, and that differs from the plain loop's: {difference}. Make "
-            "`optimizer` choose by each parameter's name and shape, and not by the values of parameters."
-        )
+    if difference and not takes_stand_ins:
+        raise _cannot_be_planned(difference)
     if difference and (left := _scheduled_difference(model, specs, make, specs)):
         raise Refused(
             f"Each layer has an optimizer and a scheduler of its own, and {left}. There are too many groups for each "
@@ -96,6 +108,61 @@ def check_whole_optimizer(model: Model, by_layer: Sequence[Specs]) -> tuple[Para
     return specs if difference else ()
 
 
+def _on_stand_ins(model: Model, specs: Specs) -> tuple[_Comparison, bool]:
+    """Also says whether that is enough: `optimizer` only read the stand-ins, and treated them as the real ones."""
+    try:
+        with WriteWatcher() as in_parts:
+            parts = _parts(model, specs, stand_in)
+        with WriteWatcher() as in_whole:
+            whole = _whole_settings(model, specs, stand_in)
+    except JobFailed:
+        return _Comparison(), False
+    initial = {t.name: _initial_settings(state, t.parameter) for state in parts for t in state.trainables}
+    has_written = bool(in_parts.writes or in_whole.writes)
+    is_conclusive = not has_written and all(initial[spec.name] == spec.settings for spec in specs)
+    _check_old_names(model, specs, stand_in, own := _settings(model, parts))
+    if whole is None:
+        return _Comparison(), is_conclusive
+    if _is_by_layer(model, specs, stand_in, own, whole):
+        return _Comparison(whole, is_by_layer=True), True
+    difference = _first_difference(own, whole)
+    if has_written and not difference:  # Only stand-ins have the real sizes of a large model.
+        own, every = _settings(model, parts, with_effects=True), _whole_settings(model, specs, stand_in, True) or whole
+        difference = None if _is_by_layer(model, specs, stand_in, own, every) else _first_difference(own, every)
+    return _Comparison(whole, difference, writes_differ=in_parts.writes != in_whole.writes), is_conclusive
+
+
+def _on_real_parameters(model: Model, specs: Specs, on_stand_ins: _Comparison) -> _Comparison:
+    real = RealParameters(model, specs)
+    try:
+        own = _settings(model, _parts(model, specs, real), with_effects=True)
+        whole = _whole_settings(model, specs, real, with_effects=True)
+    except JobFailed:
+        whole = None
+    if whole is None:
+        if real.are_cut:  # If not, the plain loop would fail too.
+            print(_NOT_COMPARED, file=sys.stderr, flush=True)
+        return on_stand_ins
+    _check_old_names(model, specs, real, _without(EFFECTS, own))
+    views = (_without(EFFECTS, own), _without(EFFECTS, whole)), (own, whole)
+    if not on_stand_ins.difference and any(_is_by_layer(model, specs, real, *view) for view in views):
+        return _Comparison(whole, is_by_layer=True)
+    difference = on_stand_ins.difference or _first_difference(own, whole)
+    if real.are_cut and on_stand_ins.writes_differ and not difference:  # It may write only to large parameters.
+        print(_NOT_COMPARED, file=sys.stderr, flush=True)
+    if difference and model.device.revision >= 2 and not _plan_gives(whole, model, real):
+        raise _cannot_be_planned(difference)
+    return _Comparison(whole, difference)
+
+
+def _plan_gives(whole: _Settings, model: Model, real: RealParameters) -> bool:
+    """Whether each layer state has these settings if `optimizer` gets it among stand-ins for the others."""
+    with suppress(JobFailed):
+        planned = _settings(model, _parts(_planned(model, real.specs), real.specs, real), with_effects=True)
+        return _first_difference(planned, whole) is None
+    return False
+
+
 # Settings.
 
 
@@ -105,8 +172,10 @@ def _planned(model: Model, whole_model: Specs) -> Model:
 
 def _miniature(spec: ParameterSpec) -> nn.Parameter:
     values = _random(spec.name, [min(size, MINIATURE_SIZE) for size in spec.shape]) / 8
-    parameter = nn.Parameter(values.to(getattr(torch, spec.dtype)))
-    vars(parameter).update(spec.attributes)
+    parameter = marked(spec, values.to(getattr(torch, spec.dtype)))
+    for key, value in vars(parameter).items():
+        if isinstance(value, Tensor) and value.is_meta:  # Such as a mask.
+            vars(parameter)[key] = torch.ones([min(size, MINIATURE_SIZE) for size in value.shape], dtype=value.dtype)
     return parameter
 
 
@@ -125,7 +194,7 @@ def _parts(model: Model, specs: Specs, make: _Make) -> list[LayerState]:
     return [_state(model, name, [spec for spec in specs if spec.layer_state == name], make) for name in names]
 
 
-def _whole_settings(model: Model, specs: Specs, make: _Make) -> _Settings | None:
+def _whole_settings(model: Model, specs: Specs, make: _Make, with_effects: bool = False) -> _Settings | None:
     """Leaves out settings that are random. None if the job has no optimizer for the whole model."""
     try:
         states = [_state(model, seed, specs, make) for seed in "01" if specs]
@@ -135,12 +204,26 @@ def _whole_settings(model: Model, specs: Specs, make: _Make) -> _Settings | None
         return None
     if not states or states[0].optimizer is None:
         return None
-    first, second = (_settings(model, [state]) for state in states)
+    first, second = (_settings(model, [state], with_effects) for state in states)
     varying = {key for name, own in first.items() for key in own if own[key] != second[name].get(key)}
-    return {name: {key: value for key, value in own.items() if key not in varying} for name, own in first.items()}
+    found = {name: {key: value for key, value in own.items() if key not in varying} for name, own in first.items()}
+    for trainable in states[0].trainables if NORM in varying else ():  # Random values have a size all the same.
+        one, other = (float(settings[trainable.name][NORM]) for settings in (first, second))
+        if (count := trainable.parameter.numel()) >= 64:
+            found[trainable.name][NORM] = f"{_ABOUT} {one} +- {5 * one / math.sqrt(count) + 3 * abs(one - other):.2g}"
+    return found
 
 
-def _settings(model: Model, states: Sequence[LayerState]) -> _Settings:
+def _without(keys: Container[str], settings: _Settings) -> _Settings:
+    return {name: {key: value for key, value in own.items() if key not in keys} for name, own in settings.items()}
+
+
+def _initial_settings(state: LayerState, parameter: nn.Parameter) -> str:
+    groups = [group for group in state.initial_groups if any(member is parameter for member in group["params"])]
+    return repr([type(state.optimizer).__name__, *(_hyperparameters(group, (), True) for group in groups)])
+
+
+def _settings(model: Model, states: Sequence[LayerState], with_effects: bool = False) -> _Settings:
     found: _Settings = {}
     for state in states:
         names = {trainable.parameter: trainable.name for trainable in state.trainables}
@@ -154,17 +237,28 @@ def _settings(model: Model, states: Sequence[LayerState]) -> _Settings:
                     numbers = {k: v for k, v in begun.items() if trials.is_plain(v)} if isinstance(begun, dict) else {}
                     own = {str(key): repr(value) for key, value in (shared | numbers).items()}
                     found[names[parameter]] = {_CLASS: type(optimizer).__name__} | own
+        for parameter, name in names.items() if with_effects else ():
+            found[name] |= effects(model, parameter)
     return found
 
 
 def _hyperparameters(group: Mapping[str, Any], known: Container[str], reads_any_key: bool) -> dict[str, Any]:
     """A key that the optimizer does not know is only a label, unless it has a number that the job's code may read."""
-    values = {key: value.item() if _is_number(value) else value for key, value in group.items()}
+    values = {key: _plain(value, key in known) for key, value in group.items() if key != "params"}
     return {
         key: value
         for key, value in values.items()
         if trials.is_plain(value) and (key in known or (reads_any_key and not isinstance(value, str)))
     }
+
+
+def _plain(value: Any, is_known: bool) -> Any:
+    """A sequence under another key may have an item for each parameter, as `param_names` has."""
+    if is_known and isinstance(value, numpy.ndarray):
+        value = value.tolist()
+    if is_known and isinstance(value, Sequence) and not isinstance(value, str):
+        return tuple(_plain(item, is_known) for item in value)
+    return value.item() if _is_number(value) else value
 
 
 def _is_number(value: object) -> bool:
@@ -174,7 +268,7 @@ def _is_number(value: object) -> bool:
 def _first_difference(own: _Settings, whole: _Settings) -> str | None:
     for name, settings in whole.items():
         for key, value in settings.items():
-            if (alone := own[name].get(key, _NO_OPTIMIZER)) != value:
+            if not _matches(alone := own[name].get(key, _NO_OPTIMIZER), value):
                 return f"for {name}, {key} is {alone} if `optimizer` gets only its layer, and {value} if it gets all"
     return None
 
@@ -184,6 +278,19 @@ def _scheduled_difference(model: Model, specs: Specs, make: _Make, whole_model: 
         return ""
     cut = _planned(model, whole_model)
     return scheduled_difference(model, _state(model, "0", specs, make), _parts(cut, specs, make), cut)
+
+
+def _matches(own: str, whole: str) -> bool:
+    if whole.startswith(f"{_ABOUT} "):
+        _, middle, _, margin = whole.split()
+        return not abs(float(own) - float(middle)) > float(margin)
+    return own == whole
+
+
+def _is_by_layer(model: Model, specs: Specs, make: _Make, own: _Settings, whole: _Settings) -> bool:
+    return _loses_a_setting(specs, _without([NORM], own), _without([NORM], whole)) and _chooses_by_layer(
+        model, specs, make, own
+    )
 
 
 def _loses_a_setting(specs: Specs, own: _Settings, whole: _Settings) -> bool:
@@ -205,7 +312,8 @@ def _loses_a_setting(specs: Specs, own: _Settings, whole: _Settings) -> bool:
 
 def _chooses_by_layer(model: Model, specs: Specs, make: _Make, own: _Settings) -> bool:
     """A test such as `any("lora" in name ...)` also loses a setting, but means something in the plain loop."""
-    by_first_name = _goes_by_the_first(model, specs, make, own) and not _follows_the_first_size(model, specs)
+    by_first = _goes_by_the_first(model, specs, make, own)
+    by_first_name = by_first and not _follows_the_first_size(model, specs, make, TRAINED in own[specs[0].name])
     return by_first_name or any(_only_the_parts_update(model, specs, sparse) for sparse in (False, True))
 
 
@@ -213,20 +321,28 @@ def _goes_by_the_first(model: Model, specs: Specs, make: _Make, own: _Settings) 
     """Whether each layer state has its own settings in the whole model's optimizer, if only it comes first."""
     for name in dict.fromkeys(spec.layer_state for spec in specs):
         first = [spec for spec in specs if spec.layer_state == name]
+        rest = [spec for spec in specs if spec.layer_state != name]
         with suppress(JobFailed):  # Its optimizer may refuse other layers' parameters, as Muon does.
-            whole = _whole_settings(model, [*first, *(spec for spec in specs if spec.layer_state != name)], make)
+            whole = _whole_settings(model, [*first, *rest], make, with_effects=TRAINED in own[first[0].name])
             if whole and _first_difference(own, {spec.name: whole[spec.name] for spec in first}):
                 return False
     return True
 
 
-def _follows_the_first_size(model: Model, specs: Specs) -> bool:
+def _follows_the_first_size(model: Model, specs: Specs, make: _Make, with_effects: bool) -> bool:
     """Whether other layers' settings come from the size of the first parameter, as from the embedding's width."""
     doubled = msgspec.structs.replace(specs[0], shape=tuple(2 * size for size in specs[0].shape))
     with suppress(JobFailed):
-        usual, larger = (_whole_settings(model, [first, *specs[1:]], stand_in) for first in (specs[0], doubled))
+        if isinstance(make, RealParameters):
+            usual, larger = (
+                _whole_settings(model, specs, one, with_effects) for one in (make, make.with_first_doubled)
+            )
+        else:
+            both = specs, [doubled, *specs[1:]]
+            usual, larger = (_whole_settings(model, one, stand_in, with_effects) for one in both)
+        usual, larger = _without([NORM], usual or {}), _without([NORM], larger or {})
         others = [spec.name for spec in specs if spec.layer_state != doubled.layer_state]
-        return usual is not None and larger is not None and any(usual[name] != larger[name] for name in others)
+        return bool(usual and larger) and any(usual[name] != larger[name] for name in others)
     return False
 
 
@@ -259,6 +375,14 @@ def _check_old_names(model: Model, specs: Specs, make: _Make, own: _Settings) ->
             state = _state(model, spec.layer_state, [msgspec.structs.replace(spec, name=spec.layer_state)], make)
             if _settings(model, [state])[spec.layer_state] != own[spec.name]:
                 raise _trained_wrongly(f"`optimizer` got the tied weight {spec.name} as {spec.layer_state}")
+
+
+def _cannot_be_planned(difference: str) -> Refused:
+    return Refused(
+        f"Each layer has an optimizer of its own, and that differs from the plain loop's: {difference}. Make "
+        "`optimizer` choose by each parameter's name, shape and attributes, and not by the values of other "
+        "parameters or by a table of them. Set initial values in the layers' builders."
+    )
 
 
 def _trained_wrongly(reason: str) -> Refused:
@@ -337,11 +461,16 @@ def _compare_updates(model: Model, specs: Specs, from_whole: bool, sparse: bool)
         return
     small = [msgspec.structs.replace(spec, shape=tuple(_miniature(spec).shape)) for spec in specs]
     cut = _planned(model, small if from_whole else ())
+    make: _Make = _miniature
+    try:
+        _state(model, "0", specs, make)
+    except JobFailed:  # `optimizer` may look its parameters up in a table.
+        make = RealParameters(model, specs, MINIATURE_SIZE)
     for size, steps in _TRIALS:
-        whole, parts = _state(model, "0", specs, _miniature), _parts(cut, specs, _miniature)
+        whole, parts = _state(model, "0", specs, make), _parts(cut, specs, make)
         if not any(state.has_own_optimizer for state in (whole, *parts)):
             return  # PyTorch's own update each parameter by itself.
-        if _first_difference(_settings(model, parts), _whole_settings(model, specs, _miniature) or {}):
+        if _first_difference(_settings(model, parts), _whole_settings(model, specs, make) or {}):
             return  # `optimizer` chooses by size.
         expected, got = _Trial(model, [whole]), _Trial(cut, parts)
         done, end = 0, time.process_time() + trials.LONG_TRIAL_SECONDS  # A busy host must not decide otherwise.
@@ -357,8 +486,8 @@ def _compare_updates(model: Model, specs: Specs, from_whole: bool, sparse: bool)
         share, name = expected.distance(got)
         is_random = expected.is_random or got.is_random
         if differs := share > _LEAST_DIFFERENCE:
-            again = [_Trial(model, [_state(model, "1", specs, _miniature)], _NOISE)]
-            again += [_Trial(cut, _parts(cut, specs, _miniature), _NOISE)] if is_random else []
+            again = [_Trial(model, [_state(model, "1", specs, make)], _NOISE)]
+            again += [_Trial(cut, _parts(cut, specs, make), _NOISE)] if is_random else []
             for step, trial in product(range(done), again):
                 trial.update(step, size, sparse)
             spread = max(first.distance(second)[0] for first, second in zip((expected, got), again, strict=False))
