@@ -1073,3 +1073,11 @@ Not yet checked by a second reader.
 ## `Model._module` is now `Model.new_module`
 
 `test_the_plain_loop_does_not_share_a_mistake_in_building_a_layer` patches that method, and follows its new name. Its assertions are unchanged.
+
+## A copy of the directory
+
+Not yet checked by a second reader.
+
+| Test | Change |
+|---|---|
+| `test_a_host_with_its_own_copy_of_the_directory_spoils_no_checkpoint` | Its host is [now refused](bugs/copy-takes-the-original-down.md), which it asserts. It then gives the copy the logs' names, so that the host gets in, and asserts all that it did before. |

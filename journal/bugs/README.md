@@ -9,14 +9,19 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A coordinator of fae5830 that wakes alone prunes a later timeline's checkpoints](older-coordinator-prunes-a-timeline.md) | **open** |
+| [A copy that lacks nothing yet can still join the original, or take it back](fresh-copy-of-a-live-run.md) | **open** |
 | [A spot check that fails on a host that was long silent may find no checkpoint to go back to](finding-of-a-long-silent-host.md) | **cannot be fixed** |
 | [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | **cannot be fixed** |
 | [New hosts that do not fit keep the run if they have more workers than it had](larger-newcomer-takes-the-run.md) | **cannot be fixed** |
 | [--from-save was obeyed again at each restart, also after the run had finished](from-save-obeyed-again.md) | fixed |
+| [A --forget-run that was left on the line acted again](spent-forget-run-acts-again.md) | fixed |
 | [A `qint8` or `complex32` buffer crashed every worker at the first checkpoint](quantised-buffer-crashes-the-first-checkpoint.md) | fixed |
 | [A checkpoint with an MX data type was reported as saved, and could not be loaded](mx-dtype-cannot-be-loaded.md) | fixed |
 | [A cluster that was stopped while etcd was away saved nothing](stop-without-etcd-saves-nothing.md) | fixed |
+| [A copy of a run's directory that used the same etcd took the live original down](copy-takes-the-original-down.md) | fixed |
 | [A frozen coordinator could commit or prune checkpoints after --from-save](old-coordinator-commits-after-from-save.md) | fixed |
+| [A host of fae5830 that was frozen during the upgrade undid --from-save](older-host-undoes-from-save.md) | fixed |
 | [A job whose `collate` padded in `torch.empty` could never be resumed](uninitialised-padding-blocks-a-resume.md) | fixed |
 | [A manifest that arrived after its checkpoint was pruned took the place of the old checkpoint](late-manifest-displaces-the-safe-save.md) | fixed |
 | [A new coordinator finished the run on a manifest that was never synced](unsynced-manifest-is-trusted.md) | fixed |
@@ -48,11 +53,13 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [`reference` reported `saved` for a checkpoint that had lost a shard](damaged-save-reported-as-saved.md) | fixed |
 | [`reference`, given a run's directory, deleted that run's checkpoints](reference-prunes-a-run.md) | fixed |
 | [`run` deleted any of the user's folders in TMPDIR whose name began with `unbroken-etcd-`](run-deletes-folders-named-like-its-own.md) | fixed |
+| [etcd often missed a run's last checkpoint, so an old copy was resumed in silence](last-checkpoint-is-not-registered.md) | fixed |
 
 ## Wrong answer
 
 | bug | status |
 |---|---|
+| [A frozen host can undo a backup that needed no --forget-run](backup-that-nobody-recognises.md) | **open** |
 | [A resume loses an optimizer's tensors in a global](optimizer-state-in-a-global.md) | **open** |
 | [A scheduler may first go wrong beyond the steps that are tried](scheduler-beyond-its-trials.md) | **open** |
 | [An edit of a large data set goes unnoticed on a host that trains alone](large-data-set-on-a-host-alone.md) | **open** |
@@ -74,6 +81,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A failed spot check was thrown away if its worker had died](finding-dies-with-the-worker.md) | fixed |
 | [A host that slept while `steps` was raised reported the longer run as finished](old-host-reports-a-false-finish.md) | fixed |
 | [A host that was frozen or cut off brought its steps in doubt back after --from-save](old-host-undoes-from-save.md) | fixed |
+| [A host that was frozen undid a backup that had been put back](frozen-host-undoes-a-backup.md) | fixed |
 | [A host whose copy of the data differed in one example changed the bits in silence](stale-copy-of-the-data.md) | fixed |
 | [A host with another copy of the held-out set changed the evaluations in silence](stale-held-out-set.md) | fixed |
 | [A host's wrong update is kept although other hosts have disputed it](one-host-decides-a-dispute.md) | fixed |

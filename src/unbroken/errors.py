@@ -49,7 +49,7 @@ class WentBack(MustStartAgain):
     """The run has begun a later timeline than this process's, so nothing that this process holds may be used."""
 
     def __init__(self) -> None:
-        super().__init__("Another host has taken the run back with --from-save, so this host must start again.")
+        super().__init__("Another host has taken the run back (--from-save, or a backup), so this one starts again.")
 
 
 def error_for(status: int, message: str) -> UnbrokenError:

@@ -35,6 +35,7 @@ class Started(_Event, frozen=True, tag="started"):
     retracts_from: int = 0  # The first of the steps in doubt that this timeline retracts, if there were any.
     checked_up_to: int = 0  # With `timeline`: the steps up to this one were too old for a spot check to doubt.
     retract: bool = False  # Whether --retract chose `retracts_from`, and not a spot check.
+    discards_from: int = 0  # If --forget-run began the timeline for a backup, the first step that the backup lacked.
 
 
 class LaidOut(_Event, frozen=True, tag="layout", omit_defaults=False):

@@ -114,7 +114,12 @@ def test_a_host_with_its_own_copy_of_the_directory_spoils_no_checkpoint(tmp_path
         run.wait_for("saved")
         (copy := tmp_path / "copy").mkdir()
         shutil.copy(trial.directory / "run.json", copy)
-        trial.join(run.wait_for("started")["etcd"], 1, "--dir", copy)
+        etcd = run.wait_for("started")["etcd"]
+        assert "is a copy" in trial.join(etcd, 1, "--dir", copy).wait(2).errors
+        (copy / "history").mkdir()
+        for log in trial.directory.glob("history/*.jsonl"):  # With these, the copy passes the check at the start.
+            (copy / "history" / log.name).touch()
+        trial.join(etcd, 1, "--dir", copy)
         assert "not a copy on each" in run.wait(1).errors
         assert any("A checkpoint attempt was abandoned" in warning["message"] for warning in run.all("warning"))
         checkpoint = newest_checkpoint(open_store(str(trial.directory)))

@@ -1,6 +1,7 @@
 """--from-save: whether a starting host obeys the flag, and how it takes the run back.
 
 A scheduler runs the same line again whenever a host comes back, so the flag is obeyed once and is then *spent*.
+A backup that is resumed with --forget-run takes the run back too.
 """
 
 from contextlib import suppress
@@ -9,11 +10,12 @@ from msgspec.structs import replace
 
 from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.records import in_doubt, markers
-from unbroken.checkpoint.records.logs import highest_term, read_first_segments
+from unbroken.checkpoint.records.logs import highest_term, read_first_segments, read_recorded_results
+from unbroken.checkpoint.records.run import read_run
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import LAST_TIMELINE
 from unbroken.comm.settings import DOUBT_STEPS
-from unbroken.errors import Damaged, JobFailed, Refused
+from unbroken.errors import Damaged, JobFailed, Refused, WentBack
 from unbroken.events import Failed, LaidOut, Started
 
 _TRIES = 10
@@ -41,6 +43,7 @@ def go_back(store: Store, start: Started, timeline: int | None) -> Started | Non
         start = replace(start, from_save=True, timeline=len(known) + 1, retracts_from=retracts_from)
         newest = max(catalog.saved_steps(store), default=0)
         start = replace(start, checked_up_to=max(min(step, newest - DOUBT_STEPS), 0))
+        _stop_older_versions(store)
         try:
             if catalog.go_back(store, start):
                 return start
@@ -48,6 +51,27 @@ def go_back(store: Store, start: Started, timeline: int | None) -> Started | Non
             if timelines.current(store) == len(known):  # Otherwise another host was moving the checkpoints.
                 raise
     return None
+
+
+def resume_backup(store: Store, start: Started, forgotten: int) -> None:
+    """Takes a backup beyond the timeline that the run had reached, since a host of that one may yet wake.
+
+    The timelines that the backup lacks all begin at its newest checkpoint. Steps that the backup lacks are
+    discarded, since a process that wakes may write one segment of its log into it.
+    """
+    timelines.require_records(store, highest_term(store))
+    while (current := timelines.current(store)) <= min(forgotten, LAST_TIMELINE - 1):
+        _stop_older_versions(store)
+        with suppress(WentBack):  # Another host has the same flag.
+            step = catalog.newest_step(store, catalog.settle(store))
+            recorded = max([step, *read_recorded_results(store, step, lambda _: None).steps])
+            start = replace(start, from_step=step, from_save=True, timeline=current + 1, discards_from=recorded + 1)
+            timelines.begin(store, start)
+
+
+def _stop_older_versions(store: Store) -> None:
+    if (run := read_run(store)) and run.job.revision <= 1:  # They refuse a later revision by themselves.
+        markers.stop_older_versions(store)
 
 
 def describe_spent(store: Store, step: int, retract: bool = False) -> str:
@@ -84,7 +108,8 @@ def _is_due(store: Store, known: timelines.Timelines, step: int, timeline: int |
     if timeline is None and retract:
         spent = any(s.from_step == step and s.retract for s in known)
     elif timeline is None:
-        spent = any(s.from_step == step for s in known) or step in _obeyed_by_older_versions(store)
+        obeyed = [s.from_step for s in known if not s.discards_from]
+        spent = step in obeyed or step in _obeyed_by_older_versions(store)
     else:
         spent = timeline <= len(known)
     if not spent or retract:  # A retraction is never undone, since its checkpoints cannot come back.

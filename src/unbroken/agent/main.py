@@ -17,6 +17,7 @@ from unbroken.agent import startup_checks as checks
 from unbroken.agent.addresses import check_addresses, with_addresses
 from unbroken.agent.connections import AgentConnections
 from unbroken.agent.coordinator_client import CoordinatorClient
+from unbroken.agent.copies import CopyCheck
 from unbroken.agent.etcd_server import EtcdServer
 from unbroken.agent.event_feed import EventFeed, FinishWatcher
 from unbroken.agent.fork_client import CheckerRole, DataCheckRole, ForkClient, RelayRole, WorkerRole
@@ -143,13 +144,18 @@ def run_agent(
         bind, status = partial(checks.bind, store, binding, settings), partial(checks.last_status, store, settings)
         flags = shared_flags(settings, preflight.profile.steps)
         same_flags = partial(checks.refuse_other_flags, flags, election, status, feed.warn)
+        copy_check = CopyCheck(store, election, registration, settings.directory)
         if local:
             binding.renew(salt := new_salt())
         else:
             retry(lambda: finish.run_unless_finished(lambda: checks.refuse_wrong_token(election, settings.deadline)))
+            retry(lambda: finish.run_unless_finished(copy_check.refuse_a_copy))
             retry(lambda: finish.run_unless_finished(same_flags))
             salt = retry(lambda: finish.run_unless_finished(bind)) or ""
             retry(lambda: finish.run_unless_finished(deliver_findings))
+            forgotten = partial(checks.forgotten_timeline, store, registration, settings)
+            if (left := retry(lambda: finish.run_unless_finished(forgotten))) is not None:
+                retry(lambda: going_back.resume_backup(store, started, left))
             register = partial(checks.register, store, registration, Registered(run.id, provisional=is_new), settings)
             retry(lambda: finish.run_unless_finished(register))
             if finish.event:
@@ -209,6 +215,7 @@ def run_agent(
         parts = workers, checkers, client, feed, signals, server, finish, marker, stop_election
         supervisor = Supervisor(candidacy, *parts)
         if not local:
+            REAL_SYSTEM.start("copy-check", partial(copy_check.watch, supervisor.refuse))
             confirmed = retry(lambda: catalog.last_confirmed(store))
             registration.keep_note(lambda: Registered(run.id, *max(confirmed, (timeline, supervisor.reported_save))))
             stack.callback(registration.note_leaving, run.id, checks.mount_of(settings.directory))

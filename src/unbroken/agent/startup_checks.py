@@ -156,7 +156,7 @@ def require_run(store: Store, directory: str) -> None:
 def require_registered_run(store: Store, registration: Registration, settings: Settings) -> None:
     """Raises unless --dir holds what etcd remembers of it. A mount may yet come, so the caller retries."""
     try:
-        registered = registration.look() or _noted(store, registration, settings)
+        registered = _remembered(store, registration, settings)
     except EtcdAway:
         if read_run(store) is None:
             raise
@@ -167,16 +167,31 @@ def require_registered_run(store: Store, registration: Registration, settings: S
 
 def register(store: Store, registration: Registration, own: Registered, settings: Settings) -> None:
     # Only against a lone host, or one host with a private copy that is further could stop a whole cluster.
-    if (found := registration.look()) and found.alone and found.run == own.run:
+    if (found := registration.look()) and found.run == own.run and (found.alone or found.name == settings.forget_run):
         own = Registered(own.run, *last_confirmed(store))
-    if found is None:
-        _compare(store, _noted(store, registration, settings), settings)
+    if (remembered := _remembered(store, registration, settings)) and (found is None or remembered.is_ahead_of(found)):
+        _compare(store, remembered, settings)
     registered = registration.register(own._replace(alone=True), settings.forget_run)
     if _gives_way(registered, store, registration, settings):
         registered = registration.register(own, forget=registered.run)
     _compare(store, registered, settings)
     registration.note(Registered(own.run, *last_confirmed(store)))
     registration.note_return()
+
+
+def forgotten_timeline(store: Store, registration: Registration, settings: Settings) -> int | None:
+    """If --dir holds a backup that --forget-run allows, the timeline that the run had reached."""
+    last = _remembered(store, registration, settings) if settings.forget_run else None
+    if last is None or (last.name, last.run) != (settings.forget_run, stored_run(store)):
+        return None
+    return None if has_reached(store, last.timeline, last.step) else last.timeline
+
+
+def _remembered(store: Store, registration: Registration, settings: Settings) -> Registered | None:
+    """etcd's entry, or this host's note if etcd has missed a checkpoint. A note does not count against a live run."""
+    entry, noted = registration.look(), _noted(store, registration, settings)
+    is_missed = entry and noted and noted.is_ahead_of(entry) and not registration.has_coordinator(entry.run)
+    return noted if entry is None or is_missed else entry
 
 
 def _noted(store: Store, registration: Registration, settings: Settings) -> Registered | None:
@@ -232,7 +247,10 @@ def refuse_wrong_token(election: Election, deadline: float) -> None:
     """Refuses to start if hosts with a different UNBROKEN_TOKEN lead this run."""
     lease = lease_seconds(deadline)
     if not _wait_until(lambda: election.reserve(lease), lease + _EXPIRY_SECONDS):  # A dead claim expires by then.
-        raise Refused("UNBROKEN_TOKEN is not the token of the live run: use the one that its other hosts have.")
+        raise Refused(
+            "UNBROKEN_TOKEN is not the token of the live run: use the one that its other hosts have. "
+            "If --dir is a copy of that run, give it another etcd instead."
+        )
 
 
 def bind(store: Store, binding: Binding, settings: Settings) -> str:

@@ -25,7 +25,7 @@ from unbroken.comm.messages import HostChecks, HostHeartbeat, Incident
 from unbroken.comm.settings import CHECK_SECONDS, DOUBT_STEPS
 from unbroken.comm.timings import Stopwatch
 from unbroken.coordinator.election import Candidacy
-from unbroken.errors import JobFailed, MustStartAgain, UnbrokenError, WentBack, error_for
+from unbroken.errors import JobFailed, MustStartAgain, Refused, UnbrokenError, WentBack, error_for
 
 _ECHO_SECONDS = 0.5  # A second SIGINT this soon is ignored, as a wrapper may forward the one that the terminal sent.
 _TICKS = 100  # Per deadline.
@@ -95,6 +95,7 @@ class Supervisor:
         self._ended: events.Finished | events.Failed | None = None
         self._error: UnbrokenError | None = None
         """Why this host stops of its own accord."""
+        self._refusal: Refused | None = None
         self._heartbeat_at = 0.0
         self._incidents: dict[Incident, float] = {}
         """The recent ones, with their times."""
@@ -123,6 +124,10 @@ class Supervisor:
         if isinstance(self._ended, events.Failed):
             raise error_for(self._ended.status, self._ended.message)
         return 0 if self._ended else 128 + self.signals.received
+
+    def refuse(self, error: Refused) -> None:
+        """Makes this host exit with no hand-over, since it is in the wrong run. Any thread may call this."""
+        self._refusal = error
 
     def _shut_down(self) -> None:
         self.client.connections.may_relay = False
@@ -242,6 +247,8 @@ class Supervisor:
         for event in self.client.tend(now, ready):
             self._handle_event(event)
         self._tend_setbacks(now)
+        if self._refusal:
+            raise self._refusal
         if self.finish.went_back:
             raise WentBack
         if self.finish.event:

@@ -1,8 +1,8 @@
 """Timelines, which tell what a run did before it went back with --from-save from what it has done since.
 
-A run begins on timeline 0, and each --from-save that is obeyed begins the next, as a recovery does in PostgreSQL. The
-timeline is the highest digit of a generation (comm/messages.py). So every command, etcd claim, shard and log names its
-timeline, and a later timeline's coordinator outranks all earlier ones.
+A run begins on timeline 0, and each --from-save that is obeyed begins the next, as a recovery does in PostgreSQL. So
+does a backup that is resumed with --forget-run. The timeline is the highest digit of a generation (comm/messages.py).
+So every command, etcd claim, shard and log names its timeline, and a later one's coordinator outranks all earlier ones.
 
 A timeline begins with one atomic write, which creates the first log of its history, with a `started` event in it. That
 write is the whole decision. From then on the newer checkpoints do not count, and the steps in doubt are retracted,
@@ -92,9 +92,10 @@ def is_retracted(timelines: Timelines, timeline: int, step: int) -> bool:
 
 
 def stands(timelines: Timelines, timeline: int, event: Event) -> bool:
-    """False for a retracted result of `timeline`, and for the report of a checkpoint that has been abandoned."""
+    """False for a retracted or discarded result of `timeline`, and for the report of an abandoned checkpoint."""
     if isinstance(event, Stepped | Evaluated | Restored | Finished):
-        return not is_retracted(timelines, timeline, event.step)
+        is_discarded = any(0 < later.discards_from <= event.step for later in timelines[timeline:])
+        return not (is_discarded or is_retracted(timelines, timeline, event.step))
     return not (isinstance(event, Saved) and is_abandoned(timelines, timeline, event.step))
 
 

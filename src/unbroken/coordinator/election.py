@@ -98,6 +98,8 @@ class Claim(msgspec.Struct, frozen=True):
     """Whether its host had not been part of any run with workers."""
     reclaimed_at: int = 0
     """If it has taken a run back with most of that run's workers, the step that it had reached (agent/standing.py)."""
+    has_log: bool = False
+    """Whether it has written history. A --dir that lacks its log is then a copy (agent/copies.py)."""
 
 
 @dataclass(frozen=True)
@@ -113,7 +115,7 @@ class Election:
     """Reads and writes one run's etcd entry."""
 
     def __init__(self, etcd: Etcd, run: str, keys: Keys) -> None:
-        self.etcd = etcd
+        self.etcd, self.run = etcd, run
         self._keys = keys
         self._prefix = f"{_ROOT}{run}/"
         self._key = self._prefix + keys.sign(b"election").hex()[:16]

@@ -16,7 +16,6 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -48,12 +47,15 @@ class Registered(NamedTuple):
 
     @property
     def name(self) -> str:
-        """With this, --forget-run forgets only this checkpoint, and protects the same run's later ones."""
+        """With this, --forget-run forgets only this checkpoint, and begins a timeline. So no name comes twice."""
         return f"{self.run}-{self.timeline}-{self.step}"
 
     def is_forgotten(self, forget: str | None, found: str | None) -> bool:
         """Whether --forget-run sets this entry aside, for a directory that holds the run `found`."""
-        return forget == self.name or forget == self.run != found
+        return forget == (self.name if found == self.run else self.run)
+
+    def is_ahead_of(self, other: "Registered") -> bool:
+        return self.run == other.run and (self.timeline, self.step) > (other.timeline, other.step)
 
     def in_place_of(self, other: "Registered") -> "Registered":
         displaced = other.run if other.provisional and other.run != self.run else ""
@@ -63,15 +65,22 @@ class Registered(NamedTuple):
 class Registration:
     """Reads and writes the entry of one token and one --dir. It has no lease, and so outlives all hosts."""
 
-    def __init__(self, etcd: Etcd, token: str, directory: str) -> None:
+    def __init__(self, etcd: Etcd, token: str, directory: str, tag: str = "") -> None:
+        """A `directory_tag` may stand in for the directory."""
         location = directory if directory.startswith("s3://") else os.path.abspath(directory)
-        self._etcd, self._token, self._keys = etcd, token, Keys(token, directory_tag(location))
+        self._etcd, self._token, self._keys = etcd, token, Keys(token, tag or directory_tag(location))
         self._key = _ROOT + self._keys.sign(b"directory").hex()[:32]
         self._notes = HostNotes(f"runs/{self._keys.sign(b'cluster ' + etcd.endpoints.encode()).hex()[:32]}")
+        self._noting = threading.Lock()
+        self._note_latest: Callable[[], None] = lambda: None
 
     def look(self) -> Registered | None:
         """None if there is no entry, or it was not written with the token."""
         return self._read()[0]
+
+    def look_at(self, tag: str) -> Registered | None:
+        """The entry of another --dir, which a claim names by its tag."""
+        return Registration(self._etcd, self._token, "/", tag).look()
 
     def noted(self) -> Registered | None:
         """The entry as this host last knew it."""
@@ -84,7 +93,11 @@ class Registration:
 
     def note_leaving(self, run: str, mount: str) -> None:
         """For a host that was stopped, or whose run has ended. `mount` names the file system that held --dir."""
-        write = partial(self._notes.write, _LEFT, os.fsencode(f"{run} {mount}"))
+
+        def write() -> None:
+            self._note_latest()
+            self._notes.write(_LEFT, os.fsencode(f"{run} {mount}"))
+
         (thread := threading.Thread(target=write, name="note", daemon=True)).start()
         thread.join(_LEAVE_SECONDS)
 
@@ -95,15 +108,21 @@ class Registration:
         self._notes.delete(_LEFT)
 
     def keep_note(self, latest: Callable[[], Registered]) -> None:
-        """Starts a thread that notes each new checkpoint."""
+        """Starts a thread that notes each new checkpoint. `note_leaving` notes the last."""
+        written = None
 
-        def update() -> None:
-            written = None
-            while True:
+        def note_latest() -> None:
+            nonlocal written
+            with self._noting:
                 if (own := latest()) != written:
                     self.note(written := own)
+
+        def update() -> None:
+            while True:
+                note_latest()
                 time.sleep(_UPDATE_SECONDS)
 
+        self._note_latest = note_latest
         threading.Thread(target=update, name="note", daemon=True).start()
 
     def has_coordinator(self, run: str) -> bool:
@@ -154,11 +173,16 @@ class Registration:
                     written, due = own, time.monotonic() + interval
                     with suppress(EtcdAway, UnbrokenError):
                         entry = self.renew(own, stored_run)
-                        is_ahead = entry.run == own.run and (entry.timeline, entry.step) > (own.timeline, own.step)
-                        if entry.displaced == own.run or (is_ahead and not has_reached(entry.timeline, entry.step)):
+                        is_lacking = entry.is_ahead_of(own) and not has_reached(entry.timeline, entry.step)
+                        if entry.displaced == own.run or is_lacking:
                             return give_way(entry)
 
         threading.Thread(target=update, name="registration", daemon=True).start()
+
+    def advance(self, own: Registered) -> None:
+        """For a coordinator that exits. The thread of `keep` may not have seen its last checkpoint."""
+        with suppress(EtcdAway):
+            self._update(own, lambda found: _advanced(found, own) if found.run == own.run else found)
 
     def _update(self, first: Registered, change: Callable[[Registered], Registered]) -> Registered:
         while True:

@@ -63,6 +63,7 @@ _NAP_SECONDS = 0.002
 _BATCH = 256
 _LINGER_SECONDS = 0.3
 """How long the coordinator stays after its host begins to stop, in case all hosts do and a checkpoint is needed."""
+_LAST_ENTRY_SECONDS = 2.0  # At most so long, a coordinator that exits waits for etcd to note its last checkpoint.
 
 
 def stand(candidacy: Candidacy, agent: socket.socket) -> None:
@@ -75,7 +76,7 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
     router, address = Network(keys, settings).listen(zmq.ROUTER)
     store = open_registered(settings.directory, credentials.run)
     # Falling back to 0 is safe: a worker that has seen a later term makes this coordinator resign.
-    term = max(candidacy.term, _ask_store(0, partial(highest_term, store), settings.deadline / 10)) + 1
+    term = max(candidacy.term, _ask(0, partial(highest_term, store), settings.deadline / 10)) + 1
     generation = m.first_generation(term, secrets.randbits(32))
     if m.timeline_of(generation) > candidacy.timeline:  # The run has gone back. This tells the agent so.
         agent.send(encode(Claim(generation, address="")))
@@ -90,6 +91,7 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
             candidacy = replace(candidacy, vacancy=candidacy.vacancy + time.monotonic() - candidacy.made)
         server = _Server(candidacy, claim, router, store, lease, agent)
         Binding(election.etcd, credentials.run, keys).keep(credentials.salt, settings.deadline / 5)
+        registration = None
         if not candidacy.owns_etcd:
             registration = Registration(election.etcd, credentials.token, settings.directory)
             limited = for_host(store, settings.deadline)
@@ -97,10 +99,12 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
             registration.keep(server.registered, *stored, server.give_way, settings.deadline)
         server.run()
         lease.give_up()
+        if registration and server.registered().step and lease.replaceable:
+            _ask(None, partial(registration.advance, server.registered()), _LAST_ENTRY_SECONDS)
 
 
-def _ask_store(default: T, request: Callable[[], T], seconds: float) -> T:
-    """The result of a request to the store, or `default` if it fails or takes more than `seconds`."""
+def _ask(default: T, request: Callable[[], T], seconds: float) -> T:
+    """The result of a request to the store or etcd, or `default` if it fails or takes more than `seconds`."""
     found = [default]
 
     def read() -> None:
@@ -131,7 +135,7 @@ class _BusyTimer:
 
 def _config(candidacy: Candidacy, generation: int, store: Store) -> CoordinatorConfig:
     s = candidacy.settings
-    last = _ask_store(None, partial(read_status, store), s.deadline / 10) if candidacy.started else None
+    last = _ask(None, partial(read_status, store), s.deadline / 10) if candidacy.started else None
     return CoordinatorConfig(
         profile=candidacy.profile,
         layout_config=s.layout_config,
@@ -221,6 +225,7 @@ class _Server:
                 lease_due = now + _LEASE_UPDATE * deadline
                 self._lease.weak, self._lease.yielding = coordinator.weak, coordinator.yielding
                 self._lease.hosts, self._lease.hurried = self._subscribers.size, coordinator.hurried
+                self._lease.has_log = self._storage.has_log
             if taken < _BATCH and (timeout_scale := timings.timeout_scale(coordinator.membership.world_size)) > 1:
                 time.sleep(_NAP_SECONDS * timeout_scale)
         if not self._resigned:

@@ -38,6 +38,8 @@ class StorageThread:
         """`post` schedules a call on the coordinator's own thread. `keep` is `--keep-saves`."""
         self.status: Status | None = None
         """Written with the next flush."""
+        self.has_log = False
+        """Whether the store has some of this coordinator's history."""
         self._timeline = timeline_of(coordinator.config.generation)
         seconds = request_seconds(coordinator.config.deadline)
         self._unfenced = RepeatingStore(store, seconds, self._report_silence)
@@ -239,6 +241,7 @@ class StorageThread:
             self._logged = max(self._logged, event.step if isinstance(event, Stepped) else 0)
             self._evictions += isinstance(event, Evicted)
         self._log.flush()
+        self.has_log |= bool(events)
         self._post(partial(self._coordinator.recorded, self._logged, self._evictions))
 
     def _run_clean_ups(self) -> None:

@@ -52,7 +52,7 @@ def record(store: Store, finding: Finding, reached: int, steps: int, keep: int, 
         raise
     except UnbrokenError as error:  # Something else in the store is damaged, so no checkpoint can be named.
         failure = replace(failure, message=f"{failure.message} {error}")
-        store.create(markers.path(timeline), msgspec.json.encode(failure))
+        store.create(markers.path(timeline, len(markers.versions(store, timeline))), msgspec.json.encode(failure))
     return failure
 
 
@@ -209,6 +209,9 @@ def _scan(events: Sequence[Event]) -> tuple[list[Retraction], Failed | None]:
         if isinstance(event, Failed) and event.in_doubt:
             failure = failure or event
         first = failure.in_doubt[0] if failure and failure.in_doubt else 0
+        if isinstance(event, Started) and event.discards_from:
+            began = first_generation(first_term(event.timeline), 0)
+            retractions.append(Retraction(event.discards_from, position, began))
         if isinstance(event, Started) and event.timeline and (event.retracts_from or event.from_step < first):
             first = min(filter(None, (first, event.retracts_from)))
             retractions.append(Retraction(first, position, first_generation(first_term(event.timeline), 0)))

@@ -81,6 +81,11 @@ def history_log(store: Store, generation: int) -> Log:
     return Log(store, f"history/{generation:020}")
 
 
+def has_history_log(store: Store, generation: int) -> bool:
+    """Asks by name, since a network mount may list from a stale cache."""
+    return store.get(f"history/{generation:020}-000000.jsonl", _LARGEST_SEGMENT) is not None
+
+
 def evidence_log(store: Store, worker: str) -> Log:
     return Log(store, f"evidence/{worker}")
 

@@ -5,6 +5,7 @@ later. If the run still builds on those steps, that finding stands like any othe
 if the finding had come in time.
 """
 
+import time
 from contextlib import suppress
 
 import msgspec
@@ -13,7 +14,7 @@ from msgspec.structs import replace
 from unbroken.checkpoint import timelines
 from unbroken.checkpoint.store import Store
 from unbroken.checkpoint.timelines import Timelines
-from unbroken.errors import Damaged
+from unbroken.errors import Damaged, Refused
 from unbroken.events import Failed
 
 
@@ -42,7 +43,16 @@ def read(store: Store, up_to: int) -> list[tuple[int, Failed]]:
             except (msgspec.DecodeError, ValueError, RecursionError) as error:
                 name = path(timeline, version)
                 raise Damaged(f"The run's record is damaged: {name} cannot be read ({error}).") from None
-    return found
+    return [(timeline, failure) for timeline, failure in found if failure.in_doubt]
+
+
+def stop_older_versions(store: Store) -> None:
+    """A coordinator from before the timelines looks for timeline 0's marker once it is elected, and exits with it.
+
+    This marker doubts no step, so `read` passes over it.
+    """
+    message = "A later version of Unbroken has taken this run back to an older checkpoint. Upgrade this host."
+    store.create(path(0), msgspec.json.encode(Failed(time.time(), message, Refused.status)))
 
 
 def first_step(failure: Failed) -> int:

@@ -1,0 +1,215 @@
+"""A backup that is put back stays the run, and a copy in another directory leaves the live original alone."""
+
+import shutil
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+import msgspec
+import pytest
+
+from tests.agent.test_going_back import advice, obeys, record_steps, standing_steps
+from tests.checkpoint.test_timelines import newest, save, seq
+from tests.simulation.store import Files
+from tests.support.checkpoint_runs import assert_exact, last, run, start, step_on
+from tests.support.harness import PATIENCE, Command
+from tests.support.servers import EtcdCluster, eventually
+from unbroken import events
+from unbroken.agent import going_back
+from unbroken.agent.copies import CopyCheck
+from unbroken.agent.startup_checks import forgotten_timeline, require_registered_run
+from unbroken.checkpoint import timelines
+from unbroken.checkpoint.records import in_doubt
+from unbroken.checkpoint.records.logs import Evidence, history_log, read_recorded_results
+from unbroken.checkpoint.store import StoreError
+from unbroken.comm.etcd import Etcd
+from unbroken.comm.sockets import Keys
+from unbroken.coordinator.election import Claim, Election, directory_tag
+from unbroken.coordinator.registration import Registered, Registration
+from unbroken.errors import Refused
+
+STARTED = events.Started(0, "", 0, None, 10**6)
+TOKEN = "the secret of a test"
+
+
+@pytest.fixture
+def etcd(tmp_path: Path) -> Iterator[Etcd]:
+    with EtcdCluster(tmp_path / "etcd", size=1) as cluster:
+        yield Etcd(cluster.endpoints, PATIENCE)
+
+
+def stop(*hosts: Command) -> None:
+    for host in hosts:
+        host.process.send_signal(signal.SIGTERM)
+    for host in hosts:
+        host.wait(128 + signal.SIGTERM)
+
+
+def test_a_host_that_was_frozen_while_a_backup_was_put_back_rejoins_without_its_state(
+    tmp_path: Path, etcd: Etcd
+) -> None:
+    run(directory := tmp_path / "run", steps=2)
+    backup = shutil.copytree(directory, tmp_path / "backup")
+    registration, line = Registration(etcd, TOKEN, str(directory)), ("--etcd", etcd.endpoints, "--save-every", 50)
+    with start(directory, *line, command="join") as old:
+        eventually(lambda: (entry := registration.look()) and entry.step >= 50, "a checkpoint to be registered")
+        old.signal_all(signal.SIGSTOP)
+        eventually(lambda: all("directories" in entry.key for entry in etcd.under("")), "the claim to expire")
+        shutil.rmtree(directory)
+        backup.rename(directory)
+        forget = max(filter(None, (registration.look(), registration.noted()))).name
+        with start(directory, *line, "--forget-run", forget, command="join") as new:
+            assert new.wait_for("step")["step"] == 3
+            old.signal_all(signal.SIGCONT)
+            both = new.wait_for("layout", lambda event: len(event["workers"]) == 2)
+            assert len(old.all("started")) == 2
+            new.wait_for("saved", since=new.events.index(both))
+            stop(old, new)
+    assert sorted(new.bits()) == list(range(3, last(new, "step") + 1))
+    assert_exact(directory, tmp_path, old, new)
+
+
+def test_a_backup_goes_beyond_the_forgotten_timeline_once_and_spends_no_from_save() -> None:
+    save(store := Files(), 0, 10, 20)
+    for _ in range(2):
+        going_back.resume_backup(store, STARTED, forgotten=2)
+        assert timelines.current(store) == 3 and newest(store) == (20, 0)
+    save(store, 3, 30)
+    assert obeys(store, 20) and not obeys(store, 20)
+
+
+def test_the_logs_that_a_woken_host_writes_into_a_backup_do_not_count() -> None:
+    save(store := Files(), 0, 20)
+    record_steps(store, range(1, 23))
+    going_back.resume_backup(store, STARTED, forgotten=0)
+    record_steps(woken := Files(), range(1, 90))
+    store.data |= woken.data
+    assert standing_steps(store) == list(range(1, 23))
+    assert max(read_recorded_results(store, 20, pytest.fail).steps) == 22
+    kept, discarded = (Evidence("worker", step, 1, {}, {}, {}, {}) for step in (22, 23))
+    anew = Evidence("worker", 23, seq(1, 0).generation, {}, {}, {}, {})
+    assert list(in_doubt.valid_evidence([kept, discarded, anew], timelines.read(store))) == [kept, anew]
+
+
+def test_the_name_of_a_forgotten_checkpoint_lets_in_nothing_but_a_backup_of_that_run(
+    etcd: Etcd, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (registration := Registration(etcd, TOKEN, "/run")).register(Registered("run", 0, 60))
+    settings: Any = SimpleNamespace(directory="/run", forget_run="run-0-60")
+    with pytest.raises(StoreError, match="holds no run"):
+        require_registered_run(store := Files(), registration, settings)
+    monkeypatch.setattr("unbroken.agent.startup_checks.stored_run", lambda _: "run")
+    save(store := Files(), 0, 20)
+    assert forgotten_timeline(store, registration, settings) == 0
+    save(store, 0, 60)
+    assert forgotten_timeline(store, registration, settings) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/backup-that-nobody-recognises.md")
+def test_a_backup_that_has_the_last_checkpoint_begins_a_timeline_too(
+    etcd: Etcd, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (registration := Registration(etcd, TOKEN, "/run")).register(Registered("run", 0, 20))
+    save(backup := Files(), 0, 20)
+    monkeypatch.setattr("unbroken.agent.startup_checks.stored_run", lambda _: "run")
+    settings: Any = SimpleNamespace(directory="/run", forget_run=None)
+    assert forgotten_timeline(backup, registration, settings) == 0
+
+
+def test_the_last_checkpoint_is_registered_and_noted_however_soon_the_run_ends(
+    tmp_path: Path, etcd: Etcd, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    hook = "import unbroken.coordinator.registration as r\nr._UPDATE_SECONDS = 1000\n"
+    (tmp_path / "sitecustomize.py").write_text(hook)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    run(tmp_path / "run", "--etcd", etcd.endpoints, command="join", steps=4)
+    registration = Registration(etcd, TOKEN, str(tmp_path / "run"))
+    assert [known and known.step for known in (registration.look(), registration.noted())] == [4, 4]
+
+
+def test_a_host_s_note_counts_if_etcd_missed_a_checkpoint_but_not_against_a_live_run(
+    etcd: Etcd, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (registration := Registration(etcd, TOKEN, "/run")).register(Registered("run", 0, 10))
+    registration.note(Registered("run", 0, 40))
+    save(store := Files(), 0, 10)
+    monkeypatch.setattr("unbroken.agent.startup_checks.stored_run", lambda _: "run")
+    settings: Any = SimpleNamespace(directory="/run", forget_run=None)
+    with pytest.raises(StoreError, match="--forget-run run-0-40"):
+        require_registered_run(store, registration, settings)
+    assert Election(etcd, "run", Keys(TOKEN, "run")).take(Claim(1, "address"), 0, 0)
+    require_registered_run(store, registration, settings)
+
+
+def test_a_copy_that_goes_back_with_the_same_etcd_is_refused(tmp_path: Path, etcd: Etcd) -> None:
+    run(tmp_path / "run", steps=2)
+    copy, line = shutil.copytree(tmp_path / "run", tmp_path / "copy"), ("--etcd", etcd.endpoints)
+    with start(tmp_path / "run", *line, command="join") as original:
+        original.wait_for("step")
+        assert "another etcd" in run(copy, *line, "--from-save", 2, command="join", status=2).errors
+        step_on(original)
+        assert len(original.all("started")) == 1 and not list(copy.glob("*.1.json"))
+
+
+def check_beside(etcd: Etcd, monkeypatch: pytest.MonkeyPatch, *files: str) -> CopyCheck:
+    """For a host at another path than the live run's. Its store has the checkpoint of step 10, and `files`."""
+    monkeypatch.setattr("unbroken.agent.copies._POLL_SECONDS", 0)
+    save(store := Files(), 0, 10)
+    if "log" in files:
+        history_log(store, 1).flush(always=True)
+    return CopyCheck(store, Election(etcd, "run", Keys(TOKEN, "run")), Registration(etcd, TOKEN, "/other"), "/other")
+
+
+def go_live(etcd: Etcd, saved: int, has_log: bool = True) -> None:
+    Registration(etcd, TOKEN, "/run").register(Registered("run", 0, saved))
+    claim = Claim(1, "address", directory=directory_tag("/run"), has_log=has_log)
+    assert Election(etcd, "run", Keys(TOKEN, "run")).take(claim, 0, 0)
+
+
+@pytest.mark.parametrize(
+    ("files", "saved", "has_log", "is_copy"),
+    [("log", 10, True, False), ("", 10, False, False), ("", 10, True, True), ("log", 20, True, True)],
+)
+def test_a_copy_is_known_by_a_file_that_it_lacks_even_if_its_host_started_first(
+    etcd: Etcd, monkeypatch: pytest.MonkeyPatch, files: str, saved: int, has_log: bool, is_copy: bool
+) -> None:
+    (check := check_beside(etcd, monkeypatch, files)).refuse_a_copy()
+    go_live(etcd, saved, has_log)
+    monkeypatch.setattr("unbroken.agent.copies._WATCH", 2)
+    check.watch((refusals := list[Refused]()).append)
+    assert bool(refusals) == is_copy
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/fresh-copy-of-a-live-run.md")
+def test_so_is_one_that_was_made_since_the_last_checkpoint(etcd: Etcd, monkeypatch: pytest.MonkeyPatch) -> None:
+    go_live(etcd, saved=10)
+    with pytest.raises(Refused):
+        check_beside(etcd, monkeypatch, "log").refuse_a_copy()
+
+
+def older_run(monkeypatch: pytest.MonkeyPatch) -> Files:
+    monkeypatch.setattr(going_back, "read_run", lambda _: SimpleNamespace(job=SimpleNamespace(revision=1)))
+    save(store := Files(), 0, 10, 20)
+    return store
+
+
+def test_going_back_leaves_a_marker_that_stops_only_a_coordinator_of_an_older_version(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    store = older_run(monkeypatch)
+    assert obeys(store, 10)
+    assert "Upgrade" in msgspec.json.decode(store.get("in-doubt.json") or b"", type=events.Failed).message
+    assert in_doubt.marked(store) is None and in_doubt.marked(store, also=0) is None
+    in_doubt.mark(store, events.Failed(0, "A late finding.", 1, (5, 12)), [10], timeline=0)
+    assert in_doubt.marked(store) and advice(store, 5, 12) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/older-coordinator-prunes-a-timeline.md")
+def test_a_timeline_s_checkpoints_are_out_of_an_older_version_s_reach(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Its clean-up deletes each file in saves/ that is older than its own checkpoints."""
+    store = older_run(monkeypatch)
+    assert obeys(store, 10)
+    save(store, 1, 15)
+    assert not store.list("saves/step-000000015")
