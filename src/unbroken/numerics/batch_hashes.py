@@ -145,7 +145,7 @@ def _with_items(container: Any, items: list[Any]) -> object:
         return container
     if isinstance(container, tuple | Set):
         kind: Any = type(container)
-        return getattr(kind, "_make", kind)(items)
+        return tuple.__new__(kind, items) if hasattr(kind, "_fields") else kind(items)
     if isinstance(container, Mapping) and not isinstance(container, MutableMapping):
         plain = dict(zip(container, items, strict=True))
         with suppress(Exception):  # Its class may have any constructor.
