@@ -55,3 +55,20 @@ At e033b3b, seeds 3701 to 3712 and 3609 had 244 faults, 5,950 steps and 1,124 ch
 
 Of the reviews' 170 scripts, 164 passed at 55d421e. One more missed its set-up on a loaded machine, and passed when it was run again. Two are those above. The other three cannot set up:
 one waits for a layout after its newcomer has already joined, one for a warning's old wording, and one allows a worker less memory than it now starts with. Tests of the project replace them.
+
+## Independent testers
+
+At 188adf5, three testers each took a part: the core, jobs and connectors, and the operator's tools. They showed 24 new bugs on real processes, among them silent wrong answers from plain use.
+Further testers then attacked the fixes. Each bug's file says who found it.
+
+The first tester also recorded seeds 3801 to 3817, on both stores and a loaded machine: 15 runs, 412 faults, 8,900 steps and 1,782 checkpoints. Seed 3806 was void, through the recorder's fault.
+No record had a wrong bit or a lost checkpoint, except while planted damage stood.
+
+| seed | finding |
+|---|---|
+| 3803, 3807, 3810, 3812, 3815, 3817 | [`replay` crashed on S3](bugs/replay-on-s3-crashes.md). |
+| 3807, 3809, 3810, 3811 | [`verify` failed a sound run](bugs/retracted-restore-fails-verify.md). |
+| 3801 | [An eviction after 2.16 s](bugs/election-outlasts-the-rest-of-a-deadline.md), at a deadline of 2 s. |
+| 3804 | [One bad host of three ended the run](bugs/pair-with-one-other-host-stays-tied.md). |
+| 3809 | A host that was still starting when a spot check failed was refused with status 2, while the others exited 1. |
+| 3813 | `tests/audit`, on overloaded cores: eight checks failed, for `replay`, for slow restarts and what followed from them, and for a quota that gave no warning. |

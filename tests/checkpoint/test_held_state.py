@@ -1,5 +1,6 @@
 """What an update changes in the objects that an optimizer, its hooks or its parameters hold comes back in place."""
 
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -76,3 +77,12 @@ def test_what_the_earlier_version_did_not_save_is_not_in_the_fingerprint(optimiz
     reference.build_whole(model := empty_model(planned(load("held", optimizer=optimizer))))
     hashes(model, 0, 1)
     assert not [name for name in state_hashes(model) if ".attributes" in name]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/earlier-checkpoint-lacks-state.md")
+def test_an_earlier_checkpoint_of_a_job_that_freezes_is_resumed_rightly_or_refused(tmp_path: Path) -> None:
+    hashes(model := empty_model(job := planned(load("held", optimizer="Freezing"))), 0, 6)
+    saved = {name: as_the_earlier_version_saved(name, state) for name, state in checkpoint(model, tmp_path).items()}
+    saved = {name: {key: t for key, t in state.items() if ".@requires_grad" not in key} for name, state in saved.items()}
+    with suppress(Refused):
+        assert hashes(restored(empty_model(job), saved), 6, 7)[0]["0"].weights == hashes(model, 6, 7)[0]["0"].weights
