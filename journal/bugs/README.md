@@ -64,6 +64,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A scheduler may first go wrong beyond the steps that are tried](scheduler-beyond-its-trials.md) | **open** |
 | [An earlier version's checkpoint resumes without what its optimizer had frozen, or kept in a small helper](earlier-checkpoint-lacks-state.md) | **open** |
 | [An edit of a large data set goes unnoticed on a host that trains alone](large-data-set-on-a-host-alone.md) | **open** |
+| [In a large model, an `optimizer` that rewrites weights by their size and by other layers only gets a warning](large-model-s-optimizer-is-not-compared.md) | **open** |
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | **cannot be fixed** |
 | [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | **cannot be fixed** |
 | [A layer that acts on the clock or on a changing file, rarely or only later, is not exact and may go unnoticed](layer-reads-the-clock.md) | **cannot be fixed** |

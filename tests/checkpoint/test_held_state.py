@@ -83,6 +83,6 @@ def test_what_the_earlier_version_did_not_save_is_not_in_the_fingerprint(optimiz
 def test_an_earlier_checkpoint_of_a_job_that_freezes_is_resumed_rightly_or_refused(tmp_path: Path) -> None:
     hashes(model := empty_model(job := planned(load("held", optimizer="Freezing"))), 0, 6)
     saved = {name: as_the_earlier_version_saved(name, state) for name, state in checkpoint(model, tmp_path).items()}
-    saved = {name: {key: t for key, t in state.items() if ".@requires_grad" not in key} for name, state in saved.items()}
+    saved = {name: {k: t for k, t in state.items() if ".@requires_grad" not in k} for name, state in saved.items()}
     with suppress(Refused):
         assert hashes(restored(empty_model(job), saved), 6, 7)[0]["0"].weights == hashes(model, 6, 7)[0]["0"].weights

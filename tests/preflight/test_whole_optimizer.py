@@ -2,6 +2,7 @@
 
 import dataclasses
 import re
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -101,6 +102,13 @@ def test_a_comparison_that_cannot_be_made_is_announced(
     monkeypatch.setattr(real_parameters, "_MAX_ELEMENTS", 100)
     planned(load("recipes", optimizer=optimizer, width=64))
     assert ("could not be compared" in capsys.readouterr().err) == warns
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/large-model-s-optimizer-is-not-compared.md")
+def test_a_large_model_whose_optimizer_scales_by_size_trains_rightly_or_is_refused(monkeypatch: Any) -> None:
+    monkeypatch.setattr(real_parameters, "_MAX_ELEMENTS", 100)
+    with suppress(Refused):
+        assert_plain(load("recipes", optimizer="scales wide ones", width=64))
 
 
 def test_a_large_model_is_compared_on_corners_of_its_parameters(monkeypatch: Any) -> None:
