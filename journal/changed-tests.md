@@ -1081,3 +1081,4 @@ Not yet checked by a second reader.
 | Test | Change |
 |---|---|
 | `test_a_host_with_its_own_copy_of_the_directory_spoils_no_checkpoint` | Its host is [now refused](bugs/copy-takes-the-original-down.md), which it asserts. It then gives the copy the logs' names, so that the host gets in, and asserts all that it did before. |
+| The simulated coordinator | When its host leaves and other workers remain, it waits 0.3 s for the store, as the real one does. It used to wait a deadline, so seed 31000000109 showed a late eviction that a real run does not have. No check has changed. |

@@ -173,8 +173,13 @@ class Leader(Process):
             if term := self.lease.rival():
                 return self._resign(term, "resigned for a claim in etcd")
         if self._may_exit():
-            return self.storage_thread.close()
+            return self._close()
         return self.world.after(min(_TICK, self.lease.renewal_seconds), self, self._tick)
+
+    def _close(self) -> None:
+        """As at the end of `_Server.run`, the wait for the store is short if a successor is needed."""
+        is_last = self.machine.commit.closing or not self.machine.membership.live
+        self.storage_thread.close(DEADLINE if is_last or self.machine.ended else _LINGER)
 
     def _may_exit(self) -> bool:
         return (

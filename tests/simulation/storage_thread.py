@@ -99,10 +99,10 @@ class StorageThread:
             except WentBack:
                 self._leader.post(self._machine.went_back)
 
-    def close(self) -> None:
+    def close(self, seconds: float) -> None:
         self.closing = True
         self._wake()
-        self._leader.world.after(DEADLINE, self._leader, self._exit)
+        self._leader.world.after(seconds, self._leader, self._exit)
 
     def _fence(self, store: Store) -> timelines.Fenced:
         """A thread for each request is slow, so only runs in which a request can hang have them."""

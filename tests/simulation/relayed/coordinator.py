@@ -65,7 +65,7 @@ class RelayedLeader(Leader):
         self.lease.hosts = self.dispatcher.subscribers.size
         self.run.checks.look_for_the_dead(self)
         if not self.storage_thread.closing and self._may_exit():
-            self.storage_thread.close()
+            self._close()
         self.world.after(_POLL, self, self._poll)
 
     def _count_workers(self) -> None:
