@@ -201,7 +201,6 @@ Checked, by reading, by someone who wrote neither ece1b7b nor c05851a:
 | change | was the old form wrong? | as strict? |
 |---|---|---|
 | The storm allows for further peers (ece1b7b) | Yes. `Transport` holds three descriptors for a peer, so three more peers break the limit with no leak. We only infer that this is what failed seed 1000: the two workers that were counted did not grow by the old measure (-3 and -2). One worker's last sample, 70 with 9 hosts and 29 connections, is not explained. | As committed the change did nothing, because the count was overwritten. As intended, it was looser even with no further peers (-9 for that -3). **Fixed by the reviewer:** only hosts beyond the early peak are allowed for. **One gap is left:** the check cannot tell a needed peer from an idle one that is never disconnected. Such a leak is bounded by the number of hosts, and the runs without relays still count it. |
-| The simulated coordinator stays while etcd is unreachable (c05851a) | It followed the real server, which changed. | Yes. Both drop only a `Resign` for being unfit, by the real lease's `replaceable` flag, and carry out the other effects. The store's next failure asks for the resignation again. No check changed. The real flag can lag by etcd's timeout, while the simulated etcd fails at once. No test pins seed 78661, or the real server's new branch. |
 
 The reviewer's change to that replacement (bbf2ec3) was read by someone else: it only reduces the allowance.
 
@@ -1069,6 +1068,8 @@ Not yet checked by a second reader.
 | The expected failure of a repeated eviction | It required one event from all coordinators. Its replacement requires one in what readers show. |
 | The expected failure of etcd's loss just after an election | etcd now goes 0.3 s after the election, and not at the first layout. A passing test has the later loss. |
 | `test_the_workers_of_a_host_with_wrong_updates_never_outvote_the_others` | It required that only two of the host's three workers return, which contradicts the simulation's liveness check. Now all three return and make the same mistake, and the run must evict only them and end with the right bits. |
+| The simulated coordinator stays while etcd is unreachable (c05851a) | It followed the real server, which changed. | Yes. Both drop only a `Resign` for being unfit, by the real lease's `replaceable` flag, and carry out the other effects. The store's next failure asks for the resignation again. No check changed. The real flag can lag by etcd's timeout, while the simulated etcd fails at once. No test pins seed 78661, or the real server's new branch. |
+| `PromiseCheck` | In seed 2705 the coordinator's host was cut off, and one of its workers stopped at the instant when the cut ended. The check took both for one fault, though the coordinator had heard that worker throughout. Such a stop now has its own deadline. Not yet checked by a second reader. |
 
 ## `Model._module` is now `Model.new_module`
 

@@ -138,6 +138,10 @@ class PromiseCheck:
                 self._settled.add(name)
         for name, owed in list(self._owed.items()):
             owed.witnesses = [h for h in owed.witnesses if h.running and run.network.connects(h, leader)]
+            worker = run.workers[name]
+            if worker.host == leader.host and not (worker.running or run.network.cuts):
+                # A cut that it shared with the coordinator has ended since the last look. Its stop is a new fault.
+                owed.since = worker.stopped_at if now - worker.stopped_at <= _LOOK else owed.since
             if not owed.witnesses or leader.machine.ended or leader.machine.commit.closing:
                 del self._owed[name]
                 self._settled.add(name)
