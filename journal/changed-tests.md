@@ -1037,7 +1037,10 @@ Checked by someone who did not write them:
 
 ## Schedulers beyond step 256
 
-By the author of the fixes. Someone else has yet to check these.
+By the author of the fixes. A second reader found both as strict. "by position" must now give the plain loop's weights, and its old message is still required, with too many groups.
+The count in a closure must resume with the same hashes from a later and an earlier state, and the count in a global has the old pattern. No other assertion changed.
+
+Later, `resumed_without_notes` came to pass the checkpoint's step to `load`, as a worker now does.
 
 | Test | Change |
 |---|---|

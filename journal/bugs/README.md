@@ -42,6 +42,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [After an outage of the store, a new coordinator hung, and a stop then saved nothing](failover-after-an-outage-stalls.md) | fixed |
 | [After going back to the oldest checkpoint, a failed spot check left none to go back to](finding-after-going-back-costs-every-checkpoint.md) | fixed |
 | [After going back, a woken process could replace a manifest with the abandoned one](stale-manifest-replaces-a-later-timelines.md) | fixed |
+| [An earlier run could not be resumed if its scheduler had no `last_epoch`](earlier-scheduler-without-last-epoch.md) | fixed |
+| [An earlier run with a hook that only logs could not be resumed](logging-hook-ends-an-earlier-run.md) | fixed |
 | [No checkpoint could be resumed if the optimizer's state held a named tuple](named-tuple-cannot-be-resumed.md) | fixed |
 | [One host that is alone in its stage and loses the store stops all checkpoints, or a restore](stage-without-the-store.md) | fixed |
 | [One miscalculated step in the history kept a run from ever resuming](wrong-history-blocks-every-resume.md) | fixed |
@@ -241,6 +243,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A deleted timeline record was reported as too many elections](deleted-timeline-record-is-misnamed.md) | fixed |
 | [A finding that is marked after the new timeline's coordinator has read the history can stop the run once](late-finding-stops-the-recomputation-once.md) | fixed |
 | [A hang for which a worker was evicted raised the timeout of its next one](stall-raises-its-own-timeout.md) | fixed |
+| [A hook that is a bound method stopped a sound run when it first changed its copy of the weights](method-hook-stops-the-run.md) | fixed |
 | [A host that joined a live run with --from-save reported a going back that never happened](joining-host-reports-a-false-going-back.md) | fixed |
 | [A host that woke during a failover put off other workers' evictions](frozen-host-s-roster-delays-an-eviction.md) | fixed |
 | [A job that sends large tensors between stages was refused with a `--memory` that it would keep to](plan-far-above-the-peak.md) | fixed |

@@ -18,7 +18,7 @@ from unbroken.preflight.checks.layers import state_hashes
 
 SAVED = [
     *("DiLoCo", "Phases", "Averaged", "Views", "LateViews", "Rebinding", "OnParameters", "Freezing"),
-    *("callable", "method", "partial", "default", "meter"),
+    *("callable", "method", "partial", "default", "meter", "late method"),
 ]
 
 
@@ -60,11 +60,11 @@ def as_the_earlier_version_saved(name: str, state: State) -> State:
     return {key: tensor for key, tensor in state.items() if FAR not in key} | {NOTES + name: write_json(near)}
 
 
-@pytest.mark.parametrize("optimizer", ["DiLoCo", "Views", "method", "meter"])
+@pytest.mark.parametrize("optimizer", ["DiLoCo", "Views", "method", "meter", "ratio", "rewind"])
 def test_an_earlier_checkpoint_goes_on_unless_it_lacks_a_copy_of_the_weights(optimizer: str, tmp_path: Path) -> None:
     hashes(model := empty_model(job := planned(load("held", optimizer=optimizer))), 0, 115)
     saved = {name: as_the_earlier_version_saved(name, state) for name, state in checkpoint(model, tmp_path).items()}
-    if optimizer == "meter":
+    if optimizer in ("meter", "ratio"):
         resumed = restored(empty_model(job), saved)
         assert hashes(resumed, 115, 122)[-1]["0"].weights == hashes(model, 115, 122)[-1]["0"].weights
     else:

@@ -22,7 +22,7 @@ from unbroken.preflight.checks import all_rates, whole_scheduler
 SCHEDULED = path("scheduled")
 SOUND = [
     *("lambda", "a lambda for each group", "NumPy", "sequential", "chained", "milestones", "one cycle", "restarts"),
-    *("cyclic", "one's own", "counting by itself", "a shared list", "a deque", "phases"),
+    *("cyclic", "one's own", "counting by itself", "counting in a chain", "a shared list", "a deque", "phases"),
 ]
 DIFFERENT_RATES = "they start with different ones: .* of layer 0 .* use `lr_scheduler`"
 REFUSALS = {
@@ -79,7 +79,8 @@ def resumed_without_notes(scheduler: str, model: Model) -> Model:
     """As from a checkpoint of a version that wrote none."""
     reference.build_whole(other := empty_model(load("scheduled", scheduler=scheduler)))
     for name, state in copy_of_state(model).items():
-        other.layer_states[name].load({key: t for key, t in state.items() if not key.startswith(SCHEDULER_NOTES)})
+        earlier = {key: tensor for key, tensor in state.items() if not key.startswith(SCHEDULER_NOTES)}
+        other.layer_states[name].load(earlier, model.job.steps)
     return other
 
 

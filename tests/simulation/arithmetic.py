@@ -67,7 +67,7 @@ class LayerState:
     def constants(self) -> State:
         return {}
 
-    def load(self, state: State) -> None:
+    def load(self, state: State, step: int = 0) -> None:
         self.weights, self.moment = state[f"{self.name}.weights"].item(), state[f"{self.name}.moment"].item()
 
     def digests(self) -> Digests:

@@ -170,7 +170,8 @@ class LayerState:
         if self.extra_state:
             self.extra_state.load(state)
 
-    def load(self, state: State) -> None:
+    def load(self, state: State, step: int = 0) -> None:
+        """Give the `step` of a checkpoint. One of an earlier version does not say how far the scheduler had got."""
         self.load_weights(state)
         record = read_json(state[self._json_name])
         for trainable, value in zip(self.trainables, record[_SCALES], strict=True):
@@ -181,7 +182,7 @@ class LayerState:
         if self.scheduler:
             notes = read_json(state[key]) if (key := SCHEDULER_NOTES + self.name) in state else None
             device = self.trainables[0].parameter.device
-            self.scheduler.restore(record["scheduler"], notes, state, device, not self.has_own_optimizer)
+            self.scheduler.restore(record["scheduler"], notes, step, state, device, not self.has_own_optimizer)
 
     def digests(self) -> Digests:
         return hash_states([self], self.device)[0]

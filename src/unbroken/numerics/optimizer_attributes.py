@@ -36,6 +36,8 @@ Key = tuple[int, str]
 """The place of an attribute's owner, and the attribute's name."""
 FAR = ".@far"
 """Is in the name of each tensor of a far attribute. After a label in `unsaved`, it makes that attribute a far one."""
+REMADE, CARRIED = ".@remade", ".@carried"
+"""After a label in `unsaved`: in some layer each update makes that attribute anew, or needs its last value."""
 EVERYTHING = "*"
 _MISSING = Unsavable()
 _PATH = re.compile(r"^[/~.]|\.\./|\.(py|pyc|pth|sh|so)$")
@@ -97,16 +99,17 @@ class OptimizerAttributes:
     def can_save(self, key: Key) -> bool:
         return can_flatten(_without_path(to_plain(self.namespace(key).get(key[1]), self._stand_ins())))
 
-    def weight_copies(self, value: object, most: int = 2000) -> list[Tensor]:
+    def weight_copies(self, value: object, most: int = 2000, skip: Container[int] = ()) -> list[Tensor]:
         """The tensors within `value` that have the size of a weight, or of all, and memory of their own."""
-        if not (tensors := [one for one in within(value, most=most) if isinstance(one, Tensor)]):
+        if not (tensors := [one for one in within(value, most=most, skip=skip) if isinstance(one, Tensor)]):
             return []
         saved = {0, *map(memory_address, within([*self._parameters, *self._state_roots().values()]))}
         return [t for t in tensors if t.numel() in self._sizes and memory_address(t) not in saved]
 
     def fingerprints(self, skipped: Container[Key] = ()) -> dict[Key, object]:
         def look_into(unknown: object) -> object:
-            return [tensor_digest(tensor) for tensor in self.weight_copies(unknown, _LOOKED_AT)]
+            # The object behind a bound method, for one, is an owner, and has fingerprints of its own.
+            return [tensor_digest(tensor) for tensor in self.weight_copies(unknown, _LOOKED_AT, skip=stand_ins)]
 
         stand_ins = self._stand_ins()
         return {
@@ -182,7 +185,7 @@ class OptimizerAttributes:
                     "numbers, strings other than paths, and lists or dictionaries of them there, make helper objects "
                     "together with the optimizer, and draw from the global generators."
                 ) from None
-            if key in self._far and not self._is_complete and self.weight_copies(plain):
+            if key in self._far and not self._is_complete and not self._is_remade(key) and self.weight_copies(plain):
                 elsewhere = set(map(memory_address, tensors.values()))  # A parameter may refer to its layer's buffer.
                 if any(memory_address(copy) not in elsewhere for copy in self.weight_copies(held)):
                     raise self._lost(key)
@@ -231,6 +234,22 @@ class OptimizerAttributes:
                 self._set(key, roots[_root(key)], like=present)
         self.changed = keys
         self._take_stock()
+
+    def forget(self, key: Key) -> bool:
+        """For the preflight: takes the tensors out of an attribute. Returns whether that was possible."""
+        self.namespace(key).pop(key[1], None)
+        if key[1] in self.namespace(key):
+            return False
+        if key in self._initial and not any(isinstance(one, Tensor) for one in within(self._initial[key][1])):
+            self.namespace(key)[key[1]] = from_plain(self._initial[key][1], self._parameters)
+        return True
+
+    def far_tensors(self) -> list[Key]:
+        """The far attributes that have changed and hold a tensor."""
+        return [key for key, plain in self._far.items() if any(isinstance(one, Tensor) for one in within(plain))]
+
+    def _is_remade(self, key: Key) -> bool:
+        return self.label(key) + REMADE in self._unsaved and self.label(key) + CARRIED not in self._unsaved
 
     def _lost(self, key: Key) -> Refused:
         return Refused(

@@ -5,7 +5,7 @@ order. The place of a far one is a hash of the way to it, since a log of objects
 """
 
 from collections import ChainMap, UserDict, UserList
-from collections.abc import Iterable, Iterator, MutableMapping, Sequence
+from collections.abc import Container, Iterable, Iterator, MutableMapping, Sequence
 from contextlib import suppress
 from enum import Enum
 from functools import partial
@@ -168,14 +168,17 @@ def own_items(owner: Owner) -> list[tuple[str, Any]]:
     return [item for item in items if item[0] not in owner.elsewhere]
 
 
-def within(value: object, objects: bool = True, most: int = _MOST_OBJECTS) -> Iterator[object]:
-    """`value` and what is in its containers, nearest first. With `objects`, also what is in its attributes."""
+def within(value: object, objects: bool = True, most: int = _MOST_OBJECTS, skip: Container[int] = ()) -> Iterator[Any]:
+    """`value` and what is in its containers, nearest first. With `objects`, also what is in its attributes.
+
+    It does not enter the objects whose `id` is in `skip`.
+    """
     seen, queue = {id(value)}, [value]
     for found in queue:
         yield found
         inner = [found.__self__, found.__func__] if isinstance(found, MethodType) else contents(found)[:most]
         for item in (*inner, *(list(_attributes(found).values()) if objects else ())):
-            if type(item) not in SCALARS and id(item) not in seen and len(queue) < most:
+            if type(item) not in SCALARS and id(item) not in seen and id(item) not in skip and len(queue) < most:
                 seen.add(id(item))
                 queue.append(item)
 

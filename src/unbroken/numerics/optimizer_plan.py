@@ -30,5 +30,6 @@ class OptimizerPlan(msgspec.Struct, frozen=True):
     unsaved_attributes: frozenset[str] = frozenset()
     """Attributes that updates change to no effect, and that cannot be saved or differ by worker, as a timer does.
 
-    A label that ends in `FAR` is of one that is saved, but that an earlier version left out.
+    A label that ends in `FAR` is of one that is saved, but that an earlier version left out. For those that end
+    in `REMADE` or `CARRIED`, see optimizer_attributes.py.
     """

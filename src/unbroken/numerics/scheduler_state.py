@@ -106,12 +106,13 @@ class SchedulerState:
             hidden.append((place, key, flatten(plain, "", tensors)))
         return msgspec.to_builtins(_Notes(self._steps, None if tensors else hidden))
 
-    def restore(self, record: Any, notes: Any, tensors: State, device: torch.device, is_only_setter: bool) -> None:
+    def restore(
+        self, record: Any, notes: Any, step: int, tensors: State, device: torch.device, is_only_setter: bool
+    ) -> None:
         """Call it once the optimizer is restored. `is_only_setter` says that the optimizer changes no settings."""
         saved = unflatten(record, tensors, device)
         if notes is None:  # An earlier version wrote no notes.
-            steps = saved[0].get("last_epoch", 0) - self._initial[0].get("last_epoch", 0)
-            noted = _Notes(steps, [] if self.is_stock and not self._changed() else None)
+            noted = _Notes(step, [] if self.is_stock and not self._changed() else None)
         else:
             noted = msgspec.convert(notes, _Notes)
         if noted.hidden is None or self._changed():

@@ -97,7 +97,7 @@ def _load_model(store: Store, run: RunRecord, file: JobFile, last: int, start: i
     if start:
         manifest = read_manifest(store, start)
         for name, state in read_layer_states(store, manifest, list(model.layer_states)):
-            model.layer_states[name].load(state)
+            model.layer_states[name].load(state, start)
         if model.digests() != manifest.layer_states:
             raise damaged(manifest_path(start), "lists hashes that do not match its tensors")
     return model

@@ -25,3 +25,38 @@ class Meter:
         self.updates += 1
         self.total += optimizer.param_groups[0]["params"][0].grad.norm()
         self.file = f"/logs/{self.updates}" if self.updates > 110 else None
+
+
+class LateAverage(Average):
+    def after_step(self, *_: object) -> None:
+        if self.updates >= 112:
+            self()
+        else:
+            self.updates += 1
+
+
+class Ratio:
+    """Logs the size of each update, from a copy that it makes just before."""
+
+    def __init__(self, optimizer: torch.optim.Optimizer) -> None:
+        self.parameters, self.updates = optimizer.param_groups[0]["params"], 0
+        optimizer.register_step_pre_hook(self.copy)
+        optimizer.register_step_post_hook(self.log)
+
+    def copy(self, *_: object) -> None:
+        self.before = [p.detach().clone() for p in self.parameters]
+
+    def log(self, *_: object) -> None:
+        self.updates += 1
+        self.size = sum((p - q).norm().item() for p, q in zip(self.parameters, self.before, strict=True))
+
+
+class Rewind(Ratio):
+    """Its copy is made anew by each update too, but now and then that of the last update acts."""
+
+    @torch.no_grad()
+    def copy(self, *_: object) -> None:
+        if self.updates % 120 == 0 and hasattr(self, "before"):
+            for parameter, before in zip(self.parameters, self.before, strict=True):
+                parameter.copy_(before)
+        super().copy()

@@ -7,7 +7,7 @@ from typing import Any
 
 import recipes
 import torch
-from averaging import Average, Meter
+from averaging import Average, LateAverage, Meter, Ratio, Rewind
 from torch import Tensor, nn, optim
 
 from unbroken import Job
@@ -160,12 +160,20 @@ def hooked(make: Callable[[Weights], Hook], weights: Weights) -> optim.Optimizer
     return optimizer
 
 
+def watched(kind: type[Ratio], weights: Weights) -> optim.Optimizer:
+    kind(optimizer := optim.SGD(weights, lr=0.01))
+    return optimizer
+
+
 OPTIMIZERS: dict[str, Callable[[Weights], optim.Optimizer]] = {
     **{kind.__name__: kind for kind in Base.__subclasses__()},
     "callable": partial(hooked, Average),
     "method": partial(hooked, lambda weights: Average(weights).__call__),
     "partial": partial(hooked, lambda weights: partial(Average.__call__, Average(weights))),
     "default": partial(hooked, lambda weights: (lambda made: lambda *_, hook=made: hook())(Average(weights))),
+    "late method": partial(hooked, lambda weights: LateAverage(weights).after_step),
+    "ratio": partial(watched, Ratio),
+    "rewind": partial(watched, Rewind),
     "meter": partial(hooked, lambda _: Meter().add),
 }
 

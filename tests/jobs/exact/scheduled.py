@@ -115,6 +115,7 @@ SOUND: dict[str, Callable[[Optimizer], Any]] = {
     "cyclic": partial(schedulers.CyclicLR, base_lr=0.001, max_lr=0.05, step_size_up=2, mode="triangular2"),
     "one's own": Halving,
     "counting by itself": counting,
+    "counting in a chain": lambda o: schedulers.ChainedScheduler([counting(o), schedulers.ExponentialLR(o, 0.9)]),
 }
 FAULTY: dict[str, Callable[[Optimizer], Any]] = {
     "plateau": schedulers.ReduceLROnPlateau,

@@ -13,7 +13,7 @@ from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.digests import Digests
 from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.model import Model
-from unbroken.numerics.optimizer_attributes import EVERYTHING, FAR, Key, OptimizerAttributes
+from unbroken.numerics.optimizer_attributes import CARRIED, EVERYTHING, FAR, REMADE, Key, OptimizerAttributes
 from unbroken.numerics.optimizer_state import optimizers_within
 from unbroken.preflight.checks.optimizers import (
     LONG_TRIAL_SECONDS,
@@ -52,6 +52,8 @@ def check_miniature_resume(model: Model, state: LayerState) -> None:
                 acts(model, state, sparse) for acts in (_unsaved_count_acts, _copy_acts)
             ):
                 raise _refusal(model, state)
+            if with_tensors:
+                _note_remade(model, state, sparse)
 
 
 def check_real_resume(model: Model, index: int) -> None:
@@ -196,6 +198,14 @@ def _copy_acts(model: Model, state: LayerState, sparse: bool) -> bool:
     ]
     if not any(map(attributes.weight_copies, left_out)):
         return False
+    _advance_counts(trial)
+    trial_update(model, trial, 2, sparse)
+    return _go_on_differently(model, trial, miniature(model, state), sparse, range(3, 6))
+
+
+def _advance_counts(trial: LayerState) -> None:
+    """Takes a trial that has had two updates, and makes it seem two short of a round number."""
+    attributes = _attributes(trial)
     places = [(attributes.namespace(key), key[1]) for key in attributes.saved()]
     for optimizer in optimizers_within(trial.optimizer):
         holders = [*optimizer.param_groups, *(one for one in optimizer.state.values() if isinstance(one, dict))]
@@ -204,8 +214,36 @@ def _copy_acts(model: Model, state: LayerState, sparse: bool) -> bool:
         count = holder.get(name)
         if (type(count) is int or (isinstance(count, Tensor) and count.numel() == 1)) and count == 2:
             holder[name] = count + (_ROUND - 4)
-    trial_update(model, trial, 2, sparse)
-    return _go_on_differently(model, trial, miniature(model, state), sparse, range(3, 6))
+
+
+def _note_remade(model: Model, state: LayerState, sparse: bool) -> None:
+    """An earlier version's checkpoint may lack what each update makes anew, such as a copy for a log of its size."""
+    attributes = _attributes(trial := miniature(model, state))
+    for step in (0, 1):
+        trial_update(model, trial, step, sparse)
+    for label in sorted(set(map(attributes.label, attributes.far_tensors()))):
+        if label + CARRIED not in model.unsaved_attributes:
+            model.unsaved_attributes.add(label + (REMADE if _is_remade(model, state, sparse, label) else CARRIED))
+
+
+def _is_remade(model: Model, state: LayerState, sparse: bool, label: str) -> bool:
+    """Whether to forget the attribute before each update changes no hash, at the start or around a round count."""
+    usual, forgetful = trials = miniature(model, state), miniature(model, state)
+    attributes = _attributes(forgetful)
+    with suppress(JobFailed, Refused):
+        for step in range(7):
+            keys = [key for key in attributes.far_tensors() if attributes.label(key) == label]
+            if not all(map(attributes.forget, keys)):
+                return False
+            for trial in trials:
+                if step == 2:
+                    _advance_counts(trial)
+                trial_update(model, trial, step, sparse)
+            ours, theirs = attributes.fingerprints(), _attributes(usual).fingerprints()
+            if usual.digests() != forgetful.digests() or any(ours.get(key) != theirs.get(key) for key in keys):
+                return False
+        return True
+    return False
 
 
 def _unsaved_count_acts(model: Model, state: LayerState, sparse: bool) -> bool:

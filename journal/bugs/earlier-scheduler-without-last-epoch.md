@@ -1,0 +1,15 @@
+# An earlier run could not be resumed if its scheduler had no `last_epoch`
+
+Severity: lost work. Status: fixed.
+
+**How it showed.** A `ChainedScheduler` whose closure held a generator was refused at the first resume. A class that counts for itself and logs was refused at the second.
+
+**Found by.** An independent tester of this fix.
+
+**Cause.** A checkpoint from before [the scheduler's notes](scheduler-state-dropped-in-silence.md) does not say how often the scheduler has stepped. That was taken from `last_epoch`, or else as 0.
+
+**Fix.** `LayerState.load` is given the checkpoint's step.
+
+**Test.** `tests/numerics/test_schedulers.py::test_a_checkpoint_without_notes_resumes`, the case "counting in a chain".
+
+**Cost.** None.

@@ -1,0 +1,15 @@
+# An earlier run with a hook that only logs could not be resumed
+
+Severity: lost work. Status: fixed.
+
+**How it showed.** A hook copied the weights before each update, to log its size. The resume was refused, since the checkpoint lacked that copy. So were a hook that kept the last gradients, and one with a histogram of a bias's size.
+
+**Found by.** An independent tester of this fix.
+
+**Cause.** [The check for lost copies](held-state-lost-at-resume.md) took every tensor of a weight's size for one that updates carry on.
+
+**Fix.** The preflight takes each such attribute away before each update of a miniature, at the start and around a round count. If no hash changes, a checkpoint may lack it. [A copy that is carried on still stops the run](earlier-checkpoint-lacks-state.md), even if it is only logged.
+
+**Test.** `tests/checkpoint/test_held_state.py::test_an_earlier_checkpoint_goes_on_unless_it_lacks_a_copy_of_the_weights`, the cases "ratio" and "rewind".
+
+**Cost.** Up to 14 more trial updates for each such attribute. If the last update's copy acts only at a count that no trial has, and that is the first step after an earlier version's checkpoint, its loss goes unnoticed, as in that version.
