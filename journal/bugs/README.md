@@ -11,6 +11,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 |---|---|
 | [A coordinator of fae5830 that wakes alone prunes a later timeline's checkpoints](older-coordinator-prunes-a-timeline.md) | **open** |
 | [A copy that lacks nothing yet can still join the original, or take it back](fresh-copy-of-a-live-run.md) | **open** |
+| [A late write and a stale listing together hide the newest checkpoint](late-hint-and-a-stale-listing.md) | **open** |
 | [A spot check that fails on a host that was long silent may find no checkpoint to go back to](finding-of-a-long-silent-host.md) | **cannot be fixed** |
 | [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | **cannot be fixed** |
 | [New hosts that do not fit keep the run if they have more workers than it had](larger-newcomer-takes-the-run.md) | **cannot be fixed** |
@@ -238,6 +239,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A coordinator that has just been cut off reports an eviction, and its successor repeats it](cut-off-coordinator-s-eviction-is-repeated.md) | fixed |
 | [A coordinator that was cut off reported the healthy workers as evicted](cut-off-coordinator-evicts-the-healthy.md) | fixed |
 | [A coordinator that was paused again and again kept its leadership, and evicted late](starved-coordinator-evicts-late.md) | fixed |
+| [A cut between two workers is overlooked after a layout that never stood](cut-forgotten-after-an-unfinished-layout.md) | fixed |
 | [A data set that kept a file open was refused](open-file-refused.md) | fixed |
 | [A dead worker is reported twice if the coordinator dies just after the first report](dead-worker-reported-twice.md) | fixed |
 | [A deleted timeline record was reported as too many elections](deleted-timeline-record-is-misnamed.md) | fixed |

@@ -552,3 +552,7 @@ def test_a_host_without_its_mount_does_not_fail_the_job_although_the_other_has_t
         errors.once.append("a layer")
         script.until(lambda: not errors.once)
     script.finish()
+
+
+def test_a_cut_is_ended_in_time_although_its_layout_never_stood() -> None:
+    assert not (result := simulate(43000000422)).check, result

@@ -214,11 +214,11 @@ class Coordinator:
 
     def _evict_cut_off(self) -> None:
         membership, linked = self.membership, not self.round.is_quiesce
-        layout = self.command.layout if isinstance(self.command, m.Assign) else self.balancer.layout
+        layout = self.round.assigned or self.balancer.layout
         groups = layout.dp_groups if layout else ()
         if linked:
             placed = [w for w in (*self.round.members, *self.catch_up.learners) if self.round.has_reached(w, 1)]
-        else:  # The workers still watch their peers of the last layout.
+        else:  # The workers still watch their peers of the last layout, even if that never stood.
             placed = [worker for group in groups for worker in group if worker in self.round.members]
         cuts = cache(lambda: self.recovery.blame.cuts(membership.cuts))
 

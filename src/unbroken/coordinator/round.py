@@ -5,10 +5,13 @@ from collections.abc import Collection, Iterable
 from unbroken.comm import messages as m
 from unbroken.coordinator.effects import EffectQueue
 from unbroken.coordinator.membership import Membership
+from unbroken.plan.layout import Layout
 
 
 class Round:
     def __init__(self, membership: Membership, out: EffectQueue, generation: int) -> None:
+        self.assigned: Layout | None = None
+        """The layout of the latest `Assign`."""
         self.command: m.Quiesce | m.Assign | m.Work = m.Quiesce(
             m.SequenceNumber(generation + 1, 0), m.RecentHistory(), (), ()
         )
@@ -36,6 +39,7 @@ class Round:
         """Starts the next round, by sending `command` to all members."""
         self.accepts_newcomers &= isinstance(command, m.Quiesce)
         self.command, self.unanswered, self.confirming = command, set(self.members), set()
+        self.assigned = command.layout if isinstance(command, m.Assign) else self.assigned
         self.unapplied = set(self.members) if isinstance(command, m.Work) and command.decision else set()
         self._out.send(self.members, command)
 
