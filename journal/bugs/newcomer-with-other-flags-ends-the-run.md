@@ -10,4 +10,4 @@ Severity: crash or hang. Status: fixed.
 
 **Test.** `tests/agent/test_newcomers.py::test_other_flags_are_refused_between_two_coordinators_and_accepted_once_all_hosts_are_gone`, `tests/simulation/relayed/test_newcomers.py::test_a_newcomer_with_other_flags_that_has_won_is_replaced_and_refused`, and the simulation's seeds from 45,000,000,000.
 
-**Cost.** After a run was killed and not stopped, a `join` with other flags waits 10 s. A host that slept through such a restart can cost one more election. If a run shows no life for 10 s, and newcomers with other flags then have more workers than it had, that [can count as a restart](larger-newcomer-takes-the-run.md).
+**Cost.** After a run was killed and not stopped, a `join` with other flags waits 10 s. A host that slept through such a restart can cost one more election. If a run shows no life for 10 s, and newcomers with other flags then have more workers than it had, that counts as a restart.

@@ -28,7 +28,7 @@ from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.system import REAL_SYSTEM, Inbox
 from unbroken.coordinator.election import Candidacy, Claim, Election, Leadership
 from unbroken.errors import MustStartAgain, Refused, WentBack
-from unbroken.events import Event, LaidOut, Paused, Stepped, workers_of
+from unbroken.events import Event, LaidOut, Paused, workers_of
 
 # As multiples of the deadline.
 _HEARTBEAT = 0.1
@@ -75,13 +75,12 @@ class CoordinatorClient:
         self._misfit = ""  # The address of the last coordinator whose claim had other flags than this host.
         self._refused_by = ""  # The same, once that coordinator has refused this host.
         self._has_warned = False
-        self.standing = Standing(step=candidacy.started.from_step if candidacy.started else 0)
+        self.standing = Standing()
         self._now = self._heard = self._lost_at = 0.0
         self._stand_at = self._challenge_at = 0.0
         """The earliest times at which this host may stand again: at all, and against a live but weak coordinator."""
         self._challenge_backoff = 0.0
         self._challenged = 0  # The generation of the last claim that this host has set out to replace.
-        self._reclaims = 0, 0  # For that challenge: see `Candidacy.reclaims`.
         self._doubted_revision, self._doubted_since = 0, 0.0
         self._etcd_is_away = False
         self._lost = threading.Event()
@@ -138,9 +137,7 @@ class CoordinatorClient:
             self._connected_to = ""
         for event in events:
             if isinstance(event, LaidOut | Paused):
-                self.standing = Standing(self.seen.generation, workers_of(event), self.standing.step)
-            elif isinstance(event, Stepped):
-                self.standing = self.standing._replace(step=event.step)
+                self.standing = Standing(self.seen.generation, workers_of(event))
         if connections.is_lost(now, dropped or self.silence > self._doubt_timeout) and not self._lost.is_set():
             self._lost_at = now
             self._lost.set()
@@ -195,7 +192,7 @@ class CoordinatorClient:
         self._connected_to = address
         if address == self.connections.coordinator:
             self._answered = address
-        self._challenged, self._reclaims = 0, (0, 0)
+        self._challenged = 0
         self._roster.take(message, self._now)
         self._record_hosts(message.hosts)
         self._lost.clear()
@@ -300,13 +297,10 @@ class CoordinatorClient:
         return self._now - self._doubted_since > self._doubt_timeout
 
     def _may_challenge(self, claim: Claim) -> bool:
-        if self._is_misfit(claim):
+        if claim.flags != self._candidacy.flags or self._has_other_keys(claim):
             return self.standing.outranks_misfit(claim)
         brings_nothing = not (self.standing.workers or self._candidacy.settings.workers)
         return (claim.weak and not (brings_nothing and claim.workers)) or self.standing.outranks(claim)
-
-    def _is_misfit(self, claim: Claim) -> bool:
-        return claim.flags != self._candidacy.flags or self._has_other_keys(claim)
 
     def _has_other_keys(self, claim: Claim) -> bool:
         return claim.salt != self._candidacy.credentials.salt
@@ -348,8 +342,6 @@ class CoordinatorClient:
             doubled = 0.0 if reset else 2 * self._challenge_backoff
             self._challenge_backoff = min(max(doubled, self._deadline), 4 * self._deadline)
             self._challenged, self._challenge_at = claim.generation, self._now + self._challenge_backoff
-            reclaims = self._is_misfit(claim) and self.standing.reclaims(claim)
-            self._reclaims = (self.standing.workers, self.standing.step) if reclaims else (0, 0)
         if claim.generation == self._challenged:  # An attempt fails if another host's doubt changes the entry.
             self._stand(revision)
 
@@ -378,7 +370,6 @@ class CoordinatorClient:
             relays=self.connections.relays,
             made=time.monotonic(),
             challenged=self._challenged,
-            reclaims=self._reclaims,
             was_member=self.standing.workers > 0,
         )
         self.candidates.append(self._fork_client.start(CandidateRole(candidacy)))

@@ -5,9 +5,6 @@ trained with. A newcomer that wins an election, and that others cannot reach or 
 each host remembers how large the run was, and the larger side keeps the leadership.
 
 That comes to an end: a host that wins and is not followed then remembers only its own small run.
-
-Larger newcomers with other flags look like a restart after a kill, unless most of the old run's workers are still
-there. So the old run challenges them once, to show that. It then keeps its place if it has got further than they have.
 """
 
 from typing import NamedTuple
@@ -22,8 +19,6 @@ class Standing(NamedTuple):
     generation: int = 0
     """The coordinator's first."""
     workers: int = 0
-    step: int = 0
-    """The last that this host saw committed."""
 
     def outranks(self, claim: Claim) -> bool:
         """For a coordinator that this host cannot reach."""
@@ -36,14 +31,7 @@ class Standing(NamedTuple):
 
     def outranks_misfit(self, claim: Claim) -> bool:
         """For a coordinator with other flags. After a stop those are meant, and this host has slept through it."""
-        if claim.stopped >= self.generation:
-            return False
-        return self.reclaims(claim) or (self._is_larger(claim) and claim.reclaimed_at <= self.step)
-
-    def reclaims(self, claim: Claim) -> bool:
-        """Whether that coordinator has begun again from a checkpoint, as if this host's run had been killed."""
-        is_restart = claim.is_first and not claim.predecessor and self.generation < claim.generation
-        return is_restart and claim.workers is not None and self.workers > 0 and self.step > 0
+        return claim.stopped < self.generation and self._is_larger(claim)
 
     def goes_first(self, claim: Claim) -> bool:
         """Whether to challenge early. Otherwise two paused newcomers could pass the leadership to and fro for ever."""

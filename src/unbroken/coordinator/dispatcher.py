@@ -70,11 +70,7 @@ class Dispatcher:
         self._coordinator.expect(self.subscribers.workers)
         if self._lease.workers is not None or self._membership.now > self._coordinator.config.deadline:
             present = self._coordinator.commit.paused or self._coordinator.commit.laid_out
-            workers = workers_of(present) if present else len(self._membership.live)
-            had, step = self._candidacy.reclaims
-            if 2 * workers > had:
-                self._lease.reclaimed_at = step
-            self._lease.workers = workers
+            self._lease.workers = workers_of(present) if present else len(self._membership.live)
 
     def take_closed(self, now: float, unsure: bool) -> int:
         """Handles closed connections. If a rival coordinator has taken those workers, returns its term, and else 0.

@@ -56,8 +56,6 @@ class Candidacy(msgspec.Struct, frozen=True):
     """Whether the host has been part of a run with workers, which will need some time to find this candidate."""
     stopped: int = 0
     """If the run had been stopped or had ended when the host started, the first generation of its last coordinator."""
-    reclaims: tuple[int, int] = (0, 0)
-    """If the host is taking its run back from hosts with other flags: how many workers that run had, and its step."""
 
     @property
     def flags(self) -> SharedFlags:
@@ -66,8 +64,7 @@ class Candidacy(msgspec.Struct, frozen=True):
     def claim(self, generation: int, address: str) -> "Claim":
         workers = None if self.was_member else 0
         salt = self.credentials.salt
-        claim = Claim(generation, address, flags=self.flags, workers=workers, stopped=self.stopped, salt=salt)
-        return msgspec.structs.replace(claim, is_first=not self.was_member)
+        return Claim(generation, address, flags=self.flags, workers=workers, stopped=self.stopped, salt=salt)
 
 
 class Claim(msgspec.Struct, frozen=True):
@@ -94,10 +91,6 @@ class Claim(msgspec.Struct, frozen=True):
     """As in `Candidacy`."""
     salt: str = ""
     """That of the coordinator's keys. A host with another cannot connect to it (binding.py)."""
-    is_first: bool = False
-    """Whether its host had not been part of any run with workers."""
-    reclaimed_at: int = 0
-    """If it has taken a run back with most of that run's workers, the step that it had reached (agent/standing.py)."""
     has_log: bool = False
     """Whether it has written history. A --dir that lacks its log is then a copy (agent/copies.py)."""
 

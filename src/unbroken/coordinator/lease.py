@@ -18,7 +18,7 @@ class Lease:
         self.weak, self.hosts = False, 0
         self.workers: int | None = 0
         self.has_log = False
-        self.predecessor = self.reclaimed_at = 0
+        self.predecessor = 0
         """Published in the claim. See `Claim`."""
         self.yielding = False
         """Set when losing touch with most workers. A host that doubts the claim is then probably right, and may win."""
@@ -74,7 +74,7 @@ class Lease:
             self.lapsed |= lapsed
             own = msgspec.structs.replace(self._claim, weak=self.weak, hosts=self.hosts - self.hosts % 50)
             own = msgspec.structs.replace(own, workers=self.workers, predecessor=self.predecessor)
-            own = msgspec.structs.replace(own, reclaimed_at=self.reclaimed_at, has_log=self.has_log)
+            own = msgspec.structs.replace(own, has_log=self.has_log)
             # A large run that starts can keep etcd busy for seconds, and any host would replace an expired claim.
             seconds = self._seconds * (2 if timeout_scale(self.hosts) > 1 else 1)
             if new_lease := seconds != self._granted or not self._election.etcd.renew(self._lease):
