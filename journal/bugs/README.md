@@ -155,6 +155,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Two copies of one run's directory have the same keys](copies-of-a-run-share-their-keys.md) | **cannot be fixed** |
 | [A forged checkpoint could put a function, a library's object or a path into an optimizer](checkpoint-could-plant-a-function.md) | fixed |
 | [A host with a wrong token is not refused while the run has no coordinator](wrong-token-between-two-coordinators.md) | fixed |
+| [A writer of the store could choose the file that an optimizer's hook writes to](alias-sets-a-hook-s-path.md) | fixed |
 | [Another user who could write to the run's folders got code run by the owner's `replay`](store-writer-gets-code-run-by-replay.md) | fixed |
 | [One forged answer from etcd crashed every host, or left them without a coordinator for good](junk-from-etcd-ends-every-host.md) | fixed |
 | [Two swapped TCP connections changed the trained weights, with no token and no warning](message-reaches-the-wrong-worker.md) | fixed |
@@ -247,6 +248,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A finding that is marked after the new timeline's coordinator has read the history can stop the run once](late-finding-stops-the-recomputation-once.md) | fixed |
 | [A hang for which a worker was evicted raised the timeout of its next one](stall-raises-its-own-timeout.md) | fixed |
 | [A hook that is a bound method stopped a sound run when it first changed its copy of the weights](method-hook-stops-the-run.md) | fixed |
+| [A hook that only logs made each step slower than the last](logging-hook-slows-every-step.md) | fixed |
 | [A host that joined a live run with --from-save reported a going back that never happened](joining-host-reports-a-false-going-back.md) | fixed |
 | [A host that woke during a failover put off other workers' evictions](frozen-host-s-roster-delays-an-eviction.md) | fixed |
 | [A job that sends large tensors between stages was refused with a `--memory` that it would keep to](plan-far-above-the-peak.md) | fixed |

@@ -2,23 +2,25 @@
 
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
+from unittest.mock import Mock
 
 import pytest
 
 from tests.checkpoint.test_optimizer_state import checkpoint, hashes, restored
 from tests.support.inprocess import load, planned
 from unbroken.errors import Refused
-from unbroken.numerics import reference
+from unbroken.numerics import optimizer_attributes, reference
 from unbroken.numerics.digests import NOTES
 from unbroken.numerics.layer_state import ties_as_built
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.optimizer_attributes import FAR
-from unbroken.numerics.state import State, read_json, write_json
+from unbroken.numerics.state import State, flatten, read_json, write_json
 from unbroken.preflight.checks.layers import state_hashes
 
 SAVED = [
     *("DiLoCo", "Phases", "Averaged", "Views", "LateViews", "Rebinding", "OnParameters", "Freezing"),
-    *("callable", "method", "partial", "default", "meter", "late method"),
+    *("callable", "method", "partial", "default", "meter", "late method", "history"),
 ]
 
 
@@ -86,3 +88,34 @@ def test_an_earlier_checkpoint_of_a_job_that_freezes_is_resumed_rightly_or_refus
     saved = {name: {k: t for k, t in state.items() if ".@requires_grad" not in k} for name, state in saved.items()}
     with suppress(Refused):
         assert hashes(restored(empty_model(job), saved), 6, 7)[0]["0"].weights == hashes(model, 6, 7)[0]["0"].weights
+
+
+def test_an_update_neither_copies_a_long_log_nor_hashes_a_data_set(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(optimizer_attributes, "tensor_digest", digest := Mock(wraps=optimizer_attributes.tensor_digest))
+    hashes(empty_model(load("held", optimizer="tokens")), 0, 1)
+    assert all(call.args[0].numel() < 100_000 for call in digest.call_args_list)
+    hashes(model := empty_model(load("held", optimizer="history")), 0, 120)
+    monkeypatch.setattr(optimizer_attributes, "_as_text", as_text := Mock(wraps=optimizer_attributes._as_text))
+    hashes(model, 120, 121)
+    assert as_text.call_count < 100
+
+
+def resumed_with(forged: dict[str, Any], tmp_path: Path, alias: bool = False) -> Any:
+    """The hook, after a writer of the store has added attributes, and perhaps made `path` an alias of a key."""
+    hashes(model := empty_model(job := load("held", optimizer="history")), 0, 1)
+    notes = read_json((saved := checkpoint(model, tmp_path))["0"][NOTES + "0"])
+    place = notes["attributes"][0][0]
+    notes["attributes"] += [[place, name, flatten([value], "", {})] for name, value in forged.items()]
+    notes["aliases"] += [[[f"{place}.path"], "same", [f"{place}.carrier", 0], []]] * alias
+    saved["0"][NOTES + "0"] = write_json(notes)
+    return restored(empty_model(job), saved).layer_states["0"].optimizer_state.attributes.namespace((place, ""))
+
+
+@pytest.mark.parametrize("forged", [{"path": "Makefile"}, {"files": {"@kind": "deque", "of": {"/a": 0}, "limit": 1}}])
+def test_a_writer_of_the_store_cannot_give_a_hook_a_path(forged: dict[str, Any], tmp_path: Path) -> None:
+    with pytest.raises(Refused, match="which Unbroken never saves"):
+        resumed_with(forged, tmp_path)
+
+
+def test_an_alias_cannot_make_a_key_into_a_path(tmp_path: Path) -> None:
+    assert resumed_with({"carrier": {"/home/.bashrc": 0}, "path": 0}, tmp_path, alias=True)["path"] == 0

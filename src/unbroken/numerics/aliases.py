@@ -80,6 +80,8 @@ class Aliases:
                     wanted = _filled(self._originals[tuple(source)], present, in_place=kind == "original")
                 else:
                     wanted = fixed[source[0]] if source[0] in fixed else _at(roots, source)
+                    if source[0] not in fixed and not isinstance(wanted, _MUTABLE):
+                        continue  # A forged alias could make a dictionary's key, which may be a path, into a value.
                 if kind == "view":
                     wanted = wanted.detach().as_strided(*layout)
                     if id(present) in self._paths:

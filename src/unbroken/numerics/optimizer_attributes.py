@@ -9,11 +9,14 @@ update changed by 1. The rest are the layer state's notes, which any replica may
 weights show any difference.
 
 An attribute is far if an earlier version of Unbroken did not save it. Those stay out of the job's fingerprint,
-and their small tensors are notes too.
+and their small tensors are notes too. So are all of a long log's, which is only looked at when notes are written.
 """
 
+import math
+import os
 import random
 import re
+from collections import deque
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping, MutableMapping, Sequence
 from contextlib import contextmanager
 from functools import partial
@@ -31,6 +34,7 @@ from unbroken.numerics.aliases import Alias, Aliases, contents, memory_address
 from unbroken.numerics.containers import Unsavable, from_plain, is_users_class, references_to, to_plain
 from unbroken.numerics.optimizer_owners import far_owners, near_owners, own_items, within
 from unbroken.numerics.state import SCALARS, State, can_flatten, flatten, unflatten
+from unbroken.torch_private import version_of
 
 Key = tuple[int, str]
 """The place of an attribute's owner, and the attribute's name."""
@@ -45,6 +49,8 @@ _PATH = re.compile(r"^[/~.]|\.\./|\.(py|pyc|pth|sh|so)$")
 _GENERATORS = (torch.Generator, numpy.random.Generator, numpy.random.RandomState, random.Random)
 _SMALL, _LONG, _LOOKED_AT = 64, 10_000, 200
 """The elements of a small tensor and of a long list, and how much of a library's object a fingerprint looks at."""
+_LOG, _HUGE = 100, 2**20
+"""The entries of a long log, and the elements from which a tensor may be a data set."""
 
 
 class OptimizerAttributes:
@@ -111,9 +117,10 @@ class OptimizerAttributes:
             # The object behind a bound method, for one, is an owner, and has fingerprints of its own.
             return [tensor_digest(tensor) for tensor in self.weight_copies(unknown, _LOOKED_AT, skip=stand_ins)]
 
-        stand_ins = self._stand_ins()
+        stand_ins, huge = self._stand_ins(), max(_HUGE, 16 * max(self._sizes, default=1))
         return {
-            key: self._data_sets(key, value) or _fingerprint(to_plain(value, stand_ins), look_into)
+            key: self._data_sets(key, value)
+            or _fingerprint(to_plain(value, stand_ins), look_into, huge if key[0] >= self._near else math.inf)
             for key, value in self._values(self._watched).items()
             if key not in skipped
         }
@@ -154,6 +161,9 @@ class OptimizerAttributes:
         """Notes the aliases and the far attributes as an update leaves them. A pass may keep a cache on a parameter."""
         keys, fixed = self.saved(), self._fixed()
         values = {key: self.namespace(key)[key[1]] for key in keys if key[1] in self.namespace(key)}
+        self._logs = {key: one for key, one in values.items() if key[0] >= self._near and _is_long_log(one)}
+        self._others = values = {key: one for key, one in values.items() if key not in self._logs}
+        keys = [key for key in keys if key not in self._logs]
         found = self._aliases.find(self._roots(values), fixed)
         self._found = [alias for alias, _ in found]
         self._far: dict[Key, Any] = {}
@@ -167,13 +177,23 @@ class OptimizerAttributes:
             if key[0] >= self._near or refers or self.label(key) + FAR in self._unsaved:
                 self._far[key] = _with_small_copies(to_plain([values[key]] if key in values else [], stand_ins | own))
 
-    def record(self, name: str, tensors: State, owner: str) -> tuple[list[Any] | None, dict[str, Any]]:
-        """The counts, if it has updated, and the notes, as JSON. Tensors go into `tensors`. `owner` is for messages."""
-        keys, record, small = self.saved(), list[Any](), dict[str, Any]()
+    def _aliases_of_logs(self) -> list[Alias]:
+        logs = {_root(key): log for key, log in self._logs.items()}
+        found = self._aliases.find(self._roots(self._others) | logs, self._fixed()) if logs else []
+        return [one for one, _ in found if one.path[0] in logs or (one.kind == "view" and one.source[0] in logs)]
+
+    def record(self, name: str, tensors: State, owner: str, logs: bool) -> tuple[list[Any] | None, dict[str, Any]]:
+        """The counts, if it has updated, and the notes, as JSON. Tensors go into `tensors`. `owner` is for messages.
+
+        Without `logs` the notes are incomplete, which does for a hash.
+        """
+        keys, record, small = [k for k in self.saved() if logs or k not in self._logs], list[Any](), dict[str, Any]()
         stand_ins = self._stand_ins() if keys else {}
         for key in keys:
             held = [self.namespace(key)[key[1]]] if key[1] in self.namespace(key) else []  # It may have been deleted.
             plain, own = self._far[key] if key in self._far else to_plain(held, stand_ins), State()
+            if self._replaces_path(key, held):
+                continue
             try:
                 flat = flatten(_without_path(plain), f"{name}{FAR * (key in self._far)}.{key[0]}.{key[1]}", own)
             except Refused:
@@ -191,15 +211,17 @@ class OptimizerAttributes:
                     raise self._lost(key)
             record.append([*key, flat])
             for part, tensor in own.items():
-                if key in self._far and 0 < tensor.numel() <= _SMALL and tensor.numel() not in self._sizes:
+                is_small = 0 < tensor.numel() <= _SMALL and tensor.numel() not in self._sizes
+                if key in self._logs or (key in self._far and is_small):
                     small[part] = _as_text(tensor)
                 else:
                     tensors[part] = tensor
         counts = self._counts or ()
         notes = [one for one in record if tuple(one[:2]) not in counts]
         hashed = None if self._counts is None else [one for one in record if tuple(one[:2]) in counts]
-        far = [_root(key) for key in self._far]
-        rest = {"aliases": self._found, "far": far, "small": small, "complete": self._is_complete}
+        far = [_root(key) for key in (*self._far, *self._logs)]
+        aliases = self._found + self._aliases_of_logs() if logs else []
+        rest = {"aliases": aliases, "far": far, "small": small, "complete": self._is_complete}
         return hashed, {"attributes": notes} | rest
 
     def restore(self, counts: list[Any] | None, notes: Any, tensors: State, device: torch.device) -> None:
@@ -208,7 +230,7 @@ class OptimizerAttributes:
             notes = {"attributes": notes, "aliases": [], "far": [], "small": {}, "complete": counts is None}
         tensors = tensors | {name: _from_text(*text) for name, text in notes["small"].items()}
         record, self._is_complete = [*(counts or ()), *notes["attributes"]], notes["complete"]
-        record = [one for one in record if one[0] in self._owners]  # A hook that only logs may have been removed.
+        record = [one for one in record if one[0] in self._watched]  # A hook that only logs may have been removed.
         self._counts = None if counts is None else {(place, name) for place, name, _ in counts}
         keys = {(place, name) for place, name, _ in record}
         for key in () if self._is_complete else keys & self._initial.keys():
@@ -221,9 +243,10 @@ class OptimizerAttributes:
         aliases = [alias for alias in self._aliases.initial if alias.path[0] in initial]
         aliases += [Alias(*one) for one in notes["aliases"] if not self.restores_copies or one[0][0] in notes["far"]]
         for place, name, held in record:
-            if _holds_path(plain := unflatten(held, tensors, device)):
+            made = from_plain(plain := unflatten(held, tensors, device), self._parameters)
+            if _holds_path(plain) or _holds_path(made) or self._replaces_path((place, name), made):
                 raise Refused(f"The checkpoint sets an optimizer's {name!r} to a path, which Unbroken never saves.")
-            for value in from_plain(plain, self._parameters):
+            for value in made:
                 values[place, name] = value
         self._aliases.restore(roots := self._roots(values), self._fixed(), aliases)
         for name, (state, entry) in self._state_entries().items():
@@ -247,6 +270,12 @@ class OptimizerAttributes:
     def far_tensors(self) -> list[Key]:
         """The far attributes that have changed and hold a tensor."""
         return [key for key, plain in self._far.items() if any(isinstance(one, Tensor) for one in within(plain))]
+
+    def _replaces_path(self, key: Key, held: Iterable[object]) -> bool:
+        """Whether a far attribute that began as a path is to hold a string, which may be a relative path."""
+        initial = self._initial[key][0] if key[0] >= self._near and key in self._initial else None
+        was_path = isinstance(initial, os.PathLike) or (isinstance(initial, str) and _holds_path(initial))
+        return was_path and any(isinstance(value, str) for value in held)
 
     def _is_remade(self, key: Key) -> bool:
         return self.label(key) + REMADE in self._unsaved and self.label(key) + CARRIED not in self._unsaved
@@ -309,6 +338,18 @@ def _root(key: Key) -> str:
     return f"{key[0]}.{key[1]}"
 
 
+def _is_long_log(value: object) -> bool:
+    """Whether it has many entries, or is a dictionary of such lists, and the first and last hold no large tensor."""
+    is_table = isinstance(value, dict) and len(value) <= _LOG
+    logs: list[Any] = list(value.values()) if isinstance(value, dict) and is_table else [value]
+    if not all(isinstance(log, list | deque | dict) for log in logs) or all(len(log) <= _LOG for log in logs):
+        return False
+    entries = [log.values() if isinstance(log, dict) else log for log in logs if log]
+    ends = [next(end(one)) for one in entries for end in (iter, reversed)]
+    tensors = [one for one in within(ends, objects=False) if isinstance(one, Tensor)]
+    return all(one.numel() <= _SMALL or isinstance(one, torch.nn.Parameter) for one in tensors)
+
+
 def _may_act(plain: list[object]) -> bool:
     """Whether an attribute's value is a helper, or holds a tensor or a generator."""
     is_helper = any(is_users_class(type(value)) and type(value) is not Unsavable for value in plain)
@@ -320,6 +361,8 @@ def _as_text(tensor: Tensor) -> list[Any]:
 
 
 def _from_text(dtype: Any, shape: list[int], text: str) -> Tensor:
+    if not text:
+        return torch.empty(shape, dtype=unflatten(dtype, {}, torch.device("cpu")))
     data = torch.frombuffer(bytearray.fromhex(text), dtype=torch.uint8)
     return data.view(unflatten(dtype, {}, data.device)).reshape(shape)
 
@@ -337,7 +380,7 @@ def _with_small_copies(plain: Any) -> Any:
 
 
 def _holds_path(plain: object) -> bool:
-    if isinstance(plain, dict | list | tuple):
+    if isinstance(plain, dict | list | tuple | deque | set | frozenset):
         items = plain.values() if isinstance(plain, dict) else plain
         return not set(map(type, items)) <= {int, float} and any(map(_holds_path, items))
     return isinstance(plain, str) and _PATH.search(plain) is not None
@@ -347,15 +390,21 @@ def _without_path(plain: object) -> object:
     return Unsavable() if _holds_path(plain) else plain
 
 
-def _fingerprint(plain: Any, look_into: Callable[[object], object]) -> object:
-    """Equal for equal values. Any other object counts by its class and by `look_into`."""
+def _fingerprint(plain: Any, look_into: Callable[[object], object], huge: float = math.inf) -> object:
+    """Equal for equal values. Any other object counts by its class and by `look_into`.
+
+    A tensor of over `huge` elements, such as a data set, counts by samples and by autograd's count of its changes.
+    """
     match plain:
         case _ if type(plain) in SCALARS or isinstance(plain, int | float | str | torch.dtype):
             return repr(plain)  # As text, NaN equals itself, and 1 differs from 1.0.
         case list() | tuple():
-            return [_fingerprint(item, look_into) for item in plain]
+            return [_fingerprint(item, look_into, huge) for item in plain]
         case Mapping():
-            return [(_fingerprint(key, look_into), _fingerprint(item, look_into)) for key, item in plain.items()]
+            return [(_fingerprint(key, look_into), _fingerprint(one, look_into, huge)) for key, one in plain.items()]
+        case Tensor(layout=torch.strided) if plain.numel() > huge and plain.is_contiguous():
+            samples = plain.detach().view(-1)[:: plain.numel() // _LONG | 1].contiguous()
+            return plain.shape, plain.is_inference() or version_of(plain), _fingerprint(samples, look_into)
         case Tensor() if can_flatten(plain):
             tensors: State = {}
             flatten(plain, "", tensors)

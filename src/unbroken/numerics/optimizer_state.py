@@ -81,7 +81,7 @@ class OptimizerState:
             record["members"] = members
         if self.attributes and self._complete:
             name = f"{EXTRA}{self._name}.attributes"
-            counts, others = self.attributes.record(name, tensors, describe_state(self._name))
+            counts, others = self.attributes.record(name, tensors, describe_state(self._name), logs=notes)
             record |= {} if counts is None else {"attributes": counts}
             tensors[NOTES + self._name] = write_json(others if notes else [])
         if self._revision < 0:

@@ -60,3 +60,23 @@ class Rewind(Ratio):
             for parameter, before in zip(self.parameters, self.before, strict=True):
                 parameter.copy_(before)
         super().copy()
+
+
+class History:
+    """Keeps a row for each update, and the rows act."""
+
+    def __init__(self, parameters: list[torch.Tensor]) -> None:
+        self.parameters, self.rows, self.path = parameters, {"norms": []}, "/logs/norms"
+
+    @torch.no_grad()
+    def __call__(self, *_: object) -> None:
+        weight = self.parameters[0]
+        if self.rows["norms"]:
+            self.last["norm"].mul_(0.5)
+            self.rows["norms"][0]["of"].mul_(1 - 1e-6 * sum(row["norm"] for row in self.rows["norms"]))
+        self.last = {"norm": weight.grad.norm().clamp(max=1), "of": weight}
+        self.rows["norms"].append(self.last)
+
+
+def report(*_: object, tokens: torch.Tensor) -> None:
+    pass

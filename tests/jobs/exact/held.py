@@ -7,7 +7,7 @@ from typing import Any
 
 import recipes
 import torch
-from averaging import Average, LateAverage, Meter, Ratio, Rewind
+from averaging import Average, History, LateAverage, Meter, Ratio, Rewind, report
 from torch import Tensor, nn, optim
 
 from unbroken import Job
@@ -174,6 +174,8 @@ OPTIMIZERS: dict[str, Callable[[Weights], optim.Optimizer]] = {
     "late method": partial(hooked, lambda weights: LateAverage(weights).after_step),
     "ratio": partial(watched, Ratio),
     "rewind": partial(watched, Rewind),
+    "history": partial(hooked, History),
+    "tokens": partial(hooked, lambda _: partial(report, tokens=torch.zeros(2_000_000, dtype=torch.uint8))),
     "meter": partial(hooked, lambda _: Meter().add),
 }
 
