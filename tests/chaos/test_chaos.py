@@ -269,5 +269,25 @@ def test_an_obstacle_to_any_eviction_counts_only_while_it_lasts(
     placed = tuple(events.PlacedWorker(f"h{n}-0-0", f"host{n}", 1, (0,), 0) for n in range(2))
     log = [events.LaidOut(1, 1, events.Process("host1", 2), placed, "1f1b"), events.Evicted(10 + seconds, "h0-0-0", "")]
     faults = [obstacle, InjectedFault(10, "freeze", (0,), 25, ("h0-0-0",))]
+    numbers = {"h0": 0, "h1": 1}
+    (wait,) = waits([*log, events.Paused(11, 0, 1)], faults, deadline=1, hosts=3, numbers=numbers)
+    assert wait.late == late
+    for reaction in ([], [events.Paused(11.15, 0, 1)]):  # No obstacle lets the run go on waiting for the worker.
+        (wait,) = waits([*log, *reaction], faults, deadline=1, hosts=3, numbers=numbers)
+        assert wait.late
+
+
+def test_an_obstacle_that_never_ends_excuses_no_endless_wait() -> None:
+    placed = tuple(events.PlacedWorker(f"h{n}-0-0", f"host{n}", 1, (0,), 0) for n in range(2))
+    log = [events.LaidOut(1, 1, events.Process("host1", 2), placed, "1f1b"), events.Finished(99, 9, "")]
+    faults = [InjectedFault(9, "power", (2,)), InjectedFault(10, "freeze", (0,), None, ("h0-0-0",))]
     (wait,) = waits(log, faults, deadline=1, hosts=3, numbers={"h0": 0, "h1": 1})
+    assert wait.late
+
+
+@pytest.mark.parametrize(("seconds", "late"), [(4.55, False), (4.65, True)])
+def test_a_cut_between_two_hosts_does_not_prolong_the_wait_for_a_successor(seconds: float, late: bool) -> None:
+    faults = [InjectedFault(10, "freeze", (0,), 25, ("w",), True), InjectedFault(11.9, "cut", (1,), 25, peers=(2,))]
+    faults.append(InjectedFault(13.5, "cut", (3,), 25, peers=(4,)))
+    (wait,) = waits([_layout(1, 1, "host0"), events.Evicted(10 + seconds, "w", "silent")], faults, deadline=2, hosts=5)
     assert wait.late == late

@@ -16,9 +16,11 @@ from unbroken.chaos.faults import FATAL, InjectedFault
 from unbroken.chaos.network import VirtualNetwork
 from unbroken.comm.messages import coordinator_of, host_of, machine_of, term_of
 from unbroken.comm.timings import DISCOVERY_SECONDS, doubt_seconds
+from unbroken.coordinator.election import lease_seconds
 
 _GRACE = 0.1  # Seconds. All hosts share one machine, so the coordinator may not be scheduled at once.
 _ELECTION = 1.0  # Seconds to notice a coordinator's silence, to rule out one's own cut, and to start a successor.
+_ETCD_SWEEP = 0.5  # Seconds between etcd's checks for expired leases.
 _DEFAULT_DEADLINE = 5.0  # A deadline of this many seconds or more has room for an election.
 
 
@@ -65,10 +67,14 @@ def waits(
         stops = [time for time in outages + _no_election(faults, fault, laid_out) if time >= fault.time]
         for worker, ended in _link_ends(fault, since, faults) if fault.peers else _ends(fault, since):
             if (end := min(ended, fault.until or last, last, *stops)) > fault.time:
-                elections = _elections([f for f in faults if laid_out <= f.time < end], since)
+                concurrent = [f for f in faults if laid_out <= f.time < end]
+                elections = _elections(concurrent, since)
                 is_short = deadline < _DEFAULT_DEADLINE and end - fault.time > deadline
                 allowed = obstacles.due(fault.time, elections) - fault.time if is_short else deadline
-                yield Wait(fault, worker, end - fault.time, allowed + _GRACE, failover=bool(elections))
+                wait = Wait(fault, worker, end - fault.time, allowed + _GRACE, failover=bool(elections))
+                if is_short and fault.disables and not wait.late:
+                    wait = _late_reaction(wait, since, concurrent, deadline) or wait
+                yield wait
 
 
 def of_the_healthy(
@@ -92,6 +98,22 @@ def of_the_healthy(
 
     evicted = (e for e in log if isinstance(e, events.Evicted) and (named or host_of(e.worker) in known))
     return [event for event in dict.fromkeys(evicted) if not any(explains(fault, event) for fault in faults)]
+
+
+def _late_reaction(
+    wait: Wait, since: Sequence[events.Event], concurrent: Sequence[InjectedFault], deadline: float
+) -> Wait | None:
+    """Whatever delays an eviction, the run must pause or go on without the worker. Returns the wait if that was late.
+
+    If the coordinator was lost too, the deadline starts when the claim of the last one that may have been hit expires.
+    """
+    without = (e for e in since if isinstance(e, events.LaidOut) and all(w.id != wait.worker for w in e.workers))
+    reacted = min((e.time for e in (*without, *(e for e in since if isinstance(e, events.Paused)))), default=math.inf)
+    struck = [f for f in concurrent if f.disables and f.time < reacted]
+    failover = any(f.coordinator for f in struck)
+    start = max(f.time for f in struck) + lease_seconds(deadline) + _ETCD_SWEEP if failover else wait.fault.time
+    seconds, allowed = min(wait.seconds, reacted - wait.fault.time), start - wait.fault.time + deadline + _GRACE
+    return Wait(wait.fault, wait.worker, seconds, allowed, failover) if seconds > max(allowed, 0) else None
 
 
 def _ends(fault: InjectedFault, since: Sequence[events.Event]) -> Iterator[tuple[str, float]]:
