@@ -741,7 +741,7 @@ uninterrupted run, and `test_forgetting_a_finding_is_caught` shows that they fai
 ## The preflight's comparison with a plain loop, audited
 
 An independent audit read the changes under "The fuzzer's plain loop seeds NumPy as revision 2 does". They are as strict as before: the fuzzer must repeat a run's seeds,
-and `tests/device/test_seeds.py` checks the offset by itself. The audit made two changes of its own, which nobody else has checked.
+and `tests/device/test_seeds.py` checks the offset by itself. The audit made two changes of its own.
 
 | change | why |
 |---|---|
@@ -852,7 +852,7 @@ A second reader checked these two changes, and the fixes that they came with. Bo
 The simulated transport names the first peer for an injected loss, as the real one names a sender, and no check was eased. The fixes had three faults, which now have tests: a hand-over through the store
 waited for ever for a host without the store, two hosts outvoted two workers of one only in some orders, and a side of a tie could still decide it alone.
 That reader moved the case "left alone" of `test_a_wrong_update_that_one_replica_has_disputed_is_not_kept`, an expected failure, to `test_the_run_pauses_rather_than_let_the_last_side_of_a_tie_decide_it`.
-It has the same fault and checks, and also requires a pause and, with a new host, the right end. Nobody else has checked that.
+It has the same fault and checks, and also requires a pause and, with a new host, the right end. That was [checked last](#the-last-unchecked-changes).
 
 ## Ties, notes and tokens
 
@@ -945,7 +945,7 @@ Two tests that build a `Supervisor` pass it one more mock.
 ## An audit of marks, counts, rates and older runs
 
 A reader who did not write "Marks in a batch, counts, rates and older runs" judged its ten rows. Nine are **as strict or stricter.** The test of an older run's injected loss lost the sound side of a mean that is
-weighted on purpose, which is now an expected failure of its own. Zeroed memory in evaluations had no test, and now has one. That reader then made these changes, which nobody else has checked yet.
+weighted on purpose, which is now an expected failure of its own. Zeroed memory in evaluations had no test, and now has one. That reader then made these changes, which were [checked later](#an-audit-of-the-second-rounds-tests-of-jobs-and-memory).
 
 | change | reason |
 |---|---|
@@ -1005,7 +1005,7 @@ By a reader who wrote none of them.
 
 ## The storm of kills, and other crashes and hangs
 
-By the author of the fixes. Someone else has yet to check these.
+By the author of the fixes. They were [checked last](#the-last-unchecked-changes).
 
 | Test | Change |
 |---|---|
@@ -1049,7 +1049,7 @@ Later, `resumed_without_notes` came to pass the checkpoint's step to `load`, as 
 
 ## Disputes between hosts
 
-By the author of the change. Not yet checked by anyone else.
+By the author of the change. They were [checked last](#the-last-unchecked-changes).
 
 | Test | Change |
 |---|---|
@@ -1060,7 +1060,7 @@ By the author of the change. Not yet checked by anyone else.
 
 ## Evictions from the worker's own fault
 
-Not yet checked by a second reader.
+By the author of the changes. See [the second reading](#evictions-from-the-workers-own-fault-a-second-reading), and [the last](#the-last-unchecked-changes).
 
 | Test | Change |
 |---|---|
@@ -1072,7 +1072,7 @@ Not yet checked by a second reader.
 | The expected failure of etcd's loss just after an election | etcd now goes 0.3 s after the election, and not at the first layout. A passing test has the later loss. |
 | `test_the_workers_of_a_host_with_wrong_updates_never_outvote_the_others` | It required that only two of the host's three workers return, which contradicts the simulation's liveness check. Now all three return and make the same mistake, and the run must evict only them and end with the right bits. |
 | The simulated coordinator stays while etcd is unreachable (c05851a) | It followed the real server, which changed. | Yes. Both drop only a `Resign` for being unfit, by the real lease's `replaceable` flag, and carry out the other effects. The store's next failure asks for the resignation again. No check changed. The real flag can lag by etcd's timeout, while the simulated etcd fails at once. No test pins seed 78661, or the real server's new branch. |
-| `PromiseCheck` | In seed 2705 the coordinator's host was cut off, and one of its workers stopped at the instant when the cut ended. The check took both for one fault, though the coordinator had heard that worker throughout. Such a stop now has its own deadline. Not yet checked by a second reader. |
+| `PromiseCheck` | In seed 2705 the coordinator's host was cut off, and one of its workers stopped at the instant when the cut ended. The check took both for one fault, though the coordinator had heard that worker throughout. Such a stop now has its own deadline. |
 
 ## `Model._module` is now `Model.new_module`
 
@@ -1080,9 +1080,74 @@ Not yet checked by a second reader.
 
 ## A copy of the directory
 
-Not yet checked by a second reader.
+By the authors of the changes. They were [checked last](#the-last-unchecked-changes).
 
 | Test | Change |
 |---|---|
 | `test_a_host_with_its_own_copy_of_the_directory_spoils_no_checkpoint` | Its host is [now refused](bugs/copy-takes-the-original-down.md), which it asserts. It then gives the copy the logs' names, so that the host gets in, and asserts all that it did before. |
 | The simulated coordinator | When its host leaves and other workers remain, it waits 0.3 s for the store, as the real one does. It used to wait a deadline, so seed 31000000109 showed a late eviction that a real run does not have. No check has changed. |
+
+## Evictions from the worker's own fault: a second reading
+
+By a reader who wrote none of it, of e34b5dc to f2104ac. Besides reading, the old and the new `waits` of `chaos` judged the same 60,000 made-up fault logs. Those had no pause and no later layout, which makes the old check as strict as it can be.
+
+| Check | Verdict |
+|---|---|
+| `chaos` from 5 s up | As strict: all 11,890 logs got the same verdict on the wait. It also judges cuts between two hosts, the evictions that a cut-off host shows, and healthy workers without the virtual network. |
+| `chaos` under 5 s, and so the storm (1 s) | Stricter on the whole, but not everywhere. 3,619 of 48,110 logs fail only now, and 432 failed only before. The samples of those that were read fall under the next two rows. |
+| While etcd is away after a power loss and half of the hosts or the coordinator are lost, or while only restarted hosts are up | Weaker. The old check required a pause, a layout or an eviction in time. The new one requires nothing until the obstacle ends, and if it never ends, nothing at all. The entry above names this allowance, but not that the old limit on the pause went with it. With etcd away, it excuses a known issue. Keeping the old limit beside the new one would close the gap. |
+| A cut between two hosts while the successor is unknown | Weaker, and not recorded. It now counts as a strike on the coordinator, which the old check did not allow. At a deadline of 2 s, a frozen coordinator's worker may be evicted after 4.67 s if such a cut came 2.1 s in. The old limit was 4.6 s. |
+| Successive obstacles | Each that begins before the eviction is due puts it off again, so there is no fixed upper limit. The old allowance also began anew with each fault. |
+| The crowd (`make storm-scale`) | Stricter. It has the default deadline, and a healthy worker's eviction now fails it. `test_planted.py` plants a late and a false eviction in both it and the storm, with 4 workers and a deadline of 2 s. So no planted bug tries the limit from 5 s up, or the allowance for an election. |
+| The two changed tests of `waits` | As strict or stricter. The allowance at 1 s fell from 3.5 to 1.7 s, with cases on both sides. Both went to 5 hosts, which leaves the 2.05 s for half of the hosts to the new test of obstacles. |
+| The simulation's `PromiseCheck` | Only adds. It is not the whole promise: it allows 0.7 deadlines after an obstacle, suspends both of its verdicts for all workers while the network is lossy or late, drops a wait once no host that knew of the worker is left, and excuses the open bug of a winner's rival. Before, none of this was checked there. |
+| The deaf worker | Stricter: one deadline in place of three, and the old three for a silent worker or a bad network. One relaxation is not recorded: an `evicted` event now resets that worker's clock. That is sound, since the wait has then ended. |
+| `unreported` | Stricter. Its excuse for a worker that never reported has one more condition. |
+| The planted bugs of `unreported` | As strict. Only the new check is turned off, so the old one must still catch each. |
+| The simulated transport | Follows the real one's change, and is no check. |
+| The expected failures that now pass: a cut in a failover, relays, a rival just looked for | As strict or stricter, with the same limits and more cases. The cut was tried with a freeze at 0.6, and now up to 0.76 deadlines, and relays still at 0.75. The hung call is still expected to fail, unchanged. |
+| The expected failure of a repeated eviction | Weaker in form, and sound. It required one event from all coordinators, and now requires two, of which readers show one. That holds only if every reader drops repeats, and the test applies `is_repeated` itself. `test_event_feed.py` covers the feed, `history` and the dashboard. TensorBoard is not covered, and at f2104ac counts such an eviction twice. |
+| The expected failure of an eviction that the history lacks | Stricter: exactly one, whether or not it was written. |
+| The expected failure of etcd's loss just after an election | Its timing was changed so that it still fails, which is right for the part that remains. The passing test cuts etcd 0.25 deadlines after the kill, and not at the first layout, so the old scenario itself is no longer run. |
+
+What was done about it:
+
+- **Both weaker cases of `chaos` are closed.** Under 5 s the old limit holds again, beside the new one: whatever the obstacle, the run must pause or go on without the worker in time. Four cases of the tests fail without it.
+  Of 60,000 new made-up logs, with pauses and later layouts, the check of 188adf5 fails 10,074. The present one finds each of their late waits too.
+- `test_an_obstacle_to_any_eviction_counts_only_while_it_lasts` keeps its verdicts, now for a run that pauses in time. Without that pause, every case must be late.
+- **The old scenario of etcd's loss at the first layout still fails** with one of its three jitters, so the change had hidden a part of [the known issue](bugs/evictions-need-etcd-in-a-failover.md). It is back, as an expected failure.
+
+## Findings, newcomers and readers: a second reading
+
+| Test | Verdict |
+|---|---|
+| `test_a_finding_outlives_a_move_of_the_directory` (4217bec) | As strict for what users do. The old form also required a mark in a store without the steps in doubt, which a new test now forbids on purpose. The new one uses a real run, and requires the refusal of a resume and of `export`. |
+| `test_security.py` (4217bec), and `Storage` in `test_in_doubt.py` (1965642) | Unchanged in substance: one more field and one more argument. |
+| `test_a_newcomer_that_is_larger_than_the_run_gives_way_too` (c671ed7) | Stricter: the same body, and one case must now pass. The new test beside it checks only who is refused in the end. It does not check what the woken hosts do to the store meanwhile, and at f2104ac they train, commit and clean up. |
+| `test_another_run_on_the_same_port_is_no_sign_of_life` (added by dd17872, changed by fd5ad97) | As strict. Only its set-up was mended. |
+| `verify` (fd5ad97) | Slightly weaker, by design. A step in the history without its examples used to fail, and now gets those of the data order, so the check of the order is empty for it. The comparison with what the workers loaded remains. |
+| The other tests of 1965642, c671ed7, eb7371b, dd17872 and fd5ad97 | Additions only. |
+
+## The last unchecked changes
+
+By a reader who wrote none of them, and who then wrote the changes under "What was done about it" above. The verdicts rest on reading, except where a row names a run.
+
+| Test | Verdict |
+|---|---|
+| `PromiseCheck`, for seed 2705 | Eased, and rightly. It acts only on a worker of the coordinator's own host that stops within 0.1 s of the end of a cut. That coordinator heard it throughout, and the stop still gets only one deadline. The seed fails without the change and passes with it, but no test pins it. |
+| The simulated coordinator's 0.3 s | Faithful: the condition and both times are those at the end of `_Server.run`. No check changed. Seed 31000000109 fails without it, by 0.04 s, and passes with it. |
+| The barred host's test | Rightly replaced. The old one counted workers, and the new one has them make the same mistake and requires the right bits. With the rule for barred hosts taken out, the new test beside it fails, and so does an older one. |
+| `test_a_wrong_update_that_one_replica_has_disputed_is_not_kept` | As strict for the bits, but **eased where the system was at fault.** The old form also forbade the run to fail when the sound host dies, and the new one requires that. We ran the old form, and it fails with all three jitters. It is back, as the expected failure of [a new bug](bugs/last-side-with-two-workers-ends-the-run.md). |
+| `test_a_host_whose_fault_lasts_is_left_out_and_returns_once_mended` | **Eased.** With a wrong update it dropped the two hosts of three workers and one, a run that used to finish. The reason is sound, since the votes cannot show which host is wrong, and [the cost is recorded](bugs/disputed-update-without-a-third-host.md). The change left that set-up without a test on real processes. |
+| The three other expected failures about ties | Stricter: the same faults, with every check on. |
+| The simulation's check of `failed` | As strict in every older range, where the excuse is always false. In the new range it excuses [an open bug](bugs/bad-host-that-cannot-be-singled-out.md), whose expected failure covers only garbled tensors. |
+| `test_the_run_pauses_rather_than_let_the_last_side_of_a_tie_decide_it` | As strict as its entry says: all checks are on, and it requires the pause and the right end. |
+| The copy of the directory | Stricter. The old set-up must now be refused, and all the old assertions follow for a copy that gets in. |
+| The storm of kills on real processes | Eased, and rightly. The old killer struck only inside the call, which nothing can tell from a memory limit, and [the bug's cost](bugs/storm-in-one-call-fails-the-job.md) says so. 14 kills are still well over the 8 that fail a job, and the bits are now compared. Several workers in such a storm are tested only without processes. |
+| The verdicts in `test_loops.py`, and the restarts without a back-off | As strict for one coordinator. A new coordinator no longer gives its verdict from the heartbeats alone, which is by design and has its own test. |
+| The spilled shard | Stricter: the same truncation, under the real writer, and the next attempt must be saved. |
+| The two tests of connections, and the fuzzer | They follow the protocol. The fuzzer is slightly weaker: after a header that announces a frame, that connection's next message may be lost. Only the sender of the nonsense is affected. |
+| The two tests of stepping down in a commit | Stricter. The first has the same verdicts, and the second has more jitters and the opposite case, with a limit. |
+| The simulated storage thread | No check changed. It simulates only whether a lender can be reached, so the messages to it are left to the new test on real processes. |
+| The bug planted for `only_the_coordinator_s_host_wrote_and_it_loses_the_store` | As strict: the same mistake and script, and it must fail in the same way. |
+| `test_large_tensors_between_stages_are_planned_near_their_peak` | Stricter: the same limit, now also for the measured peak. |

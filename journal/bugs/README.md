@@ -167,6 +167,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A NaN from one faulty host ends the run as if the job were at fault](nan-of-one-host-ends-the-run.md) | **open** |
 | [A bad host still ends the run if nothing shows which host it is](bad-host-that-cannot-be-singled-out.md) | **open** |
 | [A host from before the salted keys is not told why it cannot join](older-host-is-not-told.md) | **open** |
+| [If a tie loses one side, and the other has two workers, the run ends](last-side-with-two-workers-ends-the-run.md) | **open** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
 | [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
 | [A bug that hits hundreds of workers is retried for ever](faults-of-a-large-run-crowd-each-other-out.md) | fixed |

@@ -11,6 +11,7 @@ from tests.simulation.relayed.test_regressions import relay_and_leaf, with_relay
 from tests.simulation.run import simulate
 from tests.simulation.scenario import FAILOVERS, workers_for
 from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.test_known_issues import cut_off_etcd, expect_that_unreported_needs_no_excuse
 from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.checkpoint.records.logs import read_terms
@@ -348,6 +349,21 @@ def test_a_dead_host_is_reported_although_etcd_goes_away_once_all_could_have_fou
     script.leader.kill()
     script.world.after(0.25 * DEADLINE, None, script.cut, ["etcd"], ["h0", "h1", "h2"])
     script.until(lambda: script.evicted() == {"h3-0-0"}, within=DEADLINE)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/evictions-need-etcd-in-a-failover.md"
+)
+def test_a_dead_host_is_reported_although_etcd_goes_away_at_the_winner_s_first_layout() -> None:
+    """That comes about when all hosts could have found the winner, so it fails only with some jitters."""
+    for seed in range(20):
+        script = _training(seed, (0, 1, 1, 1))
+        script.declare("kill_host", "kill_coordinator", "etcd_away")
+        script.run.hosts[3].kill(quietly=True)
+        script.leader.kill()
+        script.until_command(m.Assign)
+        cut_off_etcd(script)
+        expect_that_unreported_needs_no_excuse(script)
 
 
 def _evictions_in_the_history(script: Script) -> list[str]:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from tests.simulation.arithmetic import Shape, Step
 from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.test_bad_hosts import make_the_same_mistake
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
 from unbroken.checkpoint.catalog import newest_step
@@ -169,6 +170,21 @@ def test_a_cut_off_coordinator_reports_no_healthy_worker_although_its_rival_lack
 
 
 # Bad hosts.
+
+
+def test_the_run_waits_for_a_host_if_a_tie_s_last_side_has_two_workers(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = training(seed, (0, 2, 1))
+    script.declare("miscompute", "kill_host")
+    make_the_same_mistake("h1", monkeypatch)
+    script.until(script.evicted)
+    script.run.hosts[2].kill()
+    try:
+        script.wait(6 * DEADLINE)
+    except Violation as violation:
+        assert violation.check == "failed"
+        pytest.fail(str(violation))
 
 
 def test_a_host_that_garbles_tensors_between_stages_is_left_out(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
